@@ -84,6 +84,6 @@ class RandomViewsTest {
   private static Relation.View view(int number, Rel query) {
     List<Field> fields = query.types().stream().map(type -> new Field("c", type, true)).toList();
     return new Relation.View(
-        new RelationId(number), "v" + number, fields, Optional.empty(), 1, "", query);
+        new RelationId(number), "v" + number, fields, Optional.empty(), 1, "", query, List.of());
   }
 }

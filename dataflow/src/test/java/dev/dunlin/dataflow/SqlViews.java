@@ -30,7 +30,8 @@ final class SqlViews implements Catalog {
     Relation.View view = (Relation.View) bind(sql);
     Rel query = Faults.carry(view.query(), id -> find(id).orElseThrow() instanceof Relation.Table);
     return register(
-        new Relation.View(nextId(), view.name(), view.fields(), view.key(), 1, select, query));
+        new Relation.View(
+            nextId(), view.name(), view.fields(), view.key(), 1, select, query, List.of()));
   }
 
   @Override

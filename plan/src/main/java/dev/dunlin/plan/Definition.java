@@ -7,7 +7,10 @@ public sealed interface Definition {
   /** The relation's id is {@link Relation#UNASSIGNED}. */
   record Create(Relation relation, boolean ifNotExists) implements Definition {}
 
-  /** Drops all of the tables, or all of the views, or none. */
-  record Drop(List<String> names, boolean views, boolean ifExists, boolean cascade)
+  /** CREATE OR REPLACE VIEW. */
+  record ReplacePlain(Relation.PlainView view) implements Definition {}
+
+  /** Drops all of the relations, or none. */
+  record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)
       implements Definition {}
 }

@@ -80,4 +80,14 @@ public final class Violations {
     }
     return text.toString();
   }
+
+  /** Only what the shards hold can be followed. */
+  public static void checkStored(Relation relation) {
+    if (relation.kind() == Relation.Kind.VIEW) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "\"%s\" is not a table or materialized view".formatted(relation.name()))
+          .withDetail("To follow a plain view, create a materialized view that reads it.");
+    }
+  }
 }

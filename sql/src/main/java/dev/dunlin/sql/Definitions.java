@@ -1,12 +1,18 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.grammar.SqlParser.CreatePlainViewContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateViewContext;
 import dev.dunlin.sql.grammar.SqlParser.DefinitionContext;
 import dev.dunlin.sql.grammar.SqlParser.DropContext;
+import dev.dunlin.sql.grammar.SqlParser.NameContext;
+import dev.dunlin.sql.grammar.SqlParser.NamesContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Block;
 import dev.dunlin.sql.query.Named;
@@ -22,7 +28,9 @@ import dev.dunlin.sql.syntax.Tokens;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE and DROP. */
 final class Definitions {
@@ -35,10 +43,14 @@ final class Definitions {
               new TableBinder(table, binding).bind(), table.ifNotExists() != null);
       case CreateViewContext view ->
           new Definition.Create(view(view, binding), view.ifNotExists() != null);
+      case CreatePlainViewContext view ->
+          view.REPLACE() != null
+              ? new Definition.ReplacePlain(plainView(view, binding))
+              : new Definition.Create(plainView(view, binding), false);
       case DropContext drop ->
           new Definition.Drop(
               drop.name().stream().map(Names::inPublicSchema).distinct().toList(),
-              drop.VIEW() != null,
+              kind(drop),
               drop.EXISTS() != null,
               drop.CASCADE() != null);
       default -> throw Errors.unexpected(node.getStart());
@@ -52,15 +64,7 @@ final class Definitions {
     binding.storeIn("a materialized view");
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
     Rel rows = block.rows(binding);
-    if (node.names() != null && node.names().identifier().size() > block.outputs().size()) {
-      throw Errors.syntax(node.names(), "too many column names were specified");
-    }
-    List<String> names = Range.renamed(Named.names(block.outputs()), node.names(), name);
-    if (names.isEmpty()) {
-      throw Errors.unsupported(node.query(), "a materialized view with no columns");
-    }
-    Set<String> taken = new HashSet<>();
-    names.forEach(column -> claimColumnName(column, taken, node.name()));
+    List<String> names = columnNames(block, node.name(), node.names());
     return new Relation.View(
         Relation.UNASSIGNED,
         name,
@@ -68,7 +72,48 @@ final class Definitions {
         UniqueKeys.of(rows, binding.catalog()),
         1,
         Tokens.text(node.query().getStart(), node.query().getStop()),
-        CopyLimits.apply(rows, binding.catalog(), binding.symbols()));
+        CopyLimits.apply(rows, binding.catalog(), binding.symbols()),
+        binding.plainViews().expanded());
+  }
+
+  private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {
+    Errors.refuse(node.settings, "WITH options on a view");
+    Errors.refuse(node.CHECK(), "WITH CHECK OPTION");
+    String name = Names.inPublicSchema(node.name());
+    binding.refuseParameters("a view");
+    Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
+    List<Type> types = block.rows(binding).types();
+    List<String> names = columnNames(block, node.name(), node.names());
+    return new Relation.PlainView(
+        Relation.UNASSIGNED,
+        name,
+        IntStream.range(0, names.size())
+            .mapToObj(c -> new Field(names.get(c), types.get(c), true))
+            .toList(),
+        Tokens.text(node.query().getStart(), node.query().getStop()),
+        SessionZone.current(),
+        binding.plainViews().inputs());
+  }
+
+  private static List<String> columnNames(
+      Block block, NameContext view, @Nullable NamesContext given) {
+    if (given != null && given.identifier().size() > block.outputs().size()) {
+      throw Errors.syntax(given, "too many column names were specified");
+    }
+    List<String> names = Range.renamed(Named.names(block.outputs()), given, Names.dotted(view));
+    if (names.isEmpty()) {
+      throw Errors.unsupported(view, "a view with no columns");
+    }
+    Set<String> taken = new HashSet<>();
+    names.forEach(column -> claimColumnName(column, taken, view));
+    return names;
+  }
+
+  private static Relation.Kind kind(DropContext node) {
+    if (node.TABLE() != null) {
+      return Relation.Kind.TABLE;
+    }
+    return node.MATERIALIZED() != null ? Relation.Kind.MATERIALIZED_VIEW : Relation.Kind.VIEW;
   }
 
   /** Adds a new relation's column to those that are taken, unless it cannot have that name. */

@@ -3,6 +3,7 @@ package dev.dunlin.sql;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.grammar.SqlParser.CursorOptionContext;
 import dev.dunlin.sql.grammar.SqlParser.DeclareContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
@@ -26,6 +27,7 @@ final class Sources {
 
   static Statement.Subscribe subscribe(SubscribeContext node, Binding binding) {
     Relation relation = binding.relation(node.name());
+    Violations.checkStored(relation);
     if (node.AFTER() == null) {
       return new Statement.Subscribe(relation, OptionalLong.empty(), node.WITHOUT() == null);
     }

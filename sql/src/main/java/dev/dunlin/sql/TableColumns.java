@@ -28,13 +28,14 @@ final class TableColumns {
   private TableColumns() {}
 
   static Relation.Table target(NameContext name, Binding binding) {
-    if (binding.relation(name) instanceof Relation.Table table) {
+    Relation relation = binding.relation(name);
+    if (relation instanceof Relation.Table table) {
       return table;
     }
     throw Errors.at(
         name,
         SqlState.WRONG_OBJECT_TYPE,
-        "cannot change materialized view " + Errors.quote(Names.dotted(name)));
+        "cannot change " + relation.kind().words() + " " + Errors.quote(Names.dotted(name)));
   }
 
   /** The places of the named columns, or of all. */

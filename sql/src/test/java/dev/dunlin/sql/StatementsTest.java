@@ -75,7 +75,10 @@ class StatementsTest {
                 "CREATE TABLE IF NOT EXISTS public.D (k text, \"N\" numeric(4, 1) DEFAULT -5 * 0.5 NULL, CONSTRAINT p PRIMARY KEY (k))"))
         .isEqualTo(new Statement.Define(new Definition.Create(table, true)));
     assertThat(catalog.bind("DROP MATERIALIZED VIEW IF EXISTS v, public.w CASCADE"))
-        .isEqualTo(new Statement.Define(new Definition.Drop(List.of("v", "w"), true, true, true)));
+        .isEqualTo(
+            new Statement.Define(
+                new Definition.Drop(
+                    List.of("v", "w"), Relation.Kind.MATERIALIZED_VIEW, true, true)));
     assertThat(catalog.view("select  x\nFROM a WITH DATA").sql()).isEqualTo("select  x\nFROM a");
     assertThatThrownBy(() -> catalog.bind("CREATE TABLE d (_version INT PRIMARY KEY)"))
         .hasMessageContaining("system column");

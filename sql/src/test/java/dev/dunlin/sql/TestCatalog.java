@@ -37,7 +37,9 @@ final class TestCatalog implements Catalog {
           case Relation.Table t ->
               new Relation.Table(id, t.name(), t.fields(), t.primaryKey(), t.defaults());
           case Relation.View v ->
-              new Relation.View(id, v.name(), v.fields(), v.key(), 1, v.sql(), v.query());
+              new Relation.View(
+                  id, v.name(), v.fields(), v.key(), 1, v.sql(), v.query(), v.plainViews());
+          case Relation.PlainView v -> v.withId(id);
         };
     relations.put(relation.name(), relation);
     return relation;

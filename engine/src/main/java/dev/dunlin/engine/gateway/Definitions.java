@@ -53,6 +53,7 @@ final class Definitions {
     if (definition instanceof Definition.Create create) {
       switch (catalog.numbered(create.relation())) {
         case Relation.Table table -> vetKey(table);
+        case Relation.PlainView _ -> {}
         case Relation.View view -> {
           Planner planner = new SharedPlanner();
           addWithInputs(view, catalog, planner, new HashSet<>());
@@ -70,6 +71,7 @@ final class Definitions {
     String name =
         switch (definition) {
           case Definition.Create create -> create.relation().name();
+          case Definition.ReplacePlain replace -> replace.view().name();
           case Definition.Drop drop -> drop.names().getFirst();
         };
     Ring ring = desk.place().ring();

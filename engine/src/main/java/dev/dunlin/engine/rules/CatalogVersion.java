@@ -79,13 +79,16 @@ public final class CatalogVersion implements Catalog {
               view.key(),
               view.queryVersion(),
               view.sql(),
-              view.query());
+              view.query(),
+              view.plainViews());
+      case Relation.PlainView view -> view.withId(id);
     };
   }
 
   /** The view as the planner takes it, with its errors carried to the rows that they belong to. */
   public Relation.View forPlanner(Relation.View view) {
     Rels.relations(view.query()).forEach(this::require);
+    view.plainViews().forEach(this::require);
     return new Relation.View(
         view.id(),
         view.name(),
@@ -93,7 +96,8 @@ public final class CatalogVersion implements Catalog {
         view.key(),
         view.queryVersion(),
         view.sql(),
-        Faults.carry(view.query(), this::isTable, view.key().orElse(List.of())));
+        Faults.carry(view.query(), this::isTable, view.key().orElse(List.of())),
+        view.plainViews());
   }
 
   CatalogVersion with(Relation numbered, long firstVersion) {

@@ -1,11 +1,13 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.Violations;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -17,7 +19,7 @@ final class Drops {
 
   /** The relations to remove, each before those that it reads, or an error for the client. */
   static List<Relation> resolve(Definition.Drop drop, CatalogVersion catalog) {
-    String kind = drop.views() ? "materialized view" : "table";
+    String kind = drop.kind().words();
     NavigableMap<RelationId, Relation> doomed = new TreeMap<>();
     for (String name : drop.names()) {
       Relation relation = catalog.find(name).orElse(null);
@@ -28,34 +30,47 @@ final class Drops {
         throw new SqlException(
             SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist".formatted(kind, name));
       }
-      if ((relation instanceof Relation.View) != drop.views()) {
+      if (relation.kind() != drop.kind()) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name, kind));
       }
       doomed.put(relation.id(), relation);
     }
-    // A view is newer than all that it reads, so one pass finds dependents of dependents too.
-    for (Relation relation : catalog.relations()) {
-      if (relation instanceof Relation.View view && !doomed.containsKey(view.id())) {
+    // A plain view may be older than what it reads, so go on until a pass finds nothing.
+    for (int count = 0; count < doomed.size(); ) {
+      count = doomed.size();
+      for (Relation relation : catalog.relations()) {
         Optional<RelationId> needed =
-            Rels.relations(view.query()).stream().filter(doomed::containsKey).findFirst();
-        if (needed.isPresent()) {
+            inputs(relation, catalog).stream().filter(doomed::containsKey).findFirst();
+        if (needed.isPresent() && !doomed.containsKey(relation.id())) {
           if (!drop.cascade()) {
-            throw inUse(kind, catalog.require(needed.get()), view);
+            throw inUse(kind, catalog.require(needed.get()), relation);
           }
-          doomed.put(view.id(), view);
+          doomed.put(relation.id(), relation);
         }
       }
     }
     return List.copyOf(doomed.descendingMap().values());
   }
 
-  private static SqlException inUse(String kind, Relation needed, Relation.View dependent) {
+  /** The relations that one depends on. */
+  static List<RelationId> inputs(Relation relation, CatalogVersion catalog) {
+    return switch (relation) {
+      case Relation.Table _ -> List.of();
+      case Relation.View view -> Lists.concat(view.plainViews(), Rels.relations(view.query()));
+      case Relation.PlainView view ->
+          view.inputs().stream()
+              .map(input -> catalog.find(input.name()).orElseThrow(Violations::dropped).id())
+              .toList();
+    };
+  }
+
+  private static SqlException inUse(String kind, Relation needed, Relation dependent) {
     return new SqlException(
             SqlState.DEPENDENTS_EXIST,
             "cannot drop %s %s because other objects depend on it".formatted(kind, needed.name()))
         .withDetail(
-            "materialized view %s depends on it. Use DROP ... CASCADE to drop the dependent objects too."
-                .formatted(dependent.name()));
+            "%s %s depends on it. Use DROP ... CASCADE to drop the dependent objects too."
+                .formatted(dependent.kind().words(), dependent.name()));
   }
 }

@@ -65,6 +65,10 @@ public final class Rulebook {
           switch (define.definition()) {
             case Definition.Create create -> create(create, version);
             case Definition.Drop drop -> drop(drop);
+            case Definition.ReplacePlain replace -> {
+              catalog = PlainViews.replace(replace.view(), catalog, version);
+              yield true;
+            }
           };
       listener.defined(define.ticket(), version, changed);
     } catch (SqlException error) {
@@ -83,6 +87,8 @@ public final class Rulebook {
     }
     if (relation instanceof Relation.View view) {
       planner.add(catalog.forPlanner(view));
+    } else if (relation instanceof Relation.PlainView view) {
+      PlainViews.checkInputs(view, catalog);
     }
     catalog = catalog.with(relation, version);
     return true;

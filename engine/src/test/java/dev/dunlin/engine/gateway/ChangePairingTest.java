@@ -25,7 +25,8 @@ class ChangePairingTest {
           Optional.empty(),
           1,
           "",
-          new Rel.Values(TYPES, List.of()));
+          new Rel.Values(TYPES, List.of()),
+          List.of());
 
   @Test
   void copiesSpanPartsAndDeletesComeFirst() {

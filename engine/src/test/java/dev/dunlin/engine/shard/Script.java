@@ -118,7 +118,8 @@ final class Script {
             Optional.empty(),
             1,
             "",
-            query));
+            query,
+            List.of()));
   }
 
   void notice(Command notice) {
@@ -191,7 +192,13 @@ final class Script {
 
   private void drop(String name, boolean isView) {
     notice(
-        new Command.Define(nextTicket++, new Definition.Drop(List.of(name), isView, true, true)));
+        new Command.Define(
+            nextTicket++,
+            new Definition.Drop(
+                List.of(name),
+                isView ? Relation.Kind.MATERIALIZED_VIEW : Relation.Kind.TABLE,
+                true,
+                true)));
   }
 
   private static List<Field> fields(List<Type> types) {

@@ -29,6 +29,7 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.session.Catalogs;
 import java.io.IOException;
@@ -304,6 +305,7 @@ public final class DirectSession {
     checkName(name);
     Relation relation =
         find(catalog -> catalog.find(name), "relation \"" + name + "\" does not exist");
+    Violations.checkStored(relation);
     return new Response.Described(
         new RelationInfo(
             relation.id(),
@@ -314,7 +316,9 @@ public final class DirectSession {
   }
 
   private Relation find(RelationId id) {
-    return find(catalog -> catalog.find(id), "the table or view has been dropped");
+    Relation relation = find(catalog -> catalog.find(id), "the table or view has been dropped");
+    Violations.checkStored(relation);
+    return relation;
   }
 
   private Relation find(Function<Catalog, Optional<Relation>> lookUp, String ifAbsent) {

@@ -17,6 +17,7 @@ import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
@@ -25,9 +26,9 @@ record Writes(Session session, Reads reads) {
   Result define(Definition definition) throws IOException {
     String tag =
         switch (definition) {
-          case Definition.Create create ->
-              "CREATE " + kind(create.relation() instanceof Relation.View);
-          case Definition.Drop drop -> "DROP " + kind(drop.views());
+          case Definition.Create create -> "CREATE " + kind(create.relation().kind());
+          case Definition.ReplacePlain _ -> "CREATE VIEW";
+          case Definition.Drop drop -> "DROP " + kind(drop.kind());
         };
     session.transaction().checkWritable(tag);
     Database.Defined defined;
@@ -43,14 +44,11 @@ record Writes(Session session, Reads reads) {
     session.versions().wrote(defined.version());
     if (defined.changed()) {
       session.transaction().noteWrite();
-    } else {
+    } else if (definition instanceof Definition.Create create) {
+      session.notice("relation \"" + create.relation().name() + "\" already exists, skipping");
+    } else if (definition instanceof Definition.Drop drop) {
       session.notice(
-          switch (definition) {
-            case Definition.Create create ->
-                "relation \"" + create.relation().name() + "\" already exists, skipping";
-            case Definition.Drop drop ->
-                "relation \"" + String.join("\", \"", drop.names()) + "\" does not exist, skipping";
-          });
+          "relation \"" + String.join("\", \"", drop.names()) + "\" does not exist, skipping");
     }
     return Result.done(tag);
   }
@@ -127,7 +125,7 @@ record Writes(Session session, Reads reads) {
     return rows;
   }
 
-  private static String kind(boolean view) {
-    return view ? "MATERIALIZED VIEW" : "TABLE";
+  private static String kind(Relation.Kind kind) {
+    return kind.words().toUpperCase(Locale.ROOT);
   }
 }

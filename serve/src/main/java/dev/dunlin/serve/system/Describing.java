@@ -23,11 +23,15 @@ final class Describing {
   }
 
   static String relkind(Relation relation) {
-    return relation instanceof Relation.Table ? "r" : "m";
+    return switch (relation.kind()) {
+      case TABLE -> "r";
+      case MATERIALIZED_VIEW -> "m";
+      case VIEW -> "v";
+    };
   }
 
   static String kindName(Relation relation) {
-    return relation instanceof Relation.Table ? "table" : "materialized view";
+    return relation.kind().words();
   }
 
   static String keyName(Relation.Table table) {

@@ -101,6 +101,8 @@ final class Definer {
             switch (definition) {
               case Definition.Create create ->
                   Users.mayBeDropped(create.relation()) || catalog.find(step.name()).isPresent();
+              case Definition.ReplacePlain _ ->
+                  throw new IllegalArgumentException("no step makes a plain view");
               case Definition.Drop _ ->
                   before.find(step.name()).flatMap(old -> catalog.find(old.id())).isEmpty();
             };

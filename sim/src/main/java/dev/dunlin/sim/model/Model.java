@@ -41,6 +41,7 @@ public final class Model {
   public Optional<List<Row>> rows(Relation relation, Catalog catalog, long version) {
     return switch (relation) {
       case Relation.Table table -> rows(table, version);
+      case Relation.PlainView _ -> throw new IllegalArgumentException("a plain view has no rows");
       case Relation.View view -> rows(ViewSpec.named(view.name()), catalog, version);
     };
   }

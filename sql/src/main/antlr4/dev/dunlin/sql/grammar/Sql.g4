@@ -38,7 +38,9 @@ definition
     )                                                                               # createTable
   | CREATE MATERIALIZED VIEW ifNotExists? name names? (WITH settings=parenthesized)?
     AS query (WITH NO? DATA)?                                                       # createView
-  | DROP (TABLE | MATERIALIZED VIEW) (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)? # drop
+  | CREATE (OR REPLACE)? VIEW name names? (WITH settings=parenthesized)?
+    AS query (WITH identifier? CHECK identifier)?                                   # createPlainView
+  | DROP (TABLE | MATERIALIZED? VIEW) (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)? # drop
   ;
 
 ifNotExists : IF NOT EXISTS ;
@@ -259,7 +261,7 @@ operand
 
 functionName
   : IDENTIFIER | QUOTED_IDENTIFIER | identifier '.' label
-  | LEFT | RIGHT | CURRENT_SCHEMA | GROUPING | ROW | IF | intervalUnit
+  | LEFT | RIGHT | CURRENT_SCHEMA | GROUPING | REPLACE | ROW | IF | intervalUnit
   ;
 
 when : WHEN expression THEN expression ;
@@ -298,7 +300,7 @@ identifier
   | HEADER | HOLD | HOUR | IF | INHERITS | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL
   | MATERIALIZED | MINUTE | MONTH | MOVE | NAMES | NEXT | NO | NOTHING | NULLS | OPERATOR | OVER
   | PARTITION | POSITION | PRECISION | PREPARE | PROGRAM | QUOTE | RANGE | READ | RECURSIVE
-  | REPEATABLE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
+  | REPEATABLE | REPLACE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
   | SERIALIZABLE | SESSION | SET | SETS | SHOW | SNAPSHOT | START | STDIN | STDOUT | SUBSCRIBE
   | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | UNCOMMITTED
   | UNKNOWN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
@@ -356,7 +358,7 @@ PARTITION : 'partition' ;  POSITION : 'position' ;  PRECISION : 'precision' ;  P
 PRIMARY : 'primary' ;  PROGRAM : 'program' ;
 QUOTE : 'quote' ;
 RANGE : 'range' ;  READ : 'read' ;  RECURSIVE : 'recursive' ;  REFERENCES : 'references' ;
-REPEATABLE : 'repeatable' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
+REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
 RIGHT : 'right' ;  ROLLBACK : 'rollback' ;  ROW : 'row' ;  ROWS : 'rows' ;
 SAVEPOINT : 'savepoint' ;  SCHEMA : 'schema' ;  SECOND : 'second' ;  SELECT : 'select' ;
 SERIALIZABLE : 'serializable' ;  SESSION : 'session' ;  SESSION_USER : 'session_user' ;

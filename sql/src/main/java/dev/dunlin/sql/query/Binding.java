@@ -30,6 +30,8 @@ public final class Binding {
   private final Parameters parameters;
   private final Symbols symbols = new Symbols();
   private Optional<String> storedIn = Optional.empty();
+  private Optional<String> withoutParameters = Optional.empty();
+  private final PlainViews plainViews = new PlainViews(this);
   private int depth;
 
   public Binding(BindContext context, Parameters parameters) {
@@ -47,17 +49,29 @@ public final class Binding {
     return symbols;
   }
 
-  BindContext context() {
-    return context;
+  public PlainViews plainViews() {
+    return plainViews;
   }
 
-  Parameters parameters() {
-    return parameters;
+  BindContext context() {
+    return context;
   }
 
   /** From now on, what is bound is kept in the catalog, and must mean the same at any time. */
   public void storeIn(String definition) {
     storedIn = Optional.of(definition);
+    refuseParameters(definition);
+  }
+
+  public void refuseParameters(String definition) {
+    withoutParameters = Optional.of(definition);
+  }
+
+  Expr parameter(ParserRuleContext node) {
+    if (withoutParameters.isPresent()) {
+      throw Errors.unsupported(node, "a parameter in " + withoutParameters.get());
+    }
+    return parameters.get(node.getStart());
   }
 
   /** Refuses something that depends on the session or the moment, if it would be stored. */

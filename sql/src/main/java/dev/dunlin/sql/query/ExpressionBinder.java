@@ -86,10 +86,7 @@ public final class ExpressionBinder {
       case QuotedContext quoted -> quoted(quoted.string());
       case KeywordValueContext keyword -> keyword(keyword);
       case ColumnContext column -> scope.column(column.name(), binding);
-      case ParameterContext parameter -> {
-        binding.requireOneOff(parameter, "a parameter");
-        yield binding.parameters().get(parameter.getStart());
-      }
+      case ParameterContext parameter -> binding.parameter(parameter);
       default -> binding.nested(() -> compound(node));
     };
   }

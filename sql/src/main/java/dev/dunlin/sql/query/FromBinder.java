@@ -75,8 +75,15 @@ final class FromBinder {
     }
     Optional<Relation> relation = binding.find(name);
     if (relation.isPresent()) {
-      Range range = Range.of(relation.get(), parts.getLast(), new Expr.ReadVersion(), symbols);
-      return leaf(relation.get().scan(), range.as(alias));
+      PlainViews views = binding.plainViews();
+      Rel rows =
+          relation.get() instanceof Relation.PlainView view
+              ? views.rows(view, name)
+              : relation.get().scan();
+      Range range =
+          Range.of(relation.get(), rows.types(), parts.getLast(), new Expr.ReadVersion(), symbols);
+      return leaf(
+          rows, Named.values(range.columns()), views.visible(relation.get(), range).as(alias));
     }
     BindContext.VirtualRelation virtual =
         binding.findVirtual(name).orElseThrow(() -> Binding.undefined(name));
@@ -137,7 +144,11 @@ final class FromBinder {
   }
 
   private Source leaf(Rel rows, Range range) {
-    Flow flow = Flow.of(symbols, rows, Named.values(range.columns()));
+    return leaf(rows, Named.values(range.columns()), range);
+  }
+
+  private Source leaf(Rel rows, List<Expr> held, Range range) {
+    Flow flow = Flow.of(symbols, rows, held);
     return new Source(new JoinTree.Leaf(flow), List.of(range), range.columns());
   }
 

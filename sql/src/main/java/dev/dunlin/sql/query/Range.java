@@ -25,7 +25,13 @@ public record Range(String alias, List<Named> columns, List<Named> hidden, List<
 
   /** A table or view whose columns are new symbols. */
   public static Range of(Relation relation, String alias, Expr version, Symbols symbols) {
-    List<Expr> held = symbols.fresh(relation.types());
+    return of(relation, relation.types(), alias, version, symbols);
+  }
+
+  /** A plain view's columns may have other precisions than they had when it was defined. */
+  static Range of(
+      Relation relation, List<Type> types, String alias, Expr version, Symbols symbols) {
+    List<Expr> held = symbols.fresh(types);
     Expr queryVersion = new Expr.Literal(Type.INTEGER, (long) relation.queryVersion());
     return new Range(
         alias,

@@ -37,7 +37,14 @@ public final class UnsupportedStatements {
       Set.of("SET ROLE", "SET CONSTRAINTS", "COMMIT PREPARED", "ROLLBACK PREPARED");
 
   private static final Set<String> SUPPORTED =
-      Set.of("CREATE TABLE", "CREATE MATERIALIZED VIEW", "DROP TABLE", "DROP MATERIALIZED VIEW");
+      Set.of(
+          "CREATE TABLE",
+          "CREATE VIEW",
+          "CREATE OR REPLACE VIEW",
+          "DROP VIEW",
+          "CREATE MATERIALIZED VIEW",
+          "DROP TABLE",
+          "DROP MATERIALIZED VIEW");
 
   private UnsupportedStatements() {}
 

@@ -1,0 +1,95 @@
+package dev.dunlin.sql.query;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.SessionZone;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.grammar.SqlParser.NameContext;
+import dev.dunlin.sql.grammar.SqlParser.QueryContext;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.StatementParser;
+import dev.dunlin.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Puts each plain view's query in place of its name, and notes what one statement has read. */
+public final class PlainViews {
+  private static final String INVALID_DEFINITION = "42P17";
+
+  private final Binding binding;
+  private final Set<RelationId> expanded = new LinkedHashSet<>();
+  private final Set<Relation.PlainView.Input> inputs = new LinkedHashSet<>();
+
+  /** The view whose text is being bound, if it is not the statement's own. */
+  private Relation.@Nullable PlainView inside;
+
+  PlainViews(Binding binding) {
+    this.binding = binding;
+  }
+
+  /** The plain views that were read, at any depth. */
+  public List<RelationId> expanded() {
+    return List.copyOf(expanded);
+  }
+
+  /** The relations that the statement's own text named. */
+  public List<Relation.PlainView.Input> inputs() {
+    return List.copyOf(inputs);
+  }
+
+  /** The part of a relation's range that the text being bound can see. */
+  Range visible(Relation relation, Range range) {
+    if (inside == null) {
+      inputs.add(new Relation.PlainView.Input(relation.name(), Named.names(range.columns())));
+      return range;
+    }
+    List<Named> columns = new ArrayList<>();
+    for (Relation.PlainView.Input input : inside.inputs()) {
+      if (input.name().equals(relation.name())) {
+        for (String name : input.columns()) {
+          range.columns().stream()
+              .filter(column -> column.name().equals(name))
+              .forEach(columns::add);
+        }
+      }
+    }
+    return new Range(range.alias(), columns, range.hidden(), range.primaryKey());
+  }
+
+  Rel rows(Relation.PlainView view, NameContext name) {
+    expanded.add(view.id());
+    QueryContext query = StatementParser.parse(Tokens.of(view.sql())).query();
+    Relation.PlainView outside = inside;
+    inside = view;
+    try {
+      Rel rows =
+          SessionZone.within(
+              view.zone(),
+              () ->
+                  binding.nested(
+                      () -> QueryBinder.bind(query, Scope.EMPTY, binding).rows(binding)));
+      if (!kinds(rows.types()).equals(kinds(view.types()))) {
+        throw new SqlException(INVALID_DEFINITION, "the columns that the view reads have changed")
+            .withDetail("Drop the view and create it again.");
+      }
+      return rows;
+    } catch (SqlException error) {
+      // Its position is in the view's text, which the client does not have.
+      throw Errors.at(name, error.state(), error.getMessage())
+          .withDetail(error.detail())
+          .withContext(
+              error.context().isEmpty() ? "view " + Errors.quote(view.name()) : error.context());
+    } finally {
+      inside = outside;
+    }
+  }
+
+  private static List<Type.Kind> kinds(List<Type> types) {
+    return types.stream().map(Type::kind).toList();
+  }
+}
