@@ -50,8 +50,8 @@ final class TestCluster {
   Roster publish(List<Shard> shards) {
     List<Member> members =
         nodes.stream()
-            .map(
-                node -> new Member(node.id, "node" + node.id.number(), "", "", node.process, false))
+            .map(node ->
+                new Member(node.id, "node" + node.id.number(), "", "", node.process, false, false))
             .toList();
     Roster roster = new Roster(CLUSTER, ++rosterNumber, members, shards, 4, false, nodes.size());
     nodes.forEach(node -> clock.after(delayMillis(), () -> node.adopt(roster)));

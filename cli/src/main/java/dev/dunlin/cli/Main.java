@@ -42,6 +42,7 @@ public final class Main {
     System.getProperties()
         .putIfAbsent(
             "java.util.logging.SimpleFormatter.format", "%1$tF %1$tT.%1$tL %4$s %5$s%6$s%n");
+    System.getProperties().putIfAbsent("java.util.logging.manager", LastingLogs.class.getName());
     int status =
         commandLine()
             .setOut(writer(FileDescriptor.out))

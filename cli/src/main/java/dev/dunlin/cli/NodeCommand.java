@@ -93,7 +93,7 @@ final class NodeCommand implements Callable<Integer> {
 
   /**
    * Runs until the node has left the cluster, or a signal ends the process. That needs no tidying
-   * up, as a crash needs none.
+   * up, as a crash needs none, but a hand-over spares the cluster a failover.
    */
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -113,6 +113,7 @@ final class NodeCommand implements Callable<Integer> {
             Optional.ofNullable(diskReserveMegabytes).map(megabytes -> (long) megabytes << 20),
             Settings.DEFAULT.withEpochMillis(epochMillis).withCheckpointMillis(checkpointMillis));
     try (RunningNode node = RunningNode.start(options)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(node::handOver, "handover"));
       node.awaitLeaving();
     }
     return 0;

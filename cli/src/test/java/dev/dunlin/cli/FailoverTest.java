@@ -53,6 +53,23 @@ class FailoverTest {
   }
 
   @Test
+  void aNodeThatIsToldToStopHandsItsShardsOverFirst() throws Exception {
+    start(4);
+    for (int node = 0; node < 2; node++) {
+      awaitSettled(3, 4);
+      ProcessHandle process = cluster.nodes().get(node).process().orElseThrow();
+      process.destroy();
+      process.onExit().get();
+      // Only a node that was still running when it was counted as down can log that roster.
+      assertThat(cluster.nodes().get(node).logTail())
+          .contains(address(node) + " is stopping", address(node) + " is down");
+      traffic.check(address(3));
+      startMissing();
+    }
+    traffic.check(address(0));
+  }
+
+  @Test
   void aPausedNodeIsLeftBehindAndTakenBack() throws Exception {
     start(4, "--standby");
     signal("STOP", 0);

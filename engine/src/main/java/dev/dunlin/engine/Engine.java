@@ -115,6 +115,11 @@ public final class Engine {
     tick();
   }
 
+  /** Lets others take over its shards, and runs {@code done} when the process may as well end. */
+  public void handOver(Runnable done) {
+    membership.handOver(done);
+  }
+
   public void receive(String from, byte[] message) {
     WireReader in = new WireReader(message);
     Envelope envelope = Envelope.open(in);

@@ -152,7 +152,7 @@ final class TestGroup {
     List<Member> members = new ArrayList<>();
     for (Node node : nodes) {
       long process = down.contains(node.id) ? Member.DOWN : node.process;
-      members.add(new Member(node.id, node.id + ":1", "machine", "zone", process, false));
+      members.add(new Member(node.id, node.id + ":1", "machine", "zone", process, false, false));
     }
     return new Roster(1, ++rosterNumber, members, shards, 32, false, nodes.size());
   }

@@ -42,6 +42,8 @@ final class Bulletin {
         changes.add(member.address() + (member.isUp() ? " is up" : " is down"));
       } else if (member.draining() && !old.get().draining()) {
         changes.add(member.address() + " is draining");
+      } else if (member.stopping() && !old.get().stopping()) {
+        changes.add(member.address() + " is stopping");
       }
     }
     before.roster.members().stream()

@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Member;
@@ -23,15 +24,17 @@ final class Drafter {
    * @param absent members that did not answer, though the proposer waited for them
    */
   Optional<Roster> draft(Roster roster, Evidence evidence, List<NodeId> absent) {
-    if (!evidence.ailing().isEmpty()) {
-      List<NodeId> all = Stream.concat(absent.stream(), evidence.ailing().stream()).toList();
+    Optional<Roster> next = next(roster, evidence.facts(absent));
+    List<NodeId> spare = Lists.concat(evidence.ailing(), Handover.relieved(next.orElse(roster)));
+    if (!spare.isEmpty()) {
       // A slow cluster is better than one that waits for the node it has just evicted.
-      Optional<Roster> without = next(roster, evidence.facts(all)).filter(Roster::isActive);
+      Optional<Roster> without =
+          next(roster, evidence.facts(Lists.concat(absent, spare))).filter(Roster::isActive);
       if (without.isPresent()) {
         return without;
       }
     }
-    return next(roster, evidence.facts(absent));
+    return next;
   }
 
   /**

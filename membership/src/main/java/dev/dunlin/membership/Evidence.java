@@ -30,6 +30,7 @@ final class Evidence {
   private final Set<NodeId> returned = new TreeSet<>();
   private final Set<NodeId> unhealthy = new TreeSet<>();
   private final Set<NodeId> drain = new TreeSet<>();
+  private final Set<NodeId> stop = new TreeSet<>();
   private final Set<NodeId> remove = new TreeSet<>();
   private boolean renew;
 
@@ -48,6 +49,9 @@ final class Evidence {
     Optional<Member> member = view.memberAt(address);
     if (view.names(address, petition.process())) {
       seated.put(member.orElseThrow().id(), petition);
+      if (petition.stopping()) {
+        stop.add(member.get().id());
+      }
     } else if (petition.seat().isPresent()) {
       Petition.Seat seat = petition.seat().get();
       started.add(new Facts.Started(address, seat.machine(), seat.zone(), petition.process()));
@@ -103,6 +107,6 @@ final class Evidence {
     });
     Set<NodeId> stillDown = new TreeSet<>(longDown);
     stillDown.removeAll(returned);
-    return new Facts(started, down, stillDown, drain, remove, complete, warm, renew);
+    return new Facts(started, down, stillDown, drain, stop, remove, complete, warm, renew);
   }
 }

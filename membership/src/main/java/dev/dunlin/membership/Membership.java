@@ -60,6 +60,7 @@ public final class Membership {
   private final Absences absences = new Absences();
   private @Nullable Sitting sitting;
   private @Nullable Contact contact;
+  private @Nullable Runnable onHandedOver;
   private boolean wasNamed;
   private boolean isRemoved;
   private long askedMillis = Self.LONG_AGO;
@@ -189,7 +190,26 @@ public final class Membership {
     }
   }
 
+  /**
+   * Asks that this node's shards get other owners, and runs {@code done} once they have, or cannot.
+   * This process will not ask to be named again.
+   */
+  public void handOver(Runnable done) {
+    petitioner.stop();
+    onHandedOver = done;
+    endHandoverIfOver();
+  }
+
+  private void endHandoverIfOver() {
+    Runnable done = onHandedOver;
+    if (done != null && (sitting == null || !isInTouch() || Handover.isOver(sitting.view))) {
+      onHandedOver = null;
+      done.run();
+    }
+  }
+
   private void tick() {
+    endHandoverIfOver();
     if (isRemoved) {
       return;
     }

@@ -12,6 +12,7 @@ import java.util.Optional;
  *
  * @param sequence rises with each petition of the process
  * @param seat present if it asks to be named
+ * @param stopping whether the process has been told to end
  * @param renew whether it needs a new roster, even one with no change
  */
 record Petition(
@@ -19,6 +20,7 @@ record Petition(
     long sequence,
     Optional<Seat> seat,
     boolean unhealthy,
+    boolean stopping,
     boolean renew,
     List<Complaint> complaints,
     List<ShardId> complete,
@@ -43,6 +45,7 @@ record Petition(
   boolean isEmpty() {
     return !isPressing()
         && !unhealthy
+        && !stopping
         && complete.isEmpty()
         && warm.isEmpty()
         && drain.isEmpty()
@@ -56,7 +59,17 @@ record Petition(
 
   Petition numbered(long number) {
     return new Petition(
-        process, number, seat, unhealthy, renew, complaints, complete, warm, drain, remove);
+        process,
+        number,
+        seat,
+        unhealthy,
+        stopping,
+        renew,
+        complaints,
+        complete,
+        warm,
+        drain,
+        remove);
   }
 
   void write(WireWriter out) {
@@ -66,6 +79,7 @@ record Petition(
             seat.stream().toList(),
             (it, list) -> list.writeString(it.machine()).writeString(it.zone()))
         .writeBoolean(unhealthy)
+        .writeBoolean(stopping)
         .writeBoolean(renew)
         .writeList(
             complaints, (it, list) -> list.writeInt(it.about().number()).writeEnum(it.trouble()))
@@ -80,6 +94,7 @@ record Petition(
         in.readLong(),
         in.readLong(),
         in.readList(list -> new Seat(list.readString(), list.readString())).stream().findFirst(),
+        in.readBoolean(),
         in.readBoolean(),
         in.readBoolean(),
         in.readList(

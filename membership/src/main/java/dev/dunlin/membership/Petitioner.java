@@ -32,6 +32,7 @@ final class Petitioner {
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
   private boolean healthy = true;
+  private boolean stopping;
   private long sequence;
   private @Nullable Petition sent;
   private long sentMillis;
@@ -55,6 +56,10 @@ final class Petitioner {
 
   void setHealthy(boolean isHealthy) {
     healthy = isHealthy;
+  }
+
+  void stop() {
+    stopping = true;
   }
 
   void drain(NodeId node) {
@@ -119,6 +124,7 @@ final class Petitioner {
     boolean isNeeded = !view.roster.isActive() || view.up.size() <= view.majority();
     boolean wantsSeat =
         view.seat.isEmpty()
+            && !stopping
             && (healthy || isNeeded)
             && comeback.isDue(self.now(), watch.reachesAll(), isNeeded);
     return new Petition(
@@ -128,6 +134,7 @@ final class Petitioner {
             ? Optional.of(new Petition.Seat(self.origin().machine(), self.origin().zone()))
             : Optional.empty(),
         !healthy,
+        stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
         isLeftHanging || watch.needsRenewal(),
         watch.complaints(),
         complete,

@@ -30,7 +30,8 @@ final class SimplePlacement {
                 member.machine(),
                 member.zone(),
                 process,
-                facts.drain().contains(id)));
+                facts.drain().contains(id),
+                false));
       }
     }
     int nextNumber = roster.nextNodeNumber();
@@ -46,6 +47,7 @@ final class SimplePlacement {
                 started.machine(),
                 started.zone(),
                 started.process(),
+                false,
                 false));
       }
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** An engine with real threads, sockets and files around it. */
@@ -25,6 +26,12 @@ public final class RunningNode implements AutoCloseable {
 
   /** A node that leaves may be the only one that knows the roster which says so. */
   private static final long FAREWELL_MILLIS = 1000;
+
+  /** Enough to send on the roster that a hand-over ends with. */
+  private static final long LAST_WORDS_MILLIS = 50;
+
+  /** Service managers kill a process that takes much longer to stop. */
+  private static final long HANDOVER_SECONDS_MAX = 60;
 
   private static final int FAILURE_EXIT_CODE = 70;
 
@@ -36,6 +43,7 @@ public final class RunningNode implements AutoCloseable {
 
   private final CompletableFuture<Engine> engine = new CompletableFuture<>();
   private final CountDownLatch left = new CountDownLatch(1);
+  private Consumer<Runnable> askHandover = Runnable::run;
 
   private RunningNode(NodeOptions options, Consumer<Throwable> onFailure) {
     this.options = options;
@@ -96,6 +104,22 @@ public final class RunningNode implements AutoCloseable {
   /** Waits until the node has been drained or removed. It should then be closed. */
   public void awaitLeaving() throws InterruptedException {
     left.await();
+  }
+
+  /**
+   * Lets other nodes take over this one's shards, so that its end holds nobody up. It returns when
+   * that is done, cannot be done or has taken too long, and the process should then end.
+   */
+  public void handOver() {
+    if (left.getCount() == 0) {
+      return;
+    }
+    LOG.log(Level.INFO, "stopping: handing over this node's shards");
+    CompletableFuture<Boolean> inTime = new CompletableFuture<>();
+    askHandover.accept(() -> inTime.complete(true));
+    if (!inTime.completeOnTimeout(false, HANDOVER_SECONDS_MAX, TimeUnit.SECONDS).join()) {
+      LOG.log(Level.WARNING, "stopping before all shards were handed over");
+    }
   }
 
   public int port() {
@@ -194,6 +218,9 @@ public final class RunningNode implements AutoCloseable {
           ? known
           : new IllegalStateException("cannot recover from " + options.directory(), e.getCause());
     }
+    askHandover =
+        done ->
+            hub.execute(() -> engine.join().handOver(() -> hub.schedule(LAST_WORDS_MILLIS, done)));
     return links;
   }
 

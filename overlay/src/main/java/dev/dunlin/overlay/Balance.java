@@ -11,9 +11,10 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Takes the next steps towards even loads and empty draining nodes. A step is taken only if it
- * narrows a gap of two or more, so the steps come to an end. A shard changes one replica at a time,
- * and changes its owner only once the successor has its state in memory.
+ * Takes the next steps towards even loads, empty draining nodes, and no owner that is stopping. A
+ * step is taken only if it narrows a gap of two or more, so the steps come to an end. A shard
+ * changes one replica at a time, and changes its owner only once the successor has its state in
+ * memory.
  */
 final class Balance {
   private final Draft draft;
@@ -48,8 +49,8 @@ final class Balance {
   }
 
   private boolean gains(Draft.Group group, NodeId heir) {
-    return !draft.isDraining(heir)
-        && (draft.isDraining(group.owner())
+    return !draft.isLeaving(heir)
+        && (draft.isLeaving(group.owner())
             || evensOut(willOwn(group.owner()), willOwn(heir), draft.groups.size()));
   }
 
@@ -70,7 +71,7 @@ final class Balance {
           && warm.contains(new Facts.Replica(group.id(), heir))) {
         group.makeOwner(heir);
       }
-    } else if (!draft.wantsStandby() || draft.isDraining(heir)) {
+    } else if (!draft.wantsStandby() || draft.isLeaving(heir)) {
       group.successor = null;
     }
   }
@@ -152,7 +153,7 @@ final class Balance {
     for (Draft.Group group : draft.groups) {
       if (group.successor == null) {
         group.followers().stream()
-            .filter(node -> !draft.isDraining(node))
+            .filter(node -> !draft.isLeaving(node))
             .min(Comparator.comparingInt(node -> standing.getOrDefault(node, 0)))
             .ifPresent(node -> {
               group.successor = node;

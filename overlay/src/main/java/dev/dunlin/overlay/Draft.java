@@ -109,12 +109,13 @@ final class Draft {
     return member(node).draining();
   }
 
+  boolean isLeaving(NodeId node) {
+    return member(node).isLeaving();
+  }
+
   /** The members that may be given more. */
   List<NodeId> takers() {
-    return members.values().stream()
-        .filter(member -> member.isUp() && !member.draining())
-        .map(Member::id)
-        .toList();
+    return members.values().stream().filter(Member::isTaker).map(Member::id).toList();
   }
 
   /** How many groups a node is in. */

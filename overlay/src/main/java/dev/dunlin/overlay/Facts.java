@@ -12,6 +12,7 @@ import java.util.Set;
  *     a new node
  * @param down members that are up in the roster, and have failed
  * @param longDown members that are down in the roster, and have been so for the grace period
+ * @param stop members whose process has been told to end
  * @param complete replicas that report holding all of a shard
  * @param warm successors that report having a shard's state in memory
  * @param renew whether a message may have been lost, which takes a new roster even if nothing else
@@ -22,6 +23,7 @@ public record Facts(
     Set<NodeId> down,
     Set<NodeId> longDown,
     Set<NodeId> drain,
+    Set<NodeId> stop,
     Set<NodeId> remove,
     Set<Replica> complete,
     Set<Replica> warm,

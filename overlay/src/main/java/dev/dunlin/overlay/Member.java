@@ -9,17 +9,34 @@ import dev.dunlin.core.NodeId;
  * @param machine the same for nodes that fail together, such as their host's name
  * @param process the run of the node that may act under this roster, or {@link #DOWN}
  * @param draining whether its shards are being moved away, after which it leaves
+ * @param stopping whether this process is handing over what it owns, after which it ends
  */
 public record Member(
-    NodeId id, String address, String machine, String zone, long process, boolean draining) {
+    NodeId id,
+    String address,
+    String machine,
+    String zone,
+    long process,
+    boolean draining,
+    boolean stopping) {
   public static final long DOWN = 0;
 
   /** A member that has not started yet. */
   public Member(NodeId id, String address, String machine, String zone) {
-    this(id, address, machine, zone, DOWN, false);
+    this(id, address, machine, zone, DOWN, false, false);
   }
 
   public boolean isUp() {
     return process != DOWN;
+  }
+
+  /** Whether its shards are to get other owners. */
+  public boolean isLeaving() {
+    return draining || stopping;
+  }
+
+  /** Whether it may be given more. */
+  public boolean isTaker() {
+    return isUp() && !isLeaving();
   }
 }

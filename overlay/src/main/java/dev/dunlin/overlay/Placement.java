@@ -73,7 +73,8 @@ public final class Placement {
             member.machine(),
             member.zone(),
             facts.down().contains(id) ? Member.DOWN : member.process(),
-            member.draining() || facts.drain().contains(id)));
+            member.draining() || facts.drain().contains(id),
+            !facts.down().contains(id) && (member.stopping() || facts.stop().contains(id))));
     for (Facts.Started started : facts.started()) {
       Optional<Member> known =
           draft.members.values().stream()
@@ -91,7 +92,8 @@ public final class Placement {
               started.machine(),
               started.zone(),
               started.process(),
-              known.map(Member::draining).orElse(false)));
+              known.map(Member::draining).orElse(false),
+              false));
     }
     for (NodeId id : new TreeSet<>(facts.remove())) {
       boolean isLastReplica =

@@ -91,7 +91,7 @@ final class Repair {
         .min(
             Comparator.<NodeId, Boolean>comparing(node -> !group.complete.contains(node))
                 .thenComparing(node -> !node.equals(group.successor))
-                .thenComparing(draft::isDraining)
+                .thenComparing(draft::isLeaving)
                 .thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {
           group.makeOwner(heir);
@@ -110,7 +110,7 @@ final class Repair {
     }
   }
 
-  /** A draining node is better than none. */
+  /** A leaving node is better than none. */
   private void seat(Draft.Group group, @Nullable NodeId leaving) {
     draft
         .bestNewcomer(group, leaving, takers)

@@ -45,7 +45,8 @@ public final class RosterCodec {
         .writeString(member.machine())
         .writeString(member.zone())
         .writeLong(member.process())
-        .writeBoolean(member.draining());
+        .writeBoolean(member.draining())
+        .writeBoolean(member.stopping());
   }
 
   private static Member readMember(WireReader in) {
@@ -55,6 +56,7 @@ public final class RosterCodec {
         in.readString(),
         in.readString(),
         in.readLong(),
+        in.readBoolean(),
         in.readBoolean());
   }
 

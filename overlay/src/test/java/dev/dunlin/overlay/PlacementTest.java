@@ -24,7 +24,8 @@ class PlacementTest {
     Roster before = founded(5, 4, 5, true);
     for (Member member : before.members()) {
       Set<NodeId> gone = Set.of(member.id());
-      Facts facts = new Facts(List.of(), gone, Set.of(), Set.of(), gone, Set.of(), Set.of(), false);
+      Facts facts =
+          new Facts(List.of(), gone, Set.of(), Set.of(), Set.of(), gone, Set.of(), Set.of(), false);
       assertThat(Placement.next(before, facts).orElseThrow().shards())
           .noneMatch(shard -> shard.successor().equals(Optional.of(shard.owner())));
     }
@@ -102,7 +103,7 @@ class PlacementTest {
                     roster,
                     new Facts(
                         List.of(), Set.of(), Set.of(), leaving, Set.of(), Set.of(), Set.of(),
-                        false))
+                        Set.of(), false))
                 .orElseThrow());
     assertThat(roster.members()).hasSize(5);
     assertEven(roster);
@@ -188,7 +189,8 @@ class PlacementTest {
       Roster roster, Set<NodeId> down, List<Facts.Started> started, Set<NodeId> longDown) {
     return Placement.next(
             roster,
-            new Facts(started, down, longDown, Set.of(), Set.of(), Set.of(), Set.of(), true))
+            new Facts(
+                started, down, longDown, Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), true))
         .orElseThrow();
   }
 
@@ -212,6 +214,7 @@ class PlacementTest {
       shard.group().forEach(node -> complete.add(new Facts.Replica(shard.id(), node)));
       shard.successor().ifPresent(node -> warm.add(new Facts.Replica(shard.id(), node)));
     }
-    return new Facts(List.of(), Set.of(), Set.of(), Set.of(), Set.of(), complete, warm, false);
+    return new Facts(
+        List.of(), Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), complete, warm, false);
   }
 }

@@ -11,7 +11,9 @@ import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;
+import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Rosters;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -135,6 +137,29 @@ class FaultCasesTest {
   }
 
   @Test
+  void inARollingRestartEachNodeIsDownInAnActiveRosterBeforeItEnds() {
+    play(
+        5,
+        stage -> {
+          for (Machine machine : stage.cluster.machines()) {
+            Roster last = handOver(stage, List.of(machine)).getFirst();
+            assertThat(last.isActive()).isTrue();
+            assertThat(last.memberAt(machine.address()).orElseThrow().isUp()).isFalse();
+            stage.cluster.start(machine);
+            stage.awaitHealth();
+          }
+        });
+  }
+
+  @Test
+  void nodesThatAreAllToldToStopDoNotWaitForEachOther() {
+    play(stage -> {
+      handOver(stage, stage.cluster.machines());
+      stage.cluster.machines().forEach(stage.cluster::start);
+    });
+  }
+
+  @Test
   void twoWipedReplicasWaitForTheThird() {
     play(stage -> {
       List<Machine> group = group(stage);
@@ -252,6 +277,21 @@ class FaultCasesTest {
     machines.forEach(machine -> stage.cluster.stop(machine, Cluster.Ending.POWER_OFF));
     meanwhile.run();
     machines.forEach(stage.cluster::start);
+  }
+
+  /** Waits until the nodes have ended, and gives the last roster that each knew. */
+  private static List<Roster> handOver(Stage stage, List<Machine> machines) {
+    List<Roster> last = new ArrayList<>();
+    for (Machine machine : machines) {
+      NodeProcess process = machine.process().orElseThrow();
+      process.handOver(() -> {
+        last.add(process.roster());
+        stage.cluster.stop(machine, Cluster.Ending.KILL);
+      });
+    }
+    assertThat(stage.scheduler.runUntil(() -> last.size() == machines.size(), 20 * SECOND))
+        .isTrue();
+    return last;
   }
 
   private static void awaitNextRoster(Stage stage) {

@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -94,6 +95,15 @@ public final class Cluster implements AutoCloseable {
 
   /** Sends SIGKILL to all at once, and waits until they have ended. */
   void kill(List<Integer> nodes) throws InterruptedException {
+    end(nodes, Process::destroyForcibly);
+  }
+
+  /** Sends SIGTERM, and waits until the node has handed its shards over and ended. */
+  void stop(int node) throws InterruptedException {
+    end(List.of(node), Process::destroy);
+  }
+
+  private void end(List<Integer> nodes, Consumer<Process> signal) throws InterruptedException {
     List<Process> killed = new ArrayList<>();
     synchronized (this) {
       for (int node : nodes) {
@@ -102,14 +112,15 @@ public final class Cluster implements AutoCloseable {
           if (!process.isAlive() && members.contains(node)) {
             reportCrash(node, process);
           }
-          killed.add(process.destroyForcibly());
+          signal.accept(process);
+          killed.add(process);
         }
       }
     }
-    nodes.forEach(network::refuse);
     for (Process process : killed) {
       process.waitFor();
     }
+    nodes.forEach(network::refuse);
   }
 
   /** Sends a signal, such as STOP, to those of the nodes that run. */

@@ -7,6 +7,7 @@ import java.util.Locale;
 public enum FaultKind {
   KILL,
   RESTART,
+  ROLLING,
   KILL_SEVERAL,
   KILL_ALL,
   KILL_AGAIN,

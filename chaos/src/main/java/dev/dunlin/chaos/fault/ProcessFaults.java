@@ -37,6 +37,17 @@ record ProcessFaults(Scene scene, Cluster cluster) {
     start(nodes);
   }
 
+  /** Each node is asked to stop, and started again, without waiting for the cluster to mend. */
+  void restartInTurn(List<Integer> nodes) throws IOException, InterruptedException {
+    scene.begin("stop and start in turn " + nodes);
+    for (int node : nodes) {
+      cluster.stop(node);
+      start(List.of(node));
+      scene.sleepUpTo(3000);
+    }
+    scene.end();
+  }
+
   /** Each kill falls into the recovery from the last. */
   void killAgain() throws IOException, InterruptedException {
     List<List<Integer>> victims = Stream.generate(() -> scene.pick(1)).limit(4).toList();

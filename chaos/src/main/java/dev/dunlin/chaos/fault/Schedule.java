@@ -79,6 +79,7 @@ public final class Schedule {
     switch (kind) {
       case KILL -> processes.kill(scene.pick(1));
       case RESTART -> processes.restart(scene.pick(1));
+      case ROLLING -> processes.restartInTurn(scene.pickFew());
       case KILL_SEVERAL ->
           processes.kill(scene.pick(2 + scene.random.nextInt(cluster.members().size() - 2)));
       case KILL_ALL -> processes.restart(cluster.members());

@@ -263,7 +263,9 @@ public final class DirectSession {
 
   private Response pong() {
     NodeStatus status = database.status();
-    return new Response.Pong(status.ready(), status.roster().number());
+    // Clients leave a node that is about to lose its shards while it can still answer them.
+    boolean isLeaving = status.roster().member(status.node()).filter(Member::isLeaving).isPresent();
+    return new Response.Pong(status.ready() && !isLeaving, status.roster().number());
   }
 
   private static List<MemberInfo> members(Roster roster) {

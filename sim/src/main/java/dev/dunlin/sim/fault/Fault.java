@@ -5,6 +5,8 @@ public enum Fault {
   CRASH_ONE,
   CRASH_SEVERAL,
   CRASH_ALL,
+  /** One or two nodes are told to stop, hand their shards over, and are started again. */
+  HAND_OVER,
   BREAK_LINK,
   /** Old messages come again, also to processes that were not born when they were sent. */
   ECHO,

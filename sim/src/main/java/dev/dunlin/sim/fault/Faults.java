@@ -82,6 +82,7 @@ public final class Faults {
       case CRASH_ONE -> crash(one);
       case CRASH_SEVERAL -> all.subList(0, Math.max(2, some)).forEach(this::crash);
       case CRASH_ALL -> all.forEach(this::crash);
+      case HAND_OVER -> all.subList(0, Math.min(some, 2)).forEach(this::handOver);
       case BREAK_LINK -> network.breakOne();
       case ECHO -> network.echo();
       case PARTITION -> last(LASTING, block(split(all.subList(0, some))));
@@ -150,6 +151,22 @@ public final class Faults {
     last(
         losses.isGroupTight() ? BRIEF : random.nextInt(12) == 0 ? LASTING : DOWNTIME,
         stop(machine));
+  }
+
+  /** As a service manager does, it kills a process that takes too long. */
+  private void handOver(Machine machine) {
+    machine
+        .process()
+        .ifPresent(process -> {
+          Runnable end =
+              () -> {
+                if (machine.process().equals(Optional.of(process))) {
+                  crash(machine);
+                }
+              };
+          process.handOver(end);
+          last(LASTING, end);
+        });
   }
 
   private Runnable stop(Machine machine) {

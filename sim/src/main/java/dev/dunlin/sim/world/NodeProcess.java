@@ -126,6 +126,11 @@ public final class NodeProcess {
     return isAlive && threads.isOpen() && database().status().ready();
   }
 
+  /** As on SIGTERM. {@code done} runs when the process would end. */
+  public void handOver(Runnable done) {
+    hub.execute(() -> engine.handOver(() -> after(0, done)));
+  }
+
   public boolean isNamedIn(Roster roster) {
     return roster.memberAt(machine.address()).map(Member::process).orElse(Member.DOWN)
         == engine.process();
