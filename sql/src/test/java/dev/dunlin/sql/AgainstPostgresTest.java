@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.testkit.Dialect;
 import dev.dunlin.testkit.Family;
 import dev.dunlin.testkit.PostgresServer;
 import dev.dunlin.testkit.RandomQueries;
@@ -151,8 +152,9 @@ class AgainstPostgresTest {
   }
 
   /** As a one-off query, and as a view, whose key and NOT NULL columns must be true of its rows. */
-  private void compareQuery(String query) throws SQLException {
-    Outcome expected = Outcome.of(postgres, query);
+  private void compareQuery(String both) throws SQLException {
+    String query = Dialect.DUNLIN.of(both);
+    Outcome expected = Outcome.of(postgres, Dialect.POSTGRES.of(both));
     Outcome actual = dunlin.run(query);
     assertThat(actual.unordered()).as(query).isEqualTo(expected.unordered());
     if (Sql.parse(query).getFirst().tree().query().ordered().orderBy() != null) {

@@ -14,13 +14,26 @@ import java.util.stream.Stream;
 public final class RandomQueries {
   private static final int DEGREE_MAX = 4;
 
-  private final RandomValues values;
+  /** A form that stands here twice is drawn twice as often. */
+  private static final List<QueryForm> FORMS =
+      List.of(
+          RandomQueries::plain,
+          RandomQueries::plain,
+          RandomQueries::plain,
+          RandomQueries::plain,
+          RandomQueries::grouped,
+          RandomQueries::grouped,
+          RandomQueries::grouped,
+          RandomQueries::ranked,
+          RandomQueries::limited);
+
+  final RandomValues values;
   private final Random random;
   private final List<Source> relations;
   private int aliases;
 
   /** A FROM clause with any WHERE, and the columns that it gives. */
-  private record From(String sql, List<Column> seen, int degree) {}
+  record From(String sql, List<Column> seen, int degree) {}
 
   public RandomQueries(RandomValues values, List<Source> relations) {
     this.values = values;
@@ -56,17 +69,14 @@ public final class RandomQueries {
           Math.max(left.degree(), right.degree()));
     }
     From from = from(depth, degreeMax);
-    String sql =
-        switch (random.nextInt(10)) {
-          case 0, 1, 2 -> grouped(columns, from);
-          case 3 -> ranked(columns, from);
-          case 4 -> limited(columns, from);
-          default -> select(values.pick("", "", "", "DISTINCT "), columns, from);
-        };
-    return new Source(sql, columns, from.degree());
+    return new Source(values.pick(FORMS).select(this, columns, from), columns, from.degree());
   }
 
-  private String select(String distinct, List<Column> columns, From from) {
+  private String plain(List<Column> columns, From from) {
+    return select(values.pick("", "", "", "DISTINCT "), columns, from);
+  }
+
+  String select(String distinct, List<Column> columns, From from) {
     return "SELECT %s%s %s"
         .formatted(
             distinct,
@@ -132,7 +142,7 @@ public final class RandomQueries {
             values.pick("", "WHERE place <= 2", "WHERE place = 1", "WHERE place = 2"));
   }
 
-  private String order(List<Column> columns) {
+  String order(List<Column> columns) {
     return list(
         columns,
         column -> column.name() + values.pick("", " DESC", " NULLS FIRST", " DESC NULLS LAST"));
@@ -295,7 +305,7 @@ public final class RandomQueries {
     return values.pick(values.pick(relations).columns()).family();
   }
 
-  private static String list(List<Column> columns, Function<Column, String> text) {
+  static String list(List<Column> columns, Function<Column, String> text) {
     return columns.stream().map(text).collect(Collectors.joining(", "));
   }
 }

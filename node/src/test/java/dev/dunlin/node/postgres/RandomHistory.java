@@ -5,6 +5,7 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.node.TestCluster;
+import dev.dunlin.testkit.Dialect;
 import dev.dunlin.testkit.Family;
 import dev.dunlin.testkit.RandomQueries;
 import dev.dunlin.testkit.RandomTable;
@@ -193,8 +194,8 @@ final class RandomHistory {
       return;
     }
     script.add("CREATE MATERIALIZED VIEW " + name + " AS " + query.sql());
-    run(postgres, "CREATE VIEW " + name + " AS " + query.sql());
-    run(values.pick(sessions), script.getLast());
+    run(postgres, "CREATE VIEW " + name + " AS " + Dialect.POSTGRES.of(query.sql()));
+    run(values.pick(sessions), Dialect.DUNLIN.of(script.getLast()));
     watch(query.named(name), query.sql());
     count("views");
   }
@@ -271,7 +272,8 @@ final class RandomHistory {
     List<String> types = new ArrayList<>();
     List<List<String>> rows = new ArrayList<>();
     try (Statement statement = connection.createStatement()) {
-      if (statement.execute(sql)) {
+      if (statement.execute(
+          (connection.equals(postgres) ? Dialect.POSTGRES : Dialect.DUNLIN).of(sql))) {
         ResultSet results = statement.getResultSet();
         for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
           types.add(results.getMetaData().getColumnTypeName(column));
