@@ -38,7 +38,10 @@ record Letter(long cluster, long rosterNumber, Message message) {
               .writeLong(pong.process())
               .writeBytes(pong.ages());
       case Message.Compare _ -> out.writeEnum(Kind.COMPARE);
-      case Message.Newest newest -> RosterCodec.write(newest.roster(), out.writeEnum(Kind.NEWEST));
+      case Message.Newest newest -> {
+        RosterCodec.write(newest.roster(), out.writeEnum(Kind.NEWEST));
+        out.writeBoolean(newest.isInterim());
+      }
       case Message.Plea plea -> plea.petition().write(out.writeEnum(Kind.PLEA));
       case Message.Noted _ -> out.writeEnum(Kind.NOTED);
       case Message.Prepare prepare -> {
@@ -72,7 +75,7 @@ record Letter(long cluster, long rosterNumber, Message message) {
       case PING -> new Message.Ping(in.readLong());
       case PONG -> new Message.Pong(in.readLong(), in.readLong(), in.readBytes());
       case COMPARE -> new Message.Compare();
-      case NEWEST -> new Message.Newest(RosterCodec.read(in));
+      case NEWEST -> new Message.Newest(RosterCodec.read(in), in.readBoolean());
       case PLEA -> new Message.Plea(Petition.read(in));
       case NOTED -> new Message.Noted();
       case PREPARE -> new Message.Prepare(Ballot.read(in), in.readBoolean());

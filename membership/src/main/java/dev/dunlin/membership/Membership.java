@@ -42,7 +42,10 @@ public final class Membership {
     /** The writer is run at once. */
     void send(String address, Consumer<WireWriter> message);
 
-    /** Only decided rosters, in rising order, maybe with gaps. The stored one comes at start. */
+    /**
+     * Only decided rosters, in rising order, maybe with gaps, and no interim one. The stored one
+     * comes at start.
+     */
     void adopted(Roster roster);
 
     /** This node is no longer a member. */
@@ -117,7 +120,7 @@ public final class Membership {
       throw new IllegalArgumentException("this node must be a member, and one of the survivors");
     }
     Roster salvaged = Placement.salvage(stored.roster(), survivors.toArray(NodeId[]::new));
-    file.replace(new RosterFile.Contents(salvaged, stored.member(), Pledge.NONE));
+    file.replace(new RosterFile.Contents(salvaged, false, stored.member(), Pledge.NONE));
     return salvaged;
   }
 
@@ -125,8 +128,8 @@ public final class Membership {
     noticedMillis = self.now();
     file.contents()
         .ifPresentOrElse(
-            stored -> adopt(stored.roster(), stored.pledge()),
-            () -> self.origin().founding().ifPresent(this::learn));
+            stored -> adopt(stored.roster(), stored.isInterim(), stored.pledge()),
+            () -> self.origin().founding().ifPresent(first -> adopt(first, false, Pledge.NONE)));
     tick();
   }
 
@@ -229,6 +232,10 @@ public final class Membership {
       self.origin().seeds().stream()
           .limit(sitting == null ? Long.MAX_VALUE : View.CANDIDATES_ASKED)
           .forEach(seed -> send(seed, new Message.Compare()));
+      if (sitting != null && sitting.view.isInterim) {
+        // Nobody tells a node that has been dropped, and it may be the only one left that knows.
+        sitting.view.up.forEach(member -> send(member.address(), new Message.Compare()));
+      }
     }
     if (now - noticedMillis >= NOTICE_MILLIS) {
       noticedMillis = now;
@@ -246,8 +253,8 @@ public final class Membership {
       ignore(from, "it belongs to another cluster");
       return;
     }
-    if (letter.message() instanceof Message.Newest(Roster roster)) {
-      learn(roster);
+    if (letter.message() instanceof Message.Newest newest) {
+      learn(newest);
     }
     heardOf(from, theirs);
     if (sitting == null || contact == null) {
@@ -264,7 +271,8 @@ public final class Membership {
           contact.merge(pong);
         }
       }
-      case Message.Compare _ when isBehind -> send(from, new Message.Newest(sitting.view.roster));
+      case Message.Compare _ when isBehind ->
+          send(from, new Message.Newest(sitting.view.roster, sitting.view.isInterim));
       case Message.OfRoster message when isLevel -> sitting.receive(from, message);
       case Message.Plea _, Message.Prepare _, Message.Accept _ when isBehind ->
           send(from, new Message.Compare());
@@ -272,19 +280,20 @@ public final class Membership {
     }
   }
 
-  private void learn(Roster roster) {
-    if (roster.number() > newestNumber() && !isRemoved) {
-      adopt(roster, Pledge.NONE);
+  private void learn(Message.Newest news) {
+    if (news.roster().number() > newestNumber() && !isRemoved) {
+      adopt(news.roster(), news.isInterim(), Pledge.NONE);
     }
   }
 
   /** It does not wait for the sync: until then the disk keeps the vote, as a majority's do. */
-  private void adopt(Roster roster, Pledge pledge) {
-    View view = new View(self, roster);
+  private void adopt(Roster roster, boolean isInterim, Pledge pledge) {
+    View view = new View(self, roster, isInterim);
     Optional<NodeId> before = file.contents().flatMap(RosterFile.Contents::member);
-    isRemoved = before.isPresent() && view.member(before.get()).isEmpty();
-    Optional<NodeId> member = isRemoved ? before : view.seat.map(Member::id).or(() -> before);
-    file.replace(new RosterFile.Contents(roster, member, pledge));
+    boolean isDropped = before.isPresent() && view.member(before.get()).isEmpty();
+    isRemoved = isDropped && !isInterim;
+    Optional<NodeId> member = isDropped ? before : view.seat.map(Member::id).or(() -> before);
+    file.replace(new RosterFile.Contents(roster, isInterim, member, pledge));
     wasNamed |= view.seat.isPresent();
     // At the founding every disk is blank, with nothing to have forgotten.
     Memory memory =
@@ -301,12 +310,14 @@ public final class Membership {
     contact = new Contact(view, contact);
     sitting =
         new Sitting(view, file, memory, petitioner, new Desk(view, drafter, absences), this::learn);
-    if (isRemoved) {
+    if (isDropped) {
       sitting.end();
     } else {
       sitting.advanceSoon();
     }
-    out.adopted(roster);
+    if (!isInterim) {
+      out.adopted(roster);
+    }
     if (isRemoved) {
       out.log(
           "this node has been removed from the cluster. To join again it needs an empty folder");

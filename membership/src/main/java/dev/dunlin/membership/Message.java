@@ -20,7 +20,7 @@ sealed interface Message {
   /** Only shows the sender's roster number, so that whoever is behind gets the newer roster. */
   record Compare() implements Message {}
 
-  record Newest(Roster roster) implements Message {}
+  record Newest(Roster roster, boolean isInterim) implements Message {}
 
   record Plea(Petition petition) implements OfRoster {}
 

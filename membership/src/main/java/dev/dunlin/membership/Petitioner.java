@@ -74,12 +74,12 @@ final class Petitioner {
     heardMillis = self.now();
   }
 
-  Petition next(View view, boolean isLeftHanging) {
-    return current(view, isLeftHanging).numbered(++sequence);
+  Petition next(View view, boolean needsSuccessor) {
+    return current(view, needsSuccessor).numbered(++sequence);
   }
 
-  void advance(View view, boolean isLeftHanging) {
-    Petition petition = current(view, isLeftHanging);
+  void advance(View view, boolean needsSuccessor) {
+    Petition petition = current(view, needsSuccessor);
     long now = self.now();
     if (sent == null) {
       if (petition.isEmpty()) {
@@ -113,7 +113,7 @@ final class Petitioner {
     return audience;
   }
 
-  private Petition current(View view, boolean isLeftHanging) {
+  private Petition current(View view, boolean needsSuccessor) {
     drain.removeIf(node -> view.member(node).map(Member::draining).orElse(true));
     remove
         .entrySet()
@@ -135,7 +135,7 @@ final class Petitioner {
             : Optional.empty(),
         !healthy,
         stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
-        isLeftHanging || watch.needsRenewal(),
+        needsSuccessor || watch.needsRenewal(),
         watch.complaints(),
         complete,
         warm,

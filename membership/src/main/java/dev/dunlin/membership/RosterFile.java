@@ -33,7 +33,11 @@ final class RosterFile {
   /**
    * @param member who this disk was when a roster last named its process. Empty for a blank disk
    */
-  record Contents(Roster roster, Optional<NodeId> member, Pledge pledge) {}
+  record Contents(Roster roster, boolean isInterim, Optional<NodeId> member, Pledge pledge) {
+    Contents with(Pledge next) {
+      return new Contents(roster, isInterim, member, next);
+    }
+  }
 
   private final Disk disk;
   private long generation;
@@ -63,7 +67,8 @@ final class RosterFile {
     String file = name(++generation);
     WireWriter out = new WireWriter().writeInt(FORMAT_VERSION);
     RosterCodec.write(next.roster(), out);
-    out.writeInts(next.member().stream().map(NodeId::number).toList());
+    out.writeBoolean(next.isInterim())
+        .writeInts(next.member().stream().map(NodeId::number).toList());
     next.pledge().write(out);
     append(out);
     disk.sync(() -> files().stream().filter(old -> old.compareTo(file) < 0).forEach(disk::delete));
@@ -77,7 +82,7 @@ final class RosterFile {
   void save(Pledge pledge, Runnable durable) {
     Contents before = requireNonNull(contents);
     if (!pledge.equals(before.pledge())) {
-      contents = new Contents(before.roster(), before.member(), pledge);
+      contents = before.with(pledge);
       if (++pledgeCount > PLEDGES_MAX) {
         replace(contents);
       } else {
@@ -108,10 +113,7 @@ final class RosterFile {
                 .formatted(file, offset));
         break;
       }
-      found =
-          found == null
-              ? readFirst(file, in)
-              : new Contents(found.roster(), found.member(), Pledge.read(in));
+      found = found == null ? readFirst(file, in) : found.with(Pledge.read(in));
     }
     return found;
   }
@@ -122,7 +124,10 @@ final class RosterFile {
       throw new MalformedException(file + " has the unknown format version " + version);
     }
     return new Contents(
-        RosterCodec.read(in), in.readInts().stream().map(NodeId::new).findFirst(), Pledge.read(in));
+        RosterCodec.read(in),
+        in.readBoolean(),
+        in.readInts().stream().map(NodeId::new).findFirst(),
+        Pledge.read(in));
   }
 
   private static @Nullable WireReader nextRecord(ByteBuffer bytes) {

@@ -1,6 +1,5 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Roster;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -17,7 +16,7 @@ final class Sitting {
   private final Acceptor acceptor;
   private final Desk desk;
   private final Proposer proposer;
-  private final Consumer<Roster> decided;
+  private final Consumer<Message.Newest> decided;
   private boolean isReviewQueued;
   private boolean isOver;
   private long calledMillis;
@@ -28,7 +27,7 @@ final class Sitting {
       Memory memory,
       Petitioner petitioner,
       Desk desk,
-      Consumer<Roster> decided) {
+      Consumer<Message.Newest> decided) {
     this.view = view;
     this.petitioner = petitioner;
     this.desk = desk;
@@ -46,7 +45,7 @@ final class Sitting {
     if (isOver) {
       return;
     }
-    petitioner.advance(view, acceptor.isLeftHanging());
+    petitioner.advance(view, needsSuccessor());
     if (view.memberAt(view.self.address()).isPresent()) {
       proposer.advance();
     }
@@ -85,8 +84,7 @@ final class Sitting {
       case Message.Noted _ -> petitioner.noted();
       case Message.Prepare prepare -> {
         proposer.saw(prepare.ballot(), prepare.hasQuorum());
-        acceptor.prepare(
-            from, prepare.ballot(), () -> petitioner.next(view, acceptor.isLeftHanging()));
+        acceptor.prepare(from, prepare.ballot(), () -> petitioner.next(view, needsSuccessor()));
       }
       case Message.Promise promise -> proposer.promised(from, promise);
       case Message.Accept(Pledge.Vote vote) -> {
@@ -95,7 +93,7 @@ final class Sitting {
       }
       case Message.Accepted accepted -> proposer.accepted(from, accepted);
       case Message.Outbid outbid -> proposer.saw(outbid.promised(), false);
-      case Message.Chosen chosen -> decided.accept(chosen.amendment().applyTo(view.roster));
+      case Message.Chosen chosen -> decide(chosen.amendment());
     }
   }
 
@@ -116,6 +114,14 @@ final class Sitting {
     amendment.changed().members().stream()
         .filter(member -> view.member(member.id()).isEmpty())
         .forEach(joiner -> view.send(joiner.address(), chosen));
-    decided.accept(amendment.applyTo(view.roster));
+    decide(amendment);
+  }
+
+  private void decide(Amendment amendment) {
+    decided.accept(new Message.Newest(amendment.applyTo(view.roster), !amendment.left().isEmpty()));
+  }
+
+  private boolean needsSuccessor() {
+    return view.isInterim || acceptor.isLeftHanging();
   }
 }

@@ -20,6 +20,13 @@ final class View {
   final long adoptedMillis;
 
   /**
+   * Whether the roster drops a member. That may shrink the majority, but only for those who know of
+   * it, so nobody acts on it or reports it. The next is decided at once, which shows that a
+   * majority has stored this one.
+   */
+  final boolean isInterim;
+
+  /**
    * All members, in the order in which they should propose: those that are up first. It is by hash,
    * so that the first few seldom fail together. It only saves duels, and gives nobody any right.
    */
@@ -34,7 +41,8 @@ final class View {
   private final Map<String, Member> byAddress = new HashMap<>();
   private final Map<NodeId, Member> byId = new HashMap<>();
 
-  View(Self self, Roster roster) {
+  View(Self self, Roster roster, boolean isInterim) {
+    this.isInterim = isInterim;
     this.self = self;
     this.roster = roster;
     adoptedMillis = self.now();

@@ -2,6 +2,7 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.overlay.Roster;
@@ -223,6 +224,35 @@ class FaultCasesTest {
         });
   }
 
+  /** Two of four could decide nothing, so they must know by then that they are two of three. */
+  @Test
+  void theFirstNodeToReportARemovalIsDestroyed() {
+    play(
+        4,
+        stage -> {
+          Machine gone = group(stage).getFirst();
+          NodeId id = stage.cluster.rosters().newest().memberAt(gone.address()).orElseThrow().id();
+          stage.cluster.retire(gone, Cluster.Ending.POWER_OFF);
+          stage.awaitServiceWithout(gone);
+          assertThat(stage.scheduler.runUntil(stage.cluster.rosters()::isWhole, 60 * SECOND))
+              .isTrue();
+          remove(stage, id);
+          destroyFirstToReport(stage, id);
+        });
+  }
+
+  @Test
+  void theFirstNodeToReportADrainIsDestroyed() {
+    play(
+        4,
+        stage -> {
+          NodeProcess leaver = stage.cluster.processes().getFirst();
+          NodeId id = leaver.database().status().node();
+          leaver.database().drain(id);
+          destroyFirstToReport(stage, id);
+        });
+  }
+
   /** Only after six minutes does a node begin to forget old epochs' parcels. */
   @Test
   void rostersStillStartOnNodesThatHaveRunForLong() {
@@ -240,6 +270,32 @@ class FaultCasesTest {
             stage.awaitService();
           }
         });
+  }
+
+  private static void remove(Stage stage, NodeId node) {
+    stage.cluster.processes().forEach(process -> process.database().remove(node));
+  }
+
+  /** What it has sent is lost with it, and a node that has left is switched off. */
+  private static void destroyFirstToReport(Stage stage, NodeId leaver) {
+    Rosters rosters = stage.cluster.rosters();
+    Machine left = stage.cluster.machine(rosters.newest(), leaver);
+    assertThat(
+            stage.scheduler.runUntil(() -> rosters.newest().member(leaver).isEmpty(), 60 * SECOND))
+        .isTrue();
+    NodeProcess first =
+        stage.cluster.processes().stream()
+            .filter(process -> process.roster().number() == rosters.newest().number())
+            .findFirst()
+            .orElseThrow();
+    NodeId id = first.database().status().node();
+    Network.Split split = split(stage, List.of(first.machine(), left));
+    stage.cluster.retire(first.machine(), Cluster.Ending.POWER_OFF);
+    stage.cluster.retire(left, Cluster.Ending.POWER_OFF);
+    stage.cluster.addMachine();
+    stage.awaitServiceWithout(first.machine());
+    stage.cluster.network().free(split);
+    remove(stage, id);
   }
 
   private static void play(Consumer<Stage> script) {
