@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.log.Limits;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Drive;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,6 +48,34 @@ class DiskGrowthTest {
     // Only the writes' outcomes stay, about 100 bytes each, until a producer has made 10,000.
     assertThat(late - early).isLessThan(OUTCOME_BYTES_MAX * WRITES_PER_MINUTE * 40);
     assertThat(console.countRows(database, "SELECT * FROM c")).isEqualTo(40);
+  }
+
+  /** No write leaves an outcome here, so even a few bytes for each notice or cut would show. */
+  @Test
+  void disksStayLevelWhileSubscribersComeAndGo() {
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
+    subscribeFor(8);
+    long early = subscribeFor(4);
+    subscribeFor(12);
+    long late = subscribeFor(4);
+    assertThat(late - early).isLessThan(16 * 60);
+  }
+
+  /** Returns the mean size of the nodes' checkpoints meanwhile. */
+  private long subscribeFor(int minutes) {
+    Relation table = database.catalog().find("t").orElseThrow();
+    LongSummaryStatistics sizes = new LongSummaryStatistics();
+    for (int second = 0; second < minutes * 60; second++) {
+      Subscription subscription = database.subscribe(table, OptionalLong.empty(), false, 0);
+      console.scheduler.runFor(500_000);
+      subscription.close();
+      console.scheduler.runFor(500_000);
+      console
+          .cluster
+          .machines()
+          .forEach(machine -> sizes.accept(machine.checkpoints().totalBytes()));
+    }
+    return (long) sizes.getAverage();
   }
 
   private long mostBytesIn(int minutes) {

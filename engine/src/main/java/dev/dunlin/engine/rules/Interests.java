@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Routes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,6 +30,23 @@ final class Interests {
     if (audience.byNode().isEmpty()) {
       audiences.remove(relation);
     }
+  }
+
+  void clear() {
+    audiences.clear();
+  }
+
+  /** One notice for each wish that stands. */
+  List<Rulebook.Dated> standing() {
+    List<Rulebook.Dated> standing = new ArrayList<>();
+    audiences.forEach((relation, audience) ->
+        audience
+            .byNode()
+            .forEach((node, interest) ->
+                standing.add(
+                    new Rulebook.Dated(
+                        audience.firstEpoch(), new Command.Watch(node, 0, relation, interest)))));
+    return standing;
   }
 
   /** Forgets the relations that have been dropped, and says what is wanted of the rest. */

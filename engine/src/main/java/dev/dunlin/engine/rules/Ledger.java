@@ -5,15 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.Section;
-import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Command;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -24,10 +19,11 @@ import java.util.TreeSet;
  * when the node has missed more than others still keep.
  */
 public final class Ledger {
-  private static final List<Type> SAVED_TYPES = List.of(Type.BIGINT, Type.UNKNOWN);
+  /** The rules from some epoch on, and what a checkpoint keeps of the passing notices in them. */
+  private record Era(Rules rules, List<Rulebook.Dated> standing) {}
 
   private final Rulebook rulebook;
-  private final NavigableMap<Long, Rules> rulesFrom = new TreeMap<>();
+  private final NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
   private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
   private final TreeSet<Long> cuts = new TreeSet<>();
   private long current = 1;
@@ -35,7 +31,7 @@ public final class Ledger {
 
   public Ledger(Rulebook.Listener listener) {
     rulebook = new Rulebook(listener);
-    rulesFrom.put(0L, rulebook.rules());
+    rulesFrom.put(0L, new Era(rulebook.rules(), List.of()));
   }
 
   /** The epoch after the last that every shard is known to have closed. */
@@ -56,7 +52,7 @@ public final class Ledger {
   /** The rules of an epoch up to the current one, unless it is well behind the safe cut. */
   public Optional<Rules> rulesAt(long epoch) {
     check(epoch <= current, "the rules of epoch %d are not known in epoch %d", epoch, current);
-    return Optional.ofNullable(rulesFrom.floorEntry(epoch)).map(Map.Entry::getValue);
+    return Optional.ofNullable(rulesFrom.floorEntry(epoch)).map(era -> era.getValue().rules());
   }
 
   public boolean isCut(long epoch) {
@@ -84,48 +80,52 @@ public final class Ledger {
     }
     if (!changes.isEmpty()) {
       rulebook.apply(changes, current);
-      rulesFrom.put(current, rulebook.rules());
+      noteRules();
     }
   }
 
-  /** The notices logged in the epochs (after, through], for a checkpoint. */
+  /** What a checkpoint's notices gain and lose from one cut to the next. */
   public Optional<Chunk> save(long after, long through) {
-    BatchBuilder rows = new BatchBuilder(SAVED_TYPES, 0);
+    Minutes minutes = new Minutes();
     noticesByEpoch
-        .subMap(after, false, through, true)
-        .forEach((epoch, notices) -> {
-          for (Bytes notice : notices) {
-            // Of the calls for a cut, only one in the last epoch still matters to whoever loads
-            // this.
-            if (epoch == through || !Command.isCut(notice.array())) {
-              rows.add(1, epoch, notice);
-            }
-          }
-        });
-    return rows.size() == 0
-        ? Optional.empty()
-        : Optional.of(Chunk.of(Chunk.NOTICES, Section.NO_FOLD, rows.build()));
+        .subMap(after, through)
+        .forEach((epoch, notices) ->
+            minutes.addAll(
+                1,
+                Minutes.Part.LASTING,
+                epoch,
+                notices.stream().filter(Ledger::isLasting).toList()));
+    minutes.addAll(-1, Minutes.Part.LATEST, after, noticesOf(after));
+    minutes.addAll(1, Minutes.Part.LATEST, through, noticesOf(through));
+    if (!standingAt(after).equals(standingAt(through))) {
+      addStanding(-1, after, minutes);
+      addStanding(1, through, minutes);
+    }
+    return minutes.chunk();
   }
 
-  /** Takes all the notices up to a safe cut, in order, and applies those that are news. */
+  /** Takes all the chunks of notices up to a safe cut, and applies what is news. */
   public void catchUp(List<Chunk> chunks, long cut) {
-    NavigableMap<Long, List<Bytes>> missed = new TreeMap<>();
-    for (Chunk chunk : chunks) {
-      Batch rows = chunk.rows();
-      for (int row = 0; row < rows.size(); row++) {
-        missed
-            .computeIfAbsent(((LongColumn) rows.column(0)).values()[row], _ -> new ArrayList<>())
-            .add((Bytes) requireNonNull(rows.column(1).cell(row)));
-      }
+    if (current <= cut) {
+      Batch sum = Minutes.sum(chunks);
+      Minutes.read(sum, Minutes.Part.LASTING)
+          .tailMap(current)
+          .forEach((epoch, notices) -> {
+            skipTo(epoch);
+            close(notices);
+          });
+      skipTo(cut);
+      List<Rulebook.Dated> standing = new ArrayList<>();
+      Minutes.read(sum, Minutes.Part.STANDING)
+          .forEach((version, notices) ->
+              notices.forEach(notice ->
+                  standing.add(
+                      new Rulebook.Dated(
+                          version, (Command.Notice) Command.decode(notice.array())))));
+      rulebook.restore(standing, cut);
+      noteRules();
+      close(Minutes.read(sum, Minutes.Part.LATEST).getOrDefault(cut, List.of()));
     }
-    missed
-        .tailMap(current)
-        .forEach((epoch, notices) -> {
-          current = epoch;
-          forgetBefore(epoch);
-          close(notices);
-        });
-    current = Math.max(current, cut + 1);
     markSafe(cut);
   }
 
@@ -135,6 +135,39 @@ public final class Ledger {
       forgetBefore(Math.min(safeCut, current));
       safeCut = cut;
     }
+  }
+
+  private void noteRules() {
+    rulesFrom.put(current, new Era(rulebook.rules(), rulebook.standing()));
+  }
+
+  private List<Bytes> noticesOf(long epoch) {
+    return noticesByEpoch.getOrDefault(epoch, List.of());
+  }
+
+  private List<Rulebook.Dated> standingAt(long epoch) {
+    return requireNonNull(rulesFrom.floorEntry(epoch)).getValue().standing();
+  }
+
+  private void addStanding(long weight, long cut, Minutes minutes) {
+    for (Rulebook.Dated dated : standingAt(cut)) {
+      minutes.add(
+          weight, Minutes.Part.STANDING, dated.version(), 0, new Bytes(dated.notice().encode()));
+    }
+  }
+
+  private static boolean isLasting(Bytes encoded) {
+    return Command.decode(encoded.array()) instanceof Command.Notice notice
+        && Rulebook.isLasting(notice);
+  }
+
+  /** The rules of the epochs in between are not known. */
+  private void skipTo(long epoch) {
+    current = epoch;
+    Era last = rulesFrom.lastEntry().getValue();
+    forgetBefore(epoch);
+    rulesFrom.clear();
+    rulesFrom.put(epoch, last);
   }
 
   private void forgetBefore(long epoch) {

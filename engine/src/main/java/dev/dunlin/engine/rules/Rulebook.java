@@ -8,9 +8,9 @@ import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedMap;
 
 /**
  * Applies each epoch's notices. Every node has one and gives it the same notices in the same order,
@@ -27,10 +27,22 @@ public final class Rulebook {
     void applied(List<Command.Notice> notices, long version);
   }
 
+  /** A notice, and the version from which it governs. */
+  record Dated(long version, Command.Notice notice) {}
+
+  /**
+   * A gateway sends a definition again only until it has applied it, so a second copy comes within
+   * a few epochs of the first.
+   */
+  private static final long TICKET_EPOCHS = 100_000;
+
   private final Listener listener;
   private final Planner planner = new SharedPlanner();
   private final Interests interests = new Interests();
-  private final Set<Long> ticketsSeen = new HashSet<>();
+
+  /** With the version at which each came, the oldest first. */
+  private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
+
   private CatalogVersion catalog = CatalogVersion.EMPTY;
   private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE);
 
@@ -44,20 +56,50 @@ public final class Rulebook {
 
   /** Applies the notices that govern from {@code version}. */
   void apply(List<Command.Notice> notices, long version) {
-    for (Command.Notice notice : notices) {
-      switch (notice) {
-        case Command.Define define -> define(define, version);
-        case Command.Watch watch ->
-            interests.set(watch.relation(), watch.node(), watch.interest(), version);
-      }
+    notices.forEach(notice -> take(notice, version));
+    publish(notices, version);
+  }
+
+  /**
+   * Whether checkpoints keep a notice for ever. The others are <em>passing</em>: only their {@link
+   * #standing} is kept, so what a lasting notice does must not depend on them.
+   */
+  static boolean isLasting(Command.Notice notice) {
+    return !(notice instanceof Command.Watch);
+  }
+
+  /** Notices that, in any order, have the same effect as all the passing ones so far. */
+  List<Dated> standing() {
+    return interests.standing();
+  }
+
+  /** Puts the standing at {@code version} in place of the effect of all passing notices. */
+  void restore(List<Dated> standing, long version) {
+    interests.clear();
+    standing.forEach(dated -> take(dated.notice(), dated.version()));
+    publish(standing.stream().map(Dated::notice).toList(), version);
+  }
+
+  private void take(Command.Notice notice, long version) {
+    switch (notice) {
+      case Command.Define define -> define(define, version);
+      case Command.Watch watch ->
+          interests.set(watch.relation(), watch.node(), watch.interest(), version);
     }
+  }
+
+  private void publish(List<Command.Notice> notices, long version) {
     Plan plan = planner.plan();
     rules = new Rules(catalog, plan, interests.watches(catalog, plan));
     listener.applied(notices, version);
   }
 
   private void define(Command.Define define, long version) {
-    if (!ticketsSeen.add(define.ticket())) {
+    while (!ticketsSeen.isEmpty()
+        && ticketsSeen.firstEntry().getValue() < version - TICKET_EPOCHS) {
+      ticketsSeen.pollFirstEntry();
+    }
+    if (ticketsSeen.putIfAbsent(define.ticket(), version) != null) {
       return;
     }
     try {

@@ -14,6 +14,7 @@ import dev.dunlin.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Creates and drops tables and views, one at a time. Several race each other for the same names.
@@ -94,21 +95,29 @@ final class Definer {
     Catalog before = visit.catalog();
     users.checker.tally("definitions done");
     for (NodeProcess process : users.processes()) {
-      // A node that was voted out may not know it yet.
+      Consumer<Catalog> require =
+          catalog ->
+              Invariant.DEFINITIONS_HOLD_EVERYWHERE.require(
+                  switch (definition) {
+                    case Definition.Create create ->
+                        Users.mayBeDropped(create.relation())
+                            || catalog.find(step.name()).isPresent();
+                    case Definition.ReplacePlain _ ->
+                        throw new IllegalArgumentException("no step makes a plain view");
+                    case Definition.Drop _ ->
+                        before.find(step.name()).flatMap(old -> catalog.find(old.id())).isEmpty();
+                  },
+                  () -> "node %s lacks: %s".formatted(process.machine(), step.sql()));
+      // A node that was voted out may not know it yet, and so may be behind until it confirms.
       if (process.isReady() && process.roster().number() >= visit.process().roster().number()) {
-        Catalog catalog = process.database().catalog();
-        boolean holds =
-            switch (definition) {
-              case Definition.Create create ->
-                  Users.mayBeDropped(create.relation()) || catalog.find(step.name()).isPresent();
-              case Definition.ReplacePlain _ ->
-                  throw new IllegalArgumentException("no step makes a plain view");
-              case Definition.Drop _ ->
-                  before.find(step.name()).flatMap(old -> catalog.find(old.id())).isEmpty();
-            };
-        Invariant.DEFINITIONS_HOLD_EVERYWHERE.require(
-            holds,
-            () -> "node %s is ready, but lacks: %s".formatted(process.machine(), step.sql()));
+        require.accept(process.database().catalog());
+      }
+      if (process.roster().number() < visit.process().roster().number() || users.oneIn(4)) {
+        users.await(
+            new Users.Visit(process, before),
+            process.database().confirmCatalog(),
+            require.andThen(_ -> users.checker.tally("catalogs confirmed")),
+            error -> Users.requireReason(Users.isPassing(error), "confirming the catalog", error));
       }
     }
   }

@@ -1,0 +1,83 @@
+package dev.dunlin.engine.rules;
+
+import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Type;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The notices of a checkpoint, as weighted rows. Each delta takes back what held only for the cut
+ * before it, so compaction leaves the lasting notices and the state at one cut.
+ */
+final class Minutes {
+  /** Part, epoch, place within the epoch, and the notice. */
+  private static final List<Type> TYPES =
+      List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
+
+  /** The order is part of the stored format. */
+  enum Part {
+    /** Lasting notices of the epochs before the cut. */
+    LASTING,
+    /** What the other notices of those epochs have come to. */
+    STANDING,
+    /** All notices of the cut's own epoch, since a loader needs the rules both before and after. */
+    LATEST
+  }
+
+  private final BatchBuilder rows = new BatchBuilder(TYPES, 0);
+
+  void add(long weight, Part part, long epoch, long place, Bytes notice) {
+    rows.add(weight, (long) part.ordinal(), epoch, place, notice);
+  }
+
+  void addAll(long weight, Part part, long epoch, List<Bytes> notices) {
+    for (int place = 0; place < notices.size(); place++) {
+      add(weight, part, epoch, place, notices.get(place));
+    }
+  }
+
+  Optional<Chunk> chunk() {
+    return Optional.of(Folding.consolidate(rows.build()))
+        .filter(left -> !left.isEmpty())
+        .map(left -> Chunk.of(Chunk.NOTICES, 0, left));
+  }
+
+  /** What all the chunks up to a cut add up to. */
+  static Batch sum(List<Chunk> chunks) {
+    List<Batch> all = new ArrayList<>(List.of(Batch.empty(TYPES)));
+    chunks.forEach(chunk -> all.add(chunk.rows()));
+    return Folding.consolidate(Batch.concat(all));
+  }
+
+  /** One part of a sum, by epoch and then in order. */
+  static NavigableMap<Long, List<Bytes>> read(Batch sum, Part part) {
+    long[] parts = ((LongColumn) sum.column(0)).values();
+    long[] epochs = ((LongColumn) sum.column(1)).values();
+    long[] places = ((LongColumn) sum.column(2)).values();
+    NavigableMap<Long, List<Bytes>> notices = new TreeMap<>();
+    IntStream.range(0, sum.size())
+        .filter(row -> parts[row] == part.ordinal())
+        .boxed()
+        .sorted(Comparator.comparingLong(row -> places[row]))
+        .forEach(row -> {
+          check(sum.weights()[row] == 1, "a saved notice does not count once");
+          notices
+              .computeIfAbsent(epochs[row], _ -> new ArrayList<>())
+              .add((Bytes) requireNonNull(sum.column(3).cell(row)));
+        });
+    return notices;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.dunlin.engine.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final int NODES = 3;
+  private static final int TABLES = 4;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Ledger ledger = newLedger();
+  private final List<Chunk> saved = new ArrayList<>();
+  private long cut;
+  private int definitions;
+
+  @Test
+  void aLedgerThatCatchesUpFromAnyEpochGoesOnAsOneThatMissedNothing() {
+    Ledger follower = newLedger();
+    for (int cuts = 0; cuts < 300; cuts++) {
+      long after = cut;
+      boolean isLevel = follower.current() == ledger.current();
+      List<List<Bytes>> words = runToCut(true);
+      int heard = isLevel ? random.nextInt(2 * words.size()) : 0;
+      words.stream().limit(heard).forEach(follower::close);
+      if (heard >= words.size()) {
+        assertThat(follower.save(after, cut)).isEqualTo(ledger.save(after, cut));
+      } else if (random.nextBoolean()) {
+        follower = random.nextInt(4) == 0 ? newLedger() : follower;
+        follower.catchUp(saved, cut);
+        assertThat(follower.isCut(cut + 1)).isEqualTo(ledger.isCut(cut + 1));
+        for (long epoch = cut; epoch <= cut + 1; epoch++) {
+          Rules expected = ledger.rulesAt(epoch).orElseThrow();
+          Rules rules = follower.rulesAt(epoch).orElseThrow();
+          assertThat(rules.watches()).isEqualTo(expected.watches());
+          assertThat(rules.catalog().relations()).isEqualTo(expected.catalog().relations());
+        }
+      }
+    }
+  }
+
+  @Test
+  void wishesAndCallsForCutsLeaveNothingBehind() {
+    for (int cuts = 0; cuts < 1000; cuts++) {
+      runToCut(cuts < 20);
+    }
+    ledger.close(List.of());
+    ledger.save(cut, cut + 1).ifPresent(saved::add);
+    assertThat(Minutes.sum(saved).size()).isBetween(definitions, definitions + NODES * TABLES);
+  }
+
+  /** Returns the notices of each epoch. */
+  private List<List<Bytes>> runToCut(boolean mayDefine) {
+    List<List<Bytes>> words = new ArrayList<>();
+    do {
+      List<Bytes> word = new ArrayList<>();
+      for (int count = random.nextInt(4); count > 0; count--) {
+        word.add(new Bytes(draw(mayDefine).encode()));
+      }
+      words.add(word);
+      ledger.close(word);
+    } while (!ledger.isCut(ledger.current() - 1));
+    ledger.save(cut, ledger.current() - 1).ifPresent(saved::add);
+    cut = ledger.current() - 1;
+    ledger.markSafe(cut);
+    return words;
+  }
+
+  private Command draw(boolean mayDefine) {
+    List<Relation> relations = ledger.rules().catalog().relations();
+    if (mayDefine && random.nextInt(5) == 0) {
+      String name = "t" + random.nextInt(TABLES);
+      Relation table =
+          new Relation.Table(
+              Relation.UNASSIGNED,
+              name,
+              List.of(new Field("k", Type.BIGINT, false)),
+              List.of(0),
+              List.of(new Expr.Literal(Type.BIGINT, 0L)));
+      return new Command.Define(
+          ++definitions,
+          random.nextInt(4) == 0
+              ? new Definition.Drop(List.of(name), Relation.Kind.TABLE, true, false)
+              : new Definition.Create(table, true));
+    }
+    if (relations.isEmpty() || random.nextInt(4) == 0) {
+      return new Command.Cut();
+    }
+    return new Command.Watch(
+        new NodeId(random.nextInt(NODES)),
+        random.nextLong(),
+        relations.get(random.nextInt(relations.size())).id(),
+        List.of(Command.Interest.values()).get(random.nextInt(3)));
+  }
+
+  private static Ledger newLedger() {
+    return new Ledger(
+        new Rulebook.Listener() {
+          @Override
+          public void defined(long ticket, long version, boolean changed) {}
+
+          @Override
+          public void rejected(long ticket, SqlException error) {}
+
+          @Override
+          public void applied(List<Command.Notice> notices, long version) {}
+        });
+  }
+}
