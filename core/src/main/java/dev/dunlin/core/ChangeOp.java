@@ -5,5 +5,11 @@ public enum ChangeOp {
   INSERT,
   REPLACE,
   DELETE,
-  ERROR
+  /**
+   * The row has no value. It takes the place of the row with its key, unless it stands alone: the
+   * relation has no key, or a cell of the row's key is NULL or an error.
+   */
+  ERROR,
+  /** An {@link #ERROR} row that stood alone goes. */
+  CLEAR
 }

@@ -4,9 +4,11 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.operators.rewrite.FaultCarrier;
 import dev.dunlin.operators.rewrite.FilterPushdown;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Makes errors in conditions and keys show. Operators drop a row whose condition is not true, and
@@ -21,19 +23,24 @@ public final class Faults {
    * A plan of the same types, and the very same plan if nothing in it can fail. Group keys stay
    * readable in a row that is in error, if it has other columns.
    *
-   * @param isTable tells tables, which hold no errors, from views, which may
+   * @param relations the plan's tables, which hold no errors, and views, which may
    */
-  public static Rel carry(Rel rel, Predicate<RelationId> isTable) {
-    return carry(rel, isTable, List.of());
+  public static Rel carry(Rel rel, Function<RelationId, Relation> relations) {
+    return carry(rel, relations, Optional.empty());
   }
 
   /**
-   * The same, for a plan whose rows are told apart by {@code key}, which is what stays readable.
+   * The same, for a view. Its {@code key} is what stays readable, and two rows share it only if it
+   * is an error.
    */
-  public static Rel carry(Rel rel, Predicate<RelationId> isTable, List<Integer> key) {
+  public static Rel carry(
+      Rel rel, Function<RelationId, Relation> relations, Optional<List<Integer>> key) {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
-    Rel ready = Rels.relations(rel).stream().allMatch(isTable) ? rel : FilterPushdown.apply(rel);
-    Rel rewritten = new FaultCarrier(isTable).rewrite(ready, key);
+    Rel ready =
+        Rels.relations(rel).stream().map(relations).allMatch(Relation.Table.class::isInstance)
+            ? rel
+            : FilterPushdown.apply(rel);
+    Rel rewritten = new FaultCarrier(relations).rewrite(ready, key);
     return rewritten.equals(rel) ? rel : rewritten;
   }
 }

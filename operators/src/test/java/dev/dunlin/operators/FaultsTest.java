@@ -19,11 +19,13 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Rows.Failed;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -44,7 +46,7 @@ class FaultsTest {
       Rel plan = new RandomPlans(random, true, rankKinds).plan(random.nextInt(1, 4));
       Rows table = fewRows(random, 0);
       Rows view = fewRows(random, 6);
-      Rel carried = Faults.carry(plan, FaultsTest::isTable);
+      Rel carried = Faults.carry(plan, FaultsTest::relation);
       assertThat(carried.types()).as("seed %d", seed).isEqualTo(plan.types());
       Rows answer = run(carried, table, view);
       if (answer.hasErrors()) {
@@ -68,7 +70,7 @@ class FaultsTest {
           new RandomPlans(random, false, List.of(Rel.RankKind.values())).plan(random.nextInt(1, 5));
       Rows table = fewRows(random, 0);
       Rows view = fewRows(random, 0);
-      assertThat(run(Faults.carry(plan, FaultsTest::isTable), table, view).weights)
+      assertThat(run(Faults.carry(plan, FaultsTest::relation), table, view).weights)
           .as("seed %d", seed)
           .isEqualTo(new Reference(List.of(table, view)).run(plan).weights);
     }
@@ -82,7 +84,7 @@ class FaultsTest {
     Rel join = new Rel.Join(Rel.JoinKind.LEFT, filter, TABLE, List.of(key), Ops.TRUE);
     Rel groups = new Rel.Aggregate(join, List.of(column(join, 4)), List.of(Plans.countRows()));
     Rel plan = new Rel.Filter(groups, call(">", column(groups, 1), integer(2)));
-    assertThat(Faults.carry(plan, FaultsTest::isTable)).isSameAs(plan);
+    assertThat(Faults.carry(plan, FaultsTest::relation)).isSameAs(plan);
   }
 
   @Test
@@ -94,7 +96,7 @@ class FaultsTest {
             List.of(Plans.aggregate(AggregateCall.Kind.SUM, column(TABLE, 1), Type.BIGINT)));
     Expr ratio = call("/", integer(100), column(groups, 1));
     Rel plan =
-        Faults.carry(new Rel.Filter(groups, call(">", ratio, integer(10))), FaultsTest::isTable);
+        Faults.carry(new Rel.Filter(groups, call(">", ratio, integer(10))), FaultsTest::relation);
     Rows table =
         new Rows().add(row(7L, 2L, 0L), 1).add(row(8L, 50L, 0L), 1).add(row(42L, 0L, 0L), 1);
     assertThat(run(plan, table, new Rows()).weights)
@@ -113,7 +115,12 @@ class FaultsTest {
     Rel plan =
         new Rel.Filter(TABLE, call(">", call("/", integer(1), column(TABLE, 1)), integer(0)));
     Rows table = new Rows().add(row(42L, 0L, 5L), 1);
-    assertThat(run(Faults.carry(plan, FaultsTest::isTable, List.of(0)), table, new Rows()).weights)
+    assertThat(
+            run(
+                    Faults.carry(plan, FaultsTest::relation, Optional.of(List.of(0))),
+                    table,
+                    new Rows())
+                .weights)
         .isEqualTo(Map.of(row(42L, DIVISION, DIVISION), 1L));
   }
 
@@ -122,7 +129,7 @@ class FaultsTest {
     Rows view = new Rows().add(row(7L, 1L, 1L), 1).add(row(42L, DIVISION, 1L), 1);
     List<List<List<Batch>>> shards = List.of(List.of(List.of(), List.of(view.toBatch(TYPES))));
     Function<Rel, Batch> select =
-        rel -> Plans.answer(Plans.query(Faults.carry(rel, FaultsTest::isTable)), shards);
+        rel -> Plans.answer(Plans.query(Faults.carry(rel, FaultsTest::relation)), shards);
     Expr positive = call(">", column(VIEW, 1), integer(0));
     Rel other = new Rel.Filter(VIEW, call("and", positive, call("=", column(VIEW, 0), integer(7))));
     assertThat(select.apply(other).row(0)).containsExactly(7L, 1L, 1L);
@@ -148,7 +155,7 @@ class FaultsTest {
             .add(row(1L, 11L, 3L), 1)
             .add(row(1L, 12L, 2L), 1)
             .add(row(2L, 13L, 1L), 1);
-    assertThat(run(Faults.carry(top, FaultsTest::isTable), table, new Rows()).weights.keySet())
+    assertThat(run(Faults.carry(top, FaultsTest::relation), table, new Rows()).weights.keySet())
         .containsExactlyInAnyOrder(
             row(1L, 10L, 0L, DIVISION), row(1L, 11L, 3L, DIVISION), row(2L, 13L, 1L, 1L));
   }
@@ -163,12 +170,14 @@ class FaultsTest {
               List.of(Rel.JoinKind.values()).get(i % 5), plan, VIEW, List.of(key), Ops.TRUE);
     }
     List<Rel.Scan> scans = new ArrayList<>();
-    OneOff.run(Faults.carry(plan, FaultsTest::isTable), (scan, _) -> scans.add(scan));
+    OneOff.run(Faults.carry(plan, FaultsTest::relation), (scan, _) -> scans.add(scan));
     assertThat(scans).hasSize(21);
   }
 
-  private static boolean isTable(RelationId relation) {
-    return relation.number() == 0;
+  private static Relation relation(RelationId id) {
+    return id.number() == 0
+        ? new Relation.Table(id, "t", List.of(), List.of(), List.of())
+        : new Relation.View(id, "v", List.of(), Optional.empty(), 1, "", TABLE, List.of());
   }
 
   private static Rows run(Rel plan, Rows table, Rows view) {

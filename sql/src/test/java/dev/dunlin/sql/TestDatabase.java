@@ -59,7 +59,7 @@ final class TestDatabase {
     SplitQuery split =
         SplitQuery.of(
             new Query(
-                Faults.carry(plan, _ -> true),
+                Faults.carry(plan, id -> catalog.find(id).orElseThrow()),
                 query.fields(),
                 query.order(),
                 query.offset(),

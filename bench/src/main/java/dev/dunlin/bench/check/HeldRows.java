@@ -30,7 +30,7 @@ public final class HeldRows {
           case INSERT -> held.isEmpty() || keyPlaces.isEmpty();
           case REPLACE -> held.size() == 1;
           case DELETE -> held.contains(row);
-          case ERROR -> false;
+          case ERROR, CLEAR -> false;
         };
     if (!makesSense && nonsense == null) {
       nonsense =

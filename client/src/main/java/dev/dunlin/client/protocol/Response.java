@@ -155,6 +155,7 @@ public sealed interface Response {
             case REPLACE -> 'r';
             case DELETE -> 'd';
             case ERROR -> 'e';
+            case CLEAR -> 'c';
           });
     }
     BatchCodec.write(changes.rows(), out);
@@ -174,6 +175,7 @@ public sealed interface Response {
       case 'r' -> ChangeOp.REPLACE;
       case 'd' -> ChangeOp.DELETE;
       case 'e' -> ChangeOp.ERROR;
+      case 'c' -> ChangeOp.CLEAR;
       default -> throw new MalformedException("unknown kind of change");
     };
   }

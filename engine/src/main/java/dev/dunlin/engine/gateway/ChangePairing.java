@@ -73,20 +73,21 @@ final class ChangePairing {
     int[] first = Grouping.firstRows(keys.columns(), size);
     long[] removed = new long[size];
     long[] added = new long[size];
-    boolean[] hasKey = new boolean[size];
+    boolean[] standsAlone = new boolean[size];
     for (int row = 0; row < size; row++) {
-      // A subscriber sees a key in error as NULL, so it could not tell which row such an error
-      // replaces.
-      hasKey[row] = keys.worstMark(row) == Marks.VALUE || !Marks.isError(rows.worstMark(row));
-      if (hasKey[row]) {
+      // A subscriber sees a failed cell as NULL, so a NULL in the key names no row to replace.
+      standsAlone[row] =
+          Marks.isError(rows.worstMark(row))
+              && (key.isEmpty() || keys.worstMark(row) != Marks.VALUE);
+      if (!standsAlone[row]) {
         (weights[row] < 0 ? removed : added)[first[row]] += Math.abs(weights[row]);
       }
     }
     IntPredicate isPaired =
-        row -> hasKey[row] && removed[first[row]] == 1 && added[first[row]] == 1;
+        row -> !standsAlone[row] && removed[first[row]] == 1 && added[first[row]] == 1;
     for (int row = 0; row < size; row++) {
       if (weights[row] < 0 && !isPaired.test(row)) {
-        say(ChangeOp.DELETE, row);
+        say(standsAlone[row] ? ChangeOp.CLEAR : ChangeOp.DELETE, row);
       }
     }
     for (int row = 0; row < size; row++) {

@@ -14,6 +14,7 @@ import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rulebook;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.membership.Membership;
@@ -120,7 +121,8 @@ public final class Gateway implements Database {
                 new Answer(
                     version,
                     false,
-                    Reads.finish(Reads.split(query, version, _ -> true), List.of())));
+                    Reads.finish(
+                        Reads.split(query, version, CatalogVersion.EMPTY::require), List.of())));
       } else {
         desk.hub.execute(() -> reads.start(query, versionMin, latest, result));
       }

@@ -13,13 +13,14 @@ import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -152,7 +153,7 @@ final class Reads {
         || (stale && desk.nowMillis() - read.wantedAtMillis < FRESH_WAIT_MILLIS)) {
       return false;
     }
-    SplitQuery split = split(read.query, version, catalog::isTable);
+    SplitQuery split = split(read.query, version, catalog::require);
     asked.put(
         read,
         gathers.ask(
@@ -165,12 +166,12 @@ final class Reads {
     return true;
   }
 
-  static SplitQuery split(Query query, long version, Predicate<RelationId> isTable) {
+  static SplitQuery split(Query query, long version, Function<RelationId, Relation> relations) {
     UnaryOperator<Expr> withVersion =
         expr ->
             expr.mapLeaves(leaf ->
                 leaf instanceof Expr.ReadVersion ? new Expr.Literal(Type.BIGINT, version) : leaf);
-    Rel rows = Faults.carry(Rels.mapExpressions(query.rows(), withVersion), isTable);
+    Rel rows = Faults.carry(Rels.mapExpressions(query.rows(), withVersion), relations);
     return SplitQuery.of(
         new Query(
             rows,

@@ -15,7 +15,8 @@ import java.util.Optional;
 
 /** The catalog after some number of definitions. */
 public final class CatalogVersion implements Catalog {
-  static final CatalogVersion EMPTY = new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), 0);
+  public static final CatalogVersion EMPTY =
+      new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), 0);
 
   private record Entry(Relation relation, long firstVersion) {}
 
@@ -96,7 +97,7 @@ public final class CatalogVersion implements Catalog {
         view.key(),
         view.queryVersion(),
         view.sql(),
-        Faults.carry(view.query(), this::isTable, view.key().orElse(List.of())),
+        Faults.carry(view.query(), this::require, view.key()),
         view.plainViews());
   }
 

@@ -244,17 +244,14 @@ final class RandomHistory {
     script.add("SUBSCRIBE " + each.name());
     for (Moment moment : each.moments()) {
       for (List<Follower.Change> changes : each.follower().through(moment.version())) {
-        if (!each.replica().canPlace(changes)) {
-          count("replicas given up for a key in error");
-          script.subList(length, script.size()).clear();
-          return;
-        }
+
         script.add("-- " + changes);
         changes.forEach(each.replica()::apply);
       }
       assertThat(tidy(each.replica().rows()))
           .as("the replica after %d statements", moment.step())
           .isEqualTo(moment.rows());
+      assertThat(each.replica().errors()).isEmpty();
       count("equal replicas");
     }
     script.subList(length, script.size()).clear();

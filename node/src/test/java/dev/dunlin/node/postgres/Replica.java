@@ -8,61 +8,58 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The copy of a view that a subscriber builds. Each change must make sense against it. */
+/**
+ * The copy of a view that a subscriber builds, by the rules of docs/clients.md. Each change must
+ * make sense against it.
+ */
 final class Replica {
   private final Optional<List<Integer>> key;
-  private final List<List<String>> rows = new ArrayList<>();
-
-  /** Rows in error with a NULL in their key. Nothing replaces them. */
-  private final List<List<String>> keyless = new ArrayList<>();
+  private final List<List<String>> values = new ArrayList<>();
+  private final List<List<String>> keyedErrors = new ArrayList<>();
+  private final List<List<String>> loneErrors = new ArrayList<>();
 
   Replica(Optional<List<Integer>> key) {
     this.key = key;
   }
 
+  /** The rows that are not in error. */
   List<List<String>> rows() {
-    return Stream.concat(rows.stream(), keyless.stream()).toList();
+    return values;
   }
 
-  /**
-   * Whether one version's changes say which rows they are about. An {@code error} replaces the row
-   * with its key, if there is one. But rows in error may share a key.
-   */
-  boolean canPlace(List<Change> changes) {
-    List<List<String>> keys =
-        changes.stream()
-            .filter(change -> change.op().equals("error"))
-            .map(change -> keyOf(change.cells()))
-            .filter(cells -> !cells.contains(null))
-            .toList();
-    return key.isEmpty() || keys.stream().distinct().count() == keys.size();
+  List<List<String>> errors() {
+    return Stream.concat(keyedErrors.stream(), loneErrors.stream()).toList();
   }
 
   void apply(Change change) {
-    List<List<String>> sameKey = withKeyOf(change.cells());
-    switch (change.op()) {
-      case "delete" -> {
-        assertThat(keyless.remove(change.cells()) || rows.remove(change.cells()))
-            .as("%s was never sent", change)
-            .isTrue();
-        return;
-      }
-      case "insert" -> assertThat(sameKey).as("the key of %s", change).isEmpty();
-      case "replace" -> assertThat(sameKey).as("the key of %s", change).hasSize(1);
-      default -> {
-        assertThat(change.op()).isEqualTo("error");
-        if (keyOf(change.cells()).contains(null)) {
-          keyless.add(change.cells());
-          return;
-        }
-      }
-    }
-    sameKey.forEach(rows::remove);
-    rows.add(change.cells());
+    List<String> cells = change.cells();
+    boolean fits =
+        switch (change.op()) {
+          case "insert" -> !removeKey(cells) && values.add(cells);
+          case "replace" -> removeKey(cells) && values.add(cells);
+          case "delete" -> values.remove(cells) || keyedErrors.remove(cells);
+          case "clear" -> loneErrors.remove(cells);
+          case "error" -> {
+            if (key.isEmpty() || keyOf(cells).contains(null)) {
+              yield loneErrors.add(cells);
+            }
+            removeKey(cells);
+            yield keyedErrors.add(cells);
+          }
+          default -> false;
+        };
+    assertThat(fits)
+        .as(() ->
+            "%s fits a copy with key %s, rows %s and errors %s"
+                .formatted(change, key, values, errors()))
+        .isTrue();
   }
 
-  private List<List<String>> withKeyOf(List<String> cells) {
-    return rows.stream().filter(row -> key.isPresent() && keyOf(row).equals(keyOf(cells))).toList();
+  private boolean removeKey(List<String> cells) {
+    List<String> wanted = keyOf(cells);
+    return key.isPresent()
+        && (values.removeIf(row -> keyOf(row).equals(wanted))
+            || keyedErrors.removeIf(row -> keyOf(row).equals(wanted)));
   }
 
   private List<String> keyOf(List<String> cells) {

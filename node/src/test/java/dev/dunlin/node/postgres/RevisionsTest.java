@@ -165,14 +165,56 @@ class RevisionsTest {
   }
 
   @Test
-  void noPlaceCanBeReadWhileARowsPartitionIsUnknown() throws Exception {
+  void aRowWhosePartitionFailsIsInNone() throws Exception {
     run(writer, "INSERT INTO t VALUES (2, 1, 2)");
     view("SELECT id, rank() OVER (PARTITION BY 6 / x ORDER BY id) FROM t", "2|1");
     run(writer, "INSERT INTO t VALUES (1, 1, 0)");
     assertThat(changes()).isEqualTo("error null|null");
-    assertThat(stateOf(reader, "SELECT rank FROM v WHERE id = 2")).isEqualTo("22012");
-    step(
-        "UPDATE t SET x = 2 WHERE id = 1", "delete null|null, insert 1|1, replace 2|2", "1|1, 2|2");
+    assertThat(rows(reader, "SELECT rank FROM v WHERE id = 2")).containsExactly("1");
+    assertThat(stateOf(reader, "SELECT rank FROM v WHERE id = 1")).isEqualTo("22012");
+    assertThat(stateOf(reader, "SELECT id FROM v WHERE rank = 1")).isEqualTo("22012");
+    step("UPDATE t SET x = 2 WHERE id = 1", "clear null|null, insert 1|1, replace 2|2", "1|1, 2|2");
+  }
+
+  @Test
+  void aGroupWhoseKeyFailsIsNotTheGroupOfNulls() throws Exception {
+    run(writer, "INSERT INTO t VALUES (1, 1, 2), (2, NULL, NULL)");
+    view("SELECT 6 / x AS ratio, max(k) FROM t GROUP BY 1", "3|1, null|null");
+    run(writer, "INSERT INTO t VALUES (3, 1, 0)");
+    assertThat(changes()).isEqualTo("error null|null");
+    assertThat(rows(reader, "SELECT max FROM v WHERE ratio = 3")).containsExactly("1");
+    assertThat(stateOf(reader, "SELECT max FROM v WHERE ratio = 2")).isEqualTo("22012");
+    step("DELETE FROM t WHERE id = 3", "clear null|null", "3|1, null|null");
+    step("DELETE FROM t WHERE id = 2", "delete null|null", "3|1");
+  }
+
+  @Test
+  void anErrorInAViewWithNoKeyIsNotARowOfNulls() throws Exception {
+    run(writer, "INSERT INTO t VALUES (1)");
+    view("SELECT 6 / x FROM t", "null");
+    run(writer, "INSERT INTO t VALUES (2, 1, 0)");
+    assertThat(changes()).isEqualTo("error null");
+    step("UPDATE t SET x = 2 WHERE id = 2", "clear null, insert 3", "3, null");
+  }
+
+  @Test
+  void aKeyThatRestsOnAFailedConditionHasOneRow() throws Exception {
+    run(
+        writer,
+        "INSERT INTO u VALUES (1, 1, 5), (2, 1, 6), (3, 1, 7); INSERT INTO t VALUES (7, 1, 3)");
+    view("SELECT t.id, u.x FROM t JOIN u ON u.k = t.k AND u.id = 6 / t.x", "7|6");
+    run(writer, "UPDATE t SET x = 0");
+    assertThat(changes()).isEqualTo("error 7|null");
+    step("UPDATE t SET x = 2", "replace 7|7", "7|7");
+  }
+
+  @Test
+  void theFirstOfAPartitionIsOneErrorHoweverManyRowsCannotBeSorted() throws Exception {
+    run(writer, "INSERT INTO t VALUES (1, 1, 2)");
+    view("SELECT DISTINCT ON (k) k, x FROM t ORDER BY k, 6 / x", "1|2");
+    run(writer, "INSERT INTO t VALUES (2, 1, 0), (3, 1, 0)");
+    assertThat(changes()).endsWith("error 1|null").containsOnlyOnce("error");
+    step("DELETE FROM t WHERE x = 0", "replace 1|2", "1|2");
   }
 
   @Test

@@ -7,45 +7,61 @@ import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
  * The rewrite that {@code Faults.carry} describes, but for joins, which are in {@link JoinFaults}.
  */
 public final class FaultCarrier {
-  private final Predicate<RelationId> isTable;
+  private final Function<RelationId, Relation> relations;
 
-  public FaultCarrier(Predicate<RelationId> isTable) {
-    this.isTable = isTable;
+  /** Whether rows in doubt may break what the plan's key was proved from. */
+  private boolean keyMayRepeat;
+
+  /** For one plan. */
+  public FaultCarrier(Function<RelationId, Relation> relations) {
+    this.relations = relations;
   }
 
   /**
    * The plan with its doubts shown in its cells. The columns of {@code key} are spared if others
-   * can show them.
+   * can show them, and still tell the rows apart.
    */
-  public Rel rewrite(Rel rel, List<Integer> key) {
+  public Rel rewrite(Rel rel, Optional<List<Integer>> key) {
     Carried carried = carry(rel);
     int width = carried.width();
-    if (carried.rel().types().size() == width) {
+    boolean merges = keyMayRepeat && key.isPresent() && !carried.faults().isEmpty();
+    if (carried.rel().types().size() == width && !merges) {
       return carried.rel();
     }
     BitSet spared = new BitSet();
-    key.forEach(spared::set);
-    if (spared.isEmpty() || spared.cardinality() == width) {
-      spared = carried.groupKeys().cardinality() < width ? carried.groupKeys() : new BitSet();
+    key.orElse(List.of()).forEach(spared::set);
+    if (spared.cardinality() == width) {
+      spared.clear();
+    } else if (key.isEmpty() && carried.groupKeys().cardinality() < width) {
+      spared = carried.groupKeys();
     }
     List<Expr> all = carried.columns();
+    Rel rows = carried.rel();
+    List<Expr> doubts = all.subList(width, all.size());
+    if (merges) {
+      // The row that is left stands for all that had its key, so none of its own values may show.
+      doubts = carried.faultColumns();
+      rows = KeyedErrors.oneForEachKey(rows, key.orElseThrow(), ErrorExprs.any(doubts));
+    }
     List<Expr> columns = new ArrayList<>(all.subList(0, width));
     for (int at = spared.nextClearBit(0); at < width; at = spared.nextClearBit(at + 1)) {
-      columns.set(at, ErrorExprs.unless(all.get(at), all.subList(width, all.size())));
+      columns.set(at, ErrorExprs.unless(all.get(at), doubts));
     }
-    return new Rel.Project(carried.rel(), columns);
+    return new Rel.Project(rows, columns);
   }
 
   private Carried carry(Rel rel) {
@@ -53,13 +69,15 @@ public final class FaultCarrier {
       case Rel.Scan scan -> {
         // A view cannot say which of its errors put their row in doubt, so all of them do.
         int width = scan.types().size();
-        BitSet errors = ColumnPruning.range(isTable.test(scan.relation()) ? 0 : width);
+        BitSet errors =
+            ColumnPruning.range(
+                relations.apply(scan.relation()) instanceof Relation.Table ? 0 : width);
         yield new Carried(scan, width, errors, errors, new BitSet());
       }
       case Rel.Values values -> values(values);
-      case Rel.Filter filter -> filter(carry(filter.input()), filter.condition());
+      case Rel.Filter filter -> filter(candidates(filter), filter.condition());
       case Rel.Project project -> carry(project.input()).project(project.columns(), List.of());
-      case Rel.Join join -> JoinFaults.carry(join, carry(join.left()), carry(join.right()));
+      case Rel.Join join -> join(join, carry(join.left()), carry(join.right()));
       case Rel.Aggregate aggregate -> aggregate(carry(aggregate.input()), aggregate);
       case Rel.Rank rank when rank.kind() == Rel.RankKind.CAPPED -> cap(carry(rank.input()), rank);
       case Rel.Rank rank -> rank(carry(rank.input()), rank);
@@ -77,13 +95,28 @@ public final class FaultCarrier {
     return new Carried(values, values.types().size(), new BitSet(), fallible, new BitSet());
   }
 
-  private static Carried filter(Carried input, Expr condition) {
+  private Carried candidates(Rel.Filter filter) {
+    Carried input = carry(filter.input());
+    return filter.input() instanceof Rel.Scan scan
+            && relations.apply(scan.relation()) instanceof Relation.View view
+        ? input.withRel(
+            KeyedErrors.candidates(scan, view.key().orElse(List.of()), filter.condition()))
+        : input;
+  }
+
+  private Carried join(Rel.Join join, Carried left, Carried right) {
+    keyMayRepeat |= JoinFaults.equalityMayFail(join, left, right);
+    return JoinFaults.carry(join, left, right);
+  }
+
+  private Carried filter(Carried input, Expr condition) {
     List<Expr> safe = new ArrayList<>(Ops.conjuncts(condition));
     List<Expr> risky = input.risky(safe);
     if (risky.isEmpty()) {
       return input.withRel(new Rel.Filter(input.rel(), condition));
     }
     safe.removeAll(risky);
+    keyMayRepeat |= risky.stream().anyMatch(KeyedErrors::mayProveKey);
     Rel rows = FilterPushdown.filter(input.rel(), safe);
     // One AND, so that a false conjunct drops the row whatever the others are.
     Expr doubtful = Ops.and(risky);
@@ -139,7 +172,7 @@ public final class FaultCarrier {
         && !(call.type().kind() == Type.Kind.NUMERIC && call.type().precision() == Type.ANY);
   }
 
-  private static Carried rank(Carried input, Rel.Rank rank) {
+  private Carried rank(Carried input, Rel.Rank rank) {
     int width = input.width();
     List<Expr> partitionCauses = input.risky(rank.partition());
     List<Expr> causes = new ArrayList<>(partitionCauses);
@@ -148,6 +181,7 @@ public final class FaultCarrier {
       Rel ranked = Rels.map(rank, _ -> input.rel(), expr -> expr);
       return new Carried(ranked, width + 1, input.faults(), input.fallible(), input.groupKeys());
     }
+    keyMayRepeat |= rank.placeMax() == 1;
     // With the doubt as the first term, every place in a doubtful row's partition is an error.
     Carried rows = input.project(input.visibleColumns(), causes);
     List<SortKey> order = new ArrayList<>(rank.order());

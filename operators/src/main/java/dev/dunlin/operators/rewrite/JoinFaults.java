@@ -49,6 +49,14 @@ final class JoinFaults {
     return direct.project(columns, List.of());
   }
 
+  /** Whether one of the equalities that decide what matches may be an error. */
+  static boolean equalityMayFail(Rel.Join join, Carried left, Carried right) {
+    Carried pairs = joined(JoinKind.INNER, left, right, List.of(), Ops.TRUE);
+    return join.keys().stream().anyMatch(key -> left.risks(key.left()) || right.risks(key.right()))
+        || pairs.risky(Ops.conjuncts(widened(join.condition(), left))).stream()
+            .anyMatch(KeyedErrors::mayProveKey);
+  }
+
   /**
    * One side, with a last column that is true, or an error if its key is one. Padding makes it
    * NULL.

@@ -131,6 +131,7 @@ final class SubscriptionRows implements Rows {
             case REPLACE -> "replace";
             case DELETE -> "delete";
             case ERROR -> "error";
+            case CLEAR -> "clear";
           };
     }
     return labelled(changes, ops, changes.rows().slice(from, to));

@@ -111,7 +111,7 @@ public final class Transcript {
         switch (change.op()) {
           case INSERT -> sameKey.isEmpty();
           case REPLACE -> sameKey.isPresent() && !sameKey.get().equals(row);
-          case DELETE -> held.containsKey(row);
+          case DELETE, CLEAR -> held.containsKey(row);
           case ERROR -> row.values().contains(Row.ERROR);
         };
     Invariant.ONLY_SENT_ROWS_ARE_RETRACTED.require(
@@ -119,7 +119,7 @@ public final class Transcript {
         () ->
             "%s gave %s at version %s, and under that key the subscriber had %s"
                 .formatted(relation.name(), change, version, sameKey));
-    if (change.op() == ChangeOp.DELETE) {
+    if (change.op() == ChangeOp.DELETE || change.op() == ChangeOp.CLEAR) {
       held.computeIfPresent(row, (_, count) -> count == 1 ? null : count - 1);
     } else {
       sameKey.ifPresent(held::remove);
