@@ -133,11 +133,17 @@ public final class Casts {
         }
       }
     }
-    return new Expr.Call(Ops.CAST, List.of(value), target);
+    return Zoned.affects(value.type(), target)
+        ? Zoned.cast(value, target)
+        : new Expr.Call(Ops.CAST, List.of(value), target);
   }
 
   private static Expr convertLiteral(Expr.Literal literal, Type target) {
     Object cell = literal.cell();
+    if (cell != null && Zoned.affects(literal.type(), target)) {
+      return new Expr.Literal(
+          target, Conversions.inZone(literal.type(), target, cell, SessionZone.current()));
+    }
     return new Expr.Literal(
         target, cell == null ? null : Conversions.convert(literal.type(), target, cell));
   }

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.function.NumericTypes;
 import dev.dunlin.expr.function.Resolution;
+import dev.dunlin.expr.function.ZonedFunctions;
 import dev.dunlin.expr.kernel.Comparison;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Integers;
@@ -67,11 +68,16 @@ public final class Functions {
     if (NEGATIONS.containsKey(function)) {
       return call(Ops.NOT, List.of(call(NEGATIONS.get(function), arguments)));
     }
+    if (function.equals(ZonedFunctions.CAST)) {
+      // Only a cast knows the type of its result.
+      throw Resolution.undefined(name, Ops.types(arguments));
+    }
     if (UNSUPPORTED.contains(function)) {
       throw SqlException.notSupported(
           (Resolution.isOperator(function) ? "operator " : "function ") + function);
     }
-    Expr call = resolve(function, arguments);
+    Expr resolved = resolve(function, arguments);
+    Expr call = resolved instanceof Expr.Call made ? Zoned.call(made) : resolved;
     return call instanceof Expr.Call made ? Constants.fold(made) : call;
   }
 
@@ -154,13 +160,20 @@ public final class Functions {
   private static Expr nullIf(List<Expr> sides) {
     Type base = Operands.comparedAs(Ops.EQUAL, sides);
     Expr value = typed(sides.getFirst(), base);
+    Expr other = typed(sides.getLast(), base);
+    if (Zoned.affects(value.type(), other.type())) {
+      // NULLIF compares its sides when it runs, where there is no session.
+      return choice(
+          List.of(
+              call(Ops.EQUAL, List.of(value, other)), new Expr.Literal(value.type(), null), value));
+    }
     if (Types.isText(base)) {
       value = Casts.implicit(value, Type.TEXT);
     } else if (Types.isExact(value.type()) && !Integers.isInteger(base)) {
       value =
           Floats.isFloat(base) ? Casts.implicit(value, Type.DOUBLE) : NumericTypes.operand(value);
     }
-    return firstOf(Ops.NULLIF, List.of(value, typed(sides.getLast(), base)));
+    return firstOf(Ops.NULLIF, List.of(value, other));
   }
 
   /** Text joins with a value of any type, which is cast to text for it. */

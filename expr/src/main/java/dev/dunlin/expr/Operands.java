@@ -97,7 +97,7 @@ final class Operands {
           type.kind() == other.kind()
               && type.heldAsLong() == other.heldAsLong()
               && type.scale() == other.scale();
-      default -> Conversions.keepsCells(type, other);
+      default -> Conversions.keepsCells(type, other) && !Zoned.affects(type, other);
     };
   }
 }

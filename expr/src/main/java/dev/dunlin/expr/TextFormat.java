@@ -16,11 +16,15 @@ import dev.dunlin.expr.value.IntervalParser;
 import dev.dunlin.expr.value.IntervalText;
 import dev.dunlin.expr.value.JsonText;
 import dev.dunlin.expr.value.Texts;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
-/** PostgreSQL's text form of each type, with ISO dates and the time zone UTC. */
+/**
+ * PostgreSQL's text form of each type, with ISO dates. The time zone is UTC unless one is given.
+ */
 public final class TextFormat {
   private static final Pattern UUID_DIGITS =
       Pattern.compile("\\p{XDigit}{4}(?:-?\\p{XDigit}{4}){7}");
@@ -29,6 +33,10 @@ public final class TextFormat {
 
   /** The cell that some text stands for, within the type's precision, scale and length. */
   public static Object parse(Type type, String text) {
+    return parse(type, text, ZoneOffset.UTC);
+  }
+
+  public static Object parse(Type type, String text, ZoneId zone) {
     return switch (type.kind()) {
       case BOOLEAN -> parseBoolean(text);
       case SMALLINT, INTEGER, BIGINT -> Integers.parse(type, text);
@@ -36,19 +44,23 @@ public final class TextFormat {
       case REAL, DOUBLE -> Floats.cell(type, FloatText.parse(type, text));
       case TEXT, VARCHAR, UNKNOWN -> parseText(type, text);
       case UUID -> parseUuid(text);
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, zone);
       case INTERVAL -> IntervalParser.parse(text);
       case JSONB -> JsonText.normalise(text);
     };
   }
 
   public static String format(Type type, Object cell) {
+    return format(type, cell, ZoneOffset.UTC);
+  }
+
+  public static String format(Type type, Object cell, ZoneId zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Long) cell == 0 ? "f" : "t";
       case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, UNKNOWN, UUID, JSONB -> cell.toString();
       case NUMERIC -> Decimals.value(type, cell).toPlainString();
       case REAL, DOUBLE -> FloatText.format(type, Floats.value((Long) cell));
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type, (Long) cell);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type, (Long) cell, zone);
       case INTERVAL -> IntervalText.format((Interval) cell);
     };
   }

@@ -3,6 +3,8 @@ package dev.dunlin.sql;
 import dev.dunlin.core.Field;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,11 @@ public interface BindContext {
   }
 
   Catalog catalog();
+
+  /** The session's time zone. */
+  default ZoneId zone() {
+    return ZoneOffset.UTC;
+  }
 
   /**
    * The value of each parameter, from {@code $1} on, of the type that {@link Binder#describe} gave

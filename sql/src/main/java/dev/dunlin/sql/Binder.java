@@ -2,6 +2,7 @@ package dev.dunlin.sql;
 
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -9,8 +10,10 @@ import dev.dunlin.sql.grammar.SqlParser.CopyContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateViewContext;
 import dev.dunlin.sql.grammar.SqlParser.DeclareContext;
 import dev.dunlin.sql.grammar.SqlParser.DefinitionContext;
+import dev.dunlin.sql.grammar.SqlParser.ExecuteContext;
 import dev.dunlin.sql.grammar.SqlParser.ExplainContext;
 import dev.dunlin.sql.grammar.SqlParser.ExplainOptionContext;
+import dev.dunlin.sql.grammar.SqlParser.PrepareContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.grammar.SqlParser.SubscribeContext;
@@ -28,8 +31,7 @@ public final class Binder {
 
   /** A statement that is ready to run, with the context's parameters in place. */
   public static Statement bind(ParsedStatement statement, BindContext context) {
-    return bind(
-        statement.tree(), new Binding(context, Parameters.withValues(context.parameters())));
+    return bind(statement, context, Parameters.withValues(context.parameters()));
   }
 
   /**
@@ -40,7 +42,7 @@ public final class Binder {
   public static Description describe(
       ParsedStatement statement, BindContext context, List<Type> declared) {
     Parameters parameters = Parameters.toInfer(declared, statement.parameterCount());
-    Statement described = bind(statement.tree(), new Binding(context, parameters));
+    Statement described = bind(statement, context, parameters);
     return new Description(parameters.types(), described);
   }
 
@@ -52,6 +54,12 @@ public final class Binder {
    */
   public record Description(List<Type> parameters, Statement statement) {}
 
+  private static Statement bind(
+      ParsedStatement statement, BindContext context, Parameters parameters) {
+    return SessionZone.within(
+        context.zone(), () -> bind(statement.tree(), new Binding(context, parameters)));
+  }
+
   private static Statement bind(StatementContext node, Binding binding) {
     return switch (node.getChild(0)) {
       case QueryContext query -> Sources.select(query, binding);
@@ -62,6 +70,8 @@ public final class Binder {
       case CopyContext copy -> Copies.bind(copy, binding);
       case DeclareContext declare -> Sources.declare(declare, binding);
       case ExplainContext explain -> explain(explain, binding);
+      case PrepareContext prepare -> SessionStatements.prepare(prepare);
+      case ExecuteContext execute -> SessionStatements.execute(execute, binding);
       default -> SessionStatements.bind(node.session());
     };
   }

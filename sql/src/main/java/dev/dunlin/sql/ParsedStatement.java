@@ -10,7 +10,10 @@ import dev.dunlin.sql.syntax.UnsupportedStatements;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.antlr.v4.runtime.tree.Trees;
 
 /**
  * One statement whose syntax is right. It is immutable, and may be bound any number of times.
@@ -24,13 +27,9 @@ public final class ParsedStatement {
   /** The last token is the semicolon or EOF. */
   ParsedStatement(List<Token> tokens) {
     text = Tokens.text(tokens.getFirst(), tokens.get(tokens.size() - 2));
-    int highest = 0;
-    for (Token token : tokens) {
-      if (token.getType() == SqlLexer.PARAMETER) {
-        highest = Math.max(highest, Tokens.parameterNumber(token));
-      }
-    }
-    parameterCount = highest;
+    // The parameters in a PREPARE belong to the statement inside it.
+    parameterCount =
+        tokens.getFirst().getType() == SqlLexer.PREPARE ? 0 : highestParameter(tokens.stream());
     Optional<String> unsupported = UnsupportedStatements.name(tokens);
     if (unsupported.isPresent()) {
       // Refused only when it is bound, so that the statements before it run.
@@ -43,6 +42,24 @@ public final class ParsedStatement {
       StatementContext parsed = StatementParser.parse(tokens);
       tree = () -> parsed;
     }
+  }
+
+  /** The statement inside a PREPARE. */
+  ParsedStatement(StatementContext inner) {
+    text = Tokens.text(inner.getStart(), inner.getStop());
+    parameterCount =
+        highestParameter(
+            Trees.findAllTokenNodes(inner, SqlLexer.PARAMETER).stream()
+                .map(node -> ((TerminalNode) node).getSymbol()));
+    tree = () -> inner;
+  }
+
+  private static int highestParameter(Stream<Token> tokens) {
+    return tokens
+        .filter(token -> token.getType() == SqlLexer.PARAMETER)
+        .mapToInt(Tokens::parameterNumber)
+        .max()
+        .orElse(0);
   }
 
   /** The statement as it was written, without its semicolon. */

@@ -1,19 +1,30 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.expr.Expr;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.BeginContext;
 import dev.dunlin.sql.grammar.SqlParser.EndContext;
+import dev.dunlin.sql.grammar.SqlParser.ExecuteContext;
+import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.grammar.SqlParser.FetchContext;
+import dev.dunlin.sql.grammar.SqlParser.PrepareContext;
 import dev.dunlin.sql.grammar.SqlParser.ReleaseContext;
 import dev.dunlin.sql.grammar.SqlParser.SessionContext;
 import dev.dunlin.sql.grammar.SqlParser.SetContext;
 import dev.dunlin.sql.grammar.SqlParser.SetTransactionContext;
 import dev.dunlin.sql.grammar.SqlParser.ShowOrResetContext;
+import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.grammar.SqlParser.TransactionModeContext;
 import dev.dunlin.sql.grammar.SqlParser.TransactionModesContext;
+import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.ExpressionBinder;
+import dev.dunlin.sql.query.Scope;
+import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
+import dev.dunlin.sql.syntax.TypeNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -50,6 +61,31 @@ final class SessionStatements {
             default -> throw Errors.unexpected(node.getStop());
           };
     };
+  }
+
+  static Statement prepare(PrepareContext node) {
+    StatementContext inner = node.statement();
+    if (inner.query() == null && inner.write() == null) {
+      throw Errors.unexpected(inner.getStart());
+    }
+    return new Statement.Prepare(
+        Names.of(node.identifier()),
+        node.type().stream().map(TypeNames::of).toList(),
+        new ParsedStatement(inner));
+  }
+
+  static Statement execute(ExecuteContext node, Binding binding) {
+    ExpressionBinder binder = new ExpressionBinder(binding, Scope.EMPTY, "EXECUTE parameters");
+    List<Expr.Literal> arguments = new ArrayList<>();
+    for (ExpressionContext argument :
+        node.row() == null ? List.<ExpressionContext>of() : node.row().expression()) {
+      Expr value = binder.bind(argument);
+      if (!Symbols.isConstant(value)) {
+        throw Errors.unsupported(argument, "a subquery in EXECUTE");
+      }
+      arguments.add(binding.evaluate(value).orElse(new Expr.Literal(value.type(), null)));
+    }
+    return new Statement.Execute(Names.of(node.identifier()), arguments);
   }
 
   private static Statement set(SetContext node) {

@@ -136,6 +136,12 @@ public sealed interface Statement {
   /** CLOSE. No name means ALL. */
   record Close(Optional<String> cursor) implements Statement {}
 
+  /** PREPARE, with the types of its first parameters. */
+  record Prepare(String name, List<Type> types, ParsedStatement statement) implements Statement {}
+
+  /** EXECUTE. An argument may be of type UNKNOWN, or of another than its parameter has. */
+  record Execute(String name, List<Expr.Literal> arguments) implements Statement {}
+
   /** DEALLOCATE. No name means ALL. */
   record Deallocate(Optional<String> name) implements Statement {}
 

@@ -25,6 +25,7 @@ public final class FunctionTable {
     TextFunctions.addTo(table);
     PatternFunctions.addTo(table);
     TimeFunctions.addTo(table);
+    ZonedFunctions.addTo(table);
     JsonFunctions.addTo(table);
     return table;
   }

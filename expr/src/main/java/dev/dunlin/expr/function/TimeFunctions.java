@@ -162,7 +162,7 @@ final class TimeFunctions {
     table.define("date_part", TEXT, type).returns(DOUBLE, row -> field.apply(row).doubleValue());
   }
 
-  private static Type fieldType(List<Expr> arguments) {
+  static Type fieldType(List<Expr> arguments) {
     DateField field = constantField(arguments);
     return field == null ? Type.NUMERIC : Extraction.type(field, arguments.get(1).type());
   }

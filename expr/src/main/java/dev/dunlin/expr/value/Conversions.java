@@ -6,6 +6,7 @@ import dev.dunlin.expr.TextFormat;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.ZoneId;
 
 /** Converts one cell to another type. */
 public final class Conversions {
@@ -94,6 +95,19 @@ public final class Conversions {
     } catch (ArithmeticException _) {
       throw Errors.outOfRange(to);
     }
+  }
+
+  /** As {@link #convert}, where one of the types is TIMESTAMPTZ, by the clocks of a zone. */
+  public static Object inZone(Type from, Type to, Object cell, ZoneId zone) {
+    if (cell instanceof String text) {
+      return TextFormat.parse(to, text, zone);
+    }
+    if (Types.isText(to)) {
+      return Texts.fit(to, TextFormat.format(from, cell, zone));
+    }
+    return to.kind() == Type.Kind.TIMESTAMPTZ
+        ? Zones.toInstant(zone, (Long) convert(from, Type.TIMESTAMP, cell))
+        : convert(Type.TIMESTAMP, to, Zones.toLocal(zone, (Long) cell));
   }
 
   private static Object fromInteger(Type to, long value) {

@@ -29,11 +29,12 @@ public final class DateTimeParser {
     this.text = text;
   }
 
-  public static long parse(Type type, String text) {
-    return new DateTimeParser(type, text).read();
+  /** A timestamptz that names no zone is in {@code assumed}. */
+  public static long parse(Type type, String text, ZoneId assumed) {
+    return new DateTimeParser(type, text).read(assumed);
   }
 
-  private long read() {
+  private long read(ZoneId assumed) {
     skipSpace();
     if (!Texts.isDigit(peek())) {
       return readSpecial();
@@ -53,9 +54,9 @@ public final class DateTimeParser {
         return date;
       }
       long local = Timestamps.checked(Timestamps.ofDate(date) + time);
-      return zone == null || type.kind() == Type.Kind.TIMESTAMP
+      return type.kind() == Type.Kind.TIMESTAMP
           ? local
-          : Zones.toInstant(zone, local);
+          : Zones.toInstant(zone == null ? assumed : zone, local);
     } catch (SqlException | ArithmeticException _) {
       throw outOfRange();
     }

@@ -2,12 +2,15 @@ package dev.dunlin.expr.value;
 
 import dev.dunlin.core.Type;
 import java.time.LocalDate;
+import java.time.ZoneId;
 
-/** Writes dates and timestamps in PostgreSQL's ISO style, in UTC. */
+/** Writes dates and timestamps in PostgreSQL's ISO style. */
 public final class DateTimeText {
   private DateTimeText() {}
 
-  public static String format(Type type, long cell) {
+  public static String format(Type type, long value, ZoneId zone) {
+    long offset = type.kind() == Type.Kind.TIMESTAMPTZ ? Zones.offsetAt(zone, value) : 0;
+    long cell = value + offset;
     boolean timed = type.kind() != Type.Kind.DATE;
     LocalDate date = LocalDate.ofEpochDay(timed ? Timestamps.date(cell) : cell);
     int year = date.getYear();
@@ -19,7 +22,12 @@ public final class DateTimeText {
       appendClock(out.append(' '), Timestamps.timeOfDay(cell));
     }
     if (type.kind() == Type.Kind.TIMESTAMPTZ) {
-      out.append("+00");
+      appendClock(out.append(offset < 0 ? '-' : '+'), offset);
+      for (long unit = Timestamps.MINUTE;
+          unit <= Timestamps.HOUR && offset % unit == 0;
+          unit *= 60) {
+        out.setLength(out.length() - ":00".length());
+      }
     }
     return (year > 0 ? out : out.append(" BC")).toString();
   }

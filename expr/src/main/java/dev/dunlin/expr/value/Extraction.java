@@ -4,6 +4,7 @@ import dev.dunlin.core.Interval;
 import dev.dunlin.core.Type;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.temporal.IsoFields;
 
 /** {@code extract} and {@code date_part}. */
@@ -43,6 +44,20 @@ public final class Extraction {
       case EPOCH -> BigDecimal.valueOf(micros, 6);
       case ZONE_OFFSET -> BigDecimal.ZERO;
       default -> BigDecimal.valueOf(ofDay(field, Timestamps.date(micros)));
+    };
+  }
+
+  /** A field of an instant, by the clocks of a zone. */
+  public static BigDecimal inZone(String name, long micros, ZoneId zone) {
+    long local = Zones.toLocal(zone, micros);
+    long offset = local - micros;
+    return switch (Texts.lower(name)) {
+      case "timezone" -> BigDecimal.valueOf(offset / Timestamps.SECOND);
+      case "timezone_hour" -> BigDecimal.valueOf(offset / Timestamps.HOUR);
+      case "timezone_minute" -> BigDecimal.valueOf(offset % Timestamps.HOUR / Timestamps.MINUTE);
+      default ->
+          ofTimestamp(
+              name, DateField.find(name) == DateField.EPOCH ? micros : local, Type.TIMESTAMPTZ);
     };
   }
 

@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,13 @@ public final class Zones {
 
   /** As POSIX has it, the hours in such a name count westward. */
   private static final Pattern POSIX =
-      Pattern.compile("(?:[a-z]{3,})?([+-]?)(\\d{1,2})(?::([0-5]\\d))?");
+      Pattern.compile("(?:[a-z]{3,}|<[-+:\\w]+>)?([+-]?)(\\d{1,2})(?::([0-5]\\d))?");
 
   private static final int OFFSET_HOURS_MAX = 15;
+
+  /** Before a zone's name, this means the zone even if an abbreviation is spelt the same. */
+  private static final String REGION_PREFIX = "posix/";
+
   private static final Map<String, String> IDS = ids();
 
   private Zones() {}
@@ -35,6 +40,22 @@ public final class Zones {
       throw unknown(name);
     }
     return zone;
+  }
+
+  /** A zone as {@code SET TIME ZONE} reads it, where CET, for one, has summer time. */
+  public static Optional<ZoneId> ofSession(String name) {
+    return Optional.ofNullable(find(REGION_PREFIX + name))
+        .or(() -> Optional.ofNullable(find(name)));
+  }
+
+  /** A name that {@link #named} takes for this zone. */
+  public static String name(ZoneId zone) {
+    if (zone instanceof ZoneOffset east) {
+      return east.getTotalSeconds() == 0
+          ? "UTC"
+          : "UTC" + ZoneOffset.ofTotalSeconds(-east.getTotalSeconds());
+    }
+    return zone.equals(find(zone.getId())) ? zone.getId() : REGION_PREFIX + zone.getId();
   }
 
   static SqlException unknown(String name) {
@@ -70,9 +91,27 @@ public final class Zones {
 
   /** What the zone's clocks show at an instant. */
   public static long toLocal(ZoneId zone, long micros) {
+    return Timestamps.checked(micros + offsetAt(zone, micros));
+  }
+
+  /** The microseconds by which the zone's clocks are ahead of UTC at an instant. */
+  static long offsetAt(ZoneId zone, long micros) {
     Instant instant = Instant.ofEpochSecond(Math.floorDiv(micros, Timestamps.SECOND));
-    return Timestamps.checked(
-        micros + zone.getRules().getOffset(instant).getTotalSeconds() * Timestamps.SECOND);
+    return zone.getRules().getOffset(instant).getTotalSeconds() * Timestamps.SECOND;
+  }
+
+  /** Adds the months and then the days by the zone's calendar, and the rest as time that passes. */
+  public static long add(ZoneId zone, long micros, Interval span) {
+    long moved = micros;
+    if (span.months() != 0) {
+      moved =
+          toInstant(zone, Timestamps.add(toLocal(zone, moved), new Interval(span.months(), 0, 0)));
+    }
+    if (span.days() != 0) {
+      moved =
+          toInstant(zone, Timestamps.add(toLocal(zone, moved), new Interval(0, span.days(), 0)));
+    }
+    return Timestamps.checked(Math.addExact(moved, span.micros()));
   }
 
   /** When the zone's clocks show a time. If they skip it or repeat it, the later reading wins. */
@@ -89,7 +128,10 @@ public final class Zones {
 
   private static Map<String, String> ids() {
     Map<String, String> ids = new HashMap<>();
-    ZoneId.getAvailableZoneIds().forEach(id -> ids.put(Texts.lower(id), id));
+    for (String id : ZoneId.getAvailableZoneIds()) {
+      ids.put(Texts.lower(id), id);
+      ids.put(REGION_PREFIX + Texts.lower(id), id);
+    }
     String[] words = ABBREVIATIONS.split(" ", -1);
     for (int i = 0; i < words.length; i += 2) {
       ids.put(words[i], ZoneOffset.ofHours(Integer.parseInt(words[i + 1])).getId());

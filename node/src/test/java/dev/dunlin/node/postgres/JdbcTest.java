@@ -96,11 +96,11 @@ class JdbcTest {
   }
 
   @Test
-  void aClientInAnotherZoneIsWarnedAndReadsWhatItWrote() throws Exception {
+  void aClientInAnotherZoneReadsWhatItWrote() throws Exception {
     TimeZone usual = TimeZone.getDefault();
     TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
     try (Connection db = CLUSTER.connect(0)) {
-      assertThat(db.getWarnings().getMessage()).contains("UTC, not America/New_York");
+      assertThat(rows(db, "SHOW TIME ZONE")).containsExactly("America/New_York");
       run(
           db,
           "CREATE TABLE zoned (id INT PRIMARY KEY, wall TIMESTAMP, moment TIMESTAMPTZ, day DATE)");
@@ -111,14 +111,14 @@ class JdbcTest {
       insert.setDate(3, java.sql.Date.valueOf("2027-01-04"));
       insert.execute();
       assertThat(rows(db, "SELECT wall, moment, day FROM zoned"))
-          .containsExactly("2027-01-04 22:00:00|2027-01-05 03:00:00+00|2027-01-04");
+          .containsExactly("2027-01-04 22:00:00|2027-01-04 22:00:00-05|2027-01-04");
       ResultSet row = db.createStatement().executeQuery("SELECT wall, moment FROM zoned");
       row.next();
       assertThat(List.of(row.getTimestamp(1), row.getTimestamp(2))).containsExactly(time, time);
 
       PreparedStatement find = db.prepareStatement("SELECT id FROM zoned WHERE moment = ?");
       find.setObject(1, LocalDateTime.parse("2027-01-05T03:00"));
-      assertThat(error(find::execute).getSQLState()).isEqualTo("0A000");
+      assertThat(rows(find.executeQuery())).isEmpty();
       run(db, "SET TIME ZONE 'UTC'");
       assertThat(rows(find.executeQuery())).containsExactly("1");
     } finally {

@@ -161,7 +161,7 @@ class StatementsTest {
   void settingsThatWouldNotBeHonouredAreRefused() throws Exception {
     try (Connection db = CLUSTER.connect(0, "&options=-c%20read_mode=latest")) {
       assertThat(rows(db, "SHOW read_mode")).containsExactly("latest");
-      assertThat(stateOf(db, "SET TIME ZONE 'Asia/Tokyo'")).isEqualTo("0A000");
+      assertThat(stateOf(db, "SET TIME ZONE 'Asia/Atlantis'")).isEqualTo("22023");
       assertThat(stateOf(db, "SET client_encoding = 'LATIN1'")).isEqualTo("0A000");
       assertThat(stateOf(db, "BEGIN ISOLATION LEVEL SERIALIZABLE")).isEqualTo("0A000");
       assertThat(stateOf(db, "SET read_mode = 'soon'")).isEqualTo("22023");
@@ -190,6 +190,23 @@ class StatementsTest {
       run(db, "MOVE 1 FROM held");
       assertThat(rows(db, "FETCH ALL FROM held")).containsExactly("4", "5");
       assertThat(stateOf(db, "FETCH brief")).isEqualTo("34000");
+    }
+  }
+
+  @Test
+  void prepareAndExecuteShareTheProtocolsStatements() throws Exception {
+    try (Connection db = CLUSTER.connect(0, "&preferQueryMode=simple")) {
+      run(db, "CREATE TABLE prices (id INT PRIMARY KEY, price NUMERIC(6, 2))");
+      run(db, "PREPARE put AS INSERT INTO prices VALUES ($1, $2)");
+      run(db, "PREPARE above (numeric) AS SELECT * FROM prices WHERE price > $1 LIMIT $2");
+      assertThat(run(db, "EXECUTE put (1 + 1, '3.456')")).isEqualTo(1);
+      assertThat(rows(db, "EXECUTE above (3, 10)")).containsExactly("2|3.46");
+      assertThat(stateOf(db, "EXECUTE above (3)")).isEqualTo("42601");
+      assertThat(stateOf(db, "EXECUTE above (true, 1)")).isEqualTo("42804");
+      assertThat(stateOf(db, "PREPARE put AS SELECT 1")).isEqualTo("42P05");
+      assertThat(stateOf(db, "PREPARE bad AS SELECT nope")).isEqualTo("42703");
+      run(db, "DEALLOCATE put");
+      assertThat(stateOf(db, "EXECUTE put (1, 1)")).isEqualTo("26000");
     }
   }
 }

@@ -16,6 +16,7 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class CopyLoader {
   private final Relation.Table table;
   private final List<Field> columns;
   private final CopyOptions options;
+  private final ZoneId zone;
   private final Projection toTableRow;
   private final RawRow row = new RawRow();
 
@@ -45,7 +47,8 @@ public final class CopyLoader {
   /** The memory in objects that has not been taken from the share yet. */
   private long objectBytes;
 
-  public CopyLoader(Statement.CopyIn copy) {
+  public CopyLoader(Statement.CopyIn copy, ZoneId zone) {
+    this.zone = zone;
     table = copy.table();
     columns = copy.columns().stream().map(table.fields()::get).toList();
     options = CopyOptions.of(copy.options(), columns, true);
@@ -148,7 +151,7 @@ public final class CopyLoader {
         return BinaryFormat.parse(type, row.bytes(column));
       }
       text = row.text(column);
-      return type.heldAsLong() ? TextFormat.parse(type, text) : sharedValue(column, text);
+      return type.heldAsLong() ? TextFormat.parse(type, text, zone) : sharedValue(column, text);
     } catch (SqlException error) {
       throw error.withContext(
           place(line, column) + (text == null ? "" : ": \"" + shorten(text) + "\""));

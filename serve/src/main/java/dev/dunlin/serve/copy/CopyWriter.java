@@ -7,6 +7,7 @@ import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.sql.Statement;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +19,15 @@ public final class CopyWriter {
   private final Backend backend;
   private final List<Field> columns;
   private final CopyOptions options;
+  private final ZoneId zone;
   private final StringBuilder line = new StringBuilder();
 
   /** The binary header until it is sent. Drivers expect it in the message of the first row. */
   private byte[] prefix = NOTHING;
 
-  public CopyWriter(Backend backend, List<Field> columns, List<Statement.CopyOption> options) {
+  public CopyWriter(
+      Backend backend, List<Field> columns, List<Statement.CopyOption> options, ZoneId zone) {
+    this.zone = zone;
     this.backend = backend;
     this.columns = columns;
     this.options = CopyOptions.of(options, columns, false);
@@ -51,7 +55,7 @@ public final class CopyWriter {
     }
     for (int c = 0; c < columns.size(); c++) {
       Object cell = rows.column(c).cell(row);
-      String text = cell == null ? null : TextFormat.format(columns.get(c).type(), cell);
+      String text = cell == null ? null : TextFormat.format(columns.get(c).type(), cell, zone);
       addField(c, text, options.forceQuote().get(c));
     }
     endLine();

@@ -113,7 +113,7 @@ final class ExtendedQuery {
     return kind == 'S';
   }
 
-  private static List<Expr.Literal> readParameters(Message message, List<Type> types) {
+  private List<Expr.Literal> readParameters(Message message, List<Type> types) {
     Formats formats = Formats.read(message);
     int count = message.readShort();
     formats.checkCount(count, "parameters");
@@ -136,9 +136,9 @@ final class ExtendedQuery {
     return values;
   }
 
-  private static Object parse(Type type, byte[] value, boolean binary) {
+  private Object parse(Type type, byte[] value, boolean binary) {
     return binary
         ? BinaryFormat.parse(type, value)
-        : TextFormat.parse(type, Utf8.decode(value, 0, value.length));
+        : TextFormat.parse(type, Utf8.decode(value, 0, value.length), session.zone());
   }
 }

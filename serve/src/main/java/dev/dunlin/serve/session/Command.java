@@ -33,10 +33,8 @@ public sealed interface Command {
   record Parsed(ParsedStatement parsed) implements Command {
     @Override
     public Prepared prepare(Session session, List<Type> declared) {
-      Function<List<Type>, Binder.Description> describe =
-          types -> checked(session, List.of(), context -> Binder.describe(parsed, context, types));
-      Binder.Description description = describe.apply(declared);
-      session.zoneGuard().check(declared, describe);
+      Binder.Description description =
+          checked(session, List.of(), context -> Binder.describe(parsed, context, declared));
       Statement statement = description.statement();
       return new Prepared(this, description.parameters(), () -> session.runner().fields(statement));
     }

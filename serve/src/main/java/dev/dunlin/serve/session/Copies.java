@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record Copies(Session session, Frontend frontend, CopyMemory memory, Writes writes) {
   Result copyIn(Statement.CopyIn copy) throws IOException {
     session.transaction().checkWritable("COPY FROM");
-    CopyLoader loader = new CopyLoader(copy);
+    CopyLoader loader = new CopyLoader(copy, session.zone());
     session.backend().copyInResponse(loader.isBinary(), copy.columns().size());
     session.backend().flush();
     try (CopyMemory.Share share = memory.open()) {
@@ -57,7 +57,11 @@ record Copies(Session session, Frontend frontend, CopyMemory memory, Writes writ
 
   Result copyOut(Statement.CopyOut copy, Reads reads) throws IOException {
     CopyWriter writer =
-        new CopyWriter(session.backend(), copy.source().fields().orElseThrow(), copy.options());
+        new CopyWriter(
+            session.backend(),
+            copy.source().fields().orElseThrow(),
+            copy.options(),
+            session.zone());
     Result result = new Result(reads.open(copy.source()).rows(), "COPY", true);
     try {
       writer.begin();

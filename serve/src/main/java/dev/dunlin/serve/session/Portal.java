@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -104,9 +105,10 @@ public final class Portal {
     if (fields.isPresent()) {
       session.saveHeld();
     }
+    ZoneId zone = session.zone();
     List<Field> columns = fields.orElse(List.of());
     if (!running.drain(
-        session, countMax, (rows, row) -> backend.dataRow(columns, formats, rows, row))) {
+        session, countMax, (rows, row) -> backend.dataRow(columns, formats, zone, rows, row))) {
       backend.signal(Backend.Signal.PORTAL_SUSPENDED);
     } else if (running.tag().isEmpty()) {
       backend.signal(Backend.Signal.EMPTY_QUERY);

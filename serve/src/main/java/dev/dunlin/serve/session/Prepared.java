@@ -4,10 +4,17 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.SessionZone;
+import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.sql.Statement;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A prepared statement. It is bound afresh for each run, so it follows changes to the catalog.
@@ -21,6 +28,30 @@ public record Prepared(
     if (!oids(fields.get()).equals(oids(portal.fields()))) {
       throw new SqlException(SqlState.NOT_SUPPORTED, "cached plan must not change result type");
     }
+  }
+
+  /** Runs it for the statement EXECUTE. */
+  Result execute(Session session, Statement.Execute execute) throws IOException {
+    if (execute.arguments().size() != parameters.size()) {
+      throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "wrong number of parameters for prepared statement \"" + execute.name() + "\"")
+          .withDetail(
+              "Expected %d parameters but got %d."
+                  .formatted(parameters.size(), execute.arguments().size()));
+    }
+    List<Expr.Literal> values =
+        SessionZone.within(
+            session.zone(),
+            () ->
+                IntStream.range(0, parameters.size())
+                    .mapToObj(place ->
+                        (Expr.Literal)
+                            Casts.assign(execute.arguments().get(place), parameters.get(place)))
+                    .toList());
+    Portal portal = command.bind(session, values, Formats.TEXT);
+    checkStillDescribes(portal);
+    return portal.result();
   }
 
   private static List<PgType> oids(Optional<List<Field>> fields) {

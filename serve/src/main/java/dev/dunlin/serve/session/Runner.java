@@ -39,6 +39,7 @@ final class Runner {
       case Statement.Show show -> Optional.of(SettingStatements.fields(show));
       case Statement.Fetch fetch when !fetch.move() ->
           session.portals().find(fetch.cursor()).flatMap(Portal::fields);
+      case Statement.Execute execute -> session.statements().get(execute.name()).fields().get();
       default -> statement.fields();
     };
   }
@@ -61,6 +62,16 @@ final class Runner {
       case Statement.Fetch fetch -> reads.fetch(fetch);
       case Statement.Close close -> remove(session.portals(), close.cursor(), "CLOSE CURSOR");
       case Statement.Deallocate free -> remove(session.statements(), free.name(), "DEALLOCATE");
+      case Statement.Prepare prepare -> {
+        session
+            .statements()
+            .put(
+                prepare.name(),
+                new Command.Parsed(prepare.statement()).prepare(session, prepare.types()));
+        yield Result.done("PREPARE");
+      }
+      case Statement.Execute execute ->
+          session.statements().get(execute.name()).execute(session, execute);
       case Statement.Discard discard -> discard(discard.what());
       case Statement.ExplainView explain -> lines(session.database().explain(explain.view().id()));
       case Statement.ExplainPlan explain -> lines(explain.lines());

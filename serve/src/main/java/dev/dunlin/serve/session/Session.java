@@ -8,6 +8,7 @@ import dev.dunlin.serve.system.Login;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Frontend;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
 
@@ -22,7 +23,7 @@ public final class Session implements AutoCloseable {
   private final Runner runner;
   private final Settings settings = new Settings();
   private final Versions versions = new Versions();
-  private final ZoneGuard zoneGuard = new ZoneGuard();
+
   private final Transaction transaction = new Transaction(settings);
   private final Registry<Prepared> statements =
       new Registry<>("prepared statement", "26000", "42P05", _ -> {});
@@ -108,6 +109,10 @@ public final class Session implements AutoCloseable {
     return portals;
   }
 
+  public ZoneId zone() {
+    return settings.zone();
+  }
+
   void beginStatement() {
     waiter.beginStatement(settings.timeoutMillis());
   }
@@ -159,10 +164,6 @@ public final class Session implements AutoCloseable {
 
   Versions versions() {
     return versions;
-  }
-
-  ZoneGuard zoneGuard() {
-    return zoneGuard;
   }
 
   Transaction transaction() {

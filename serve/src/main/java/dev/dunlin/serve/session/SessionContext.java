@@ -12,8 +12,7 @@ import dev.dunlin.serve.system.SystemTables;
 import dev.dunlin.sql.BindContext;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +59,11 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
+  public ZoneId zone() {
+    return session.zone();
+  }
+
+  @Override
   public List<Expr.Literal> parameters() {
     return parameters;
   }
@@ -87,16 +91,13 @@ final class SessionContext implements BindContext, Catalog {
       case "pg_backend_pid" -> new Expr.Literal(Type.INTEGER, (long) session.processId());
       case "pg_is_in_recovery" -> Ops.FALSE;
       case "now", "current_timestamp", "transaction_timestamp" ->
-          time(Type.TIMESTAMPTZ, session.transaction().start());
-      case "localtimestamp" -> time(Type.TIMESTAMP, session.transaction().start());
+          time(session.transaction().start());
+      case "localtimestamp" -> Casts.explicit(time(session.transaction().start()), Type.TIMESTAMP);
       case "statement_timestamp" -> {
         statementStart = statementStart == null ? Instant.now() : statementStart;
-        yield time(Type.TIMESTAMPTZ, statementStart);
+        yield time(statementStart);
       }
-      case "current_date" ->
-          new Expr.Literal(
-              Type.DATE,
-              LocalDate.ofInstant(session.transaction().start(), ZoneOffset.UTC).toEpochDay());
+      case "current_date" -> Casts.explicit(time(session.transaction().start()), Type.DATE);
       default -> null;
     };
   }
@@ -128,8 +129,9 @@ final class SessionContext implements BindContext, Catalog {
     return new Expr.Literal(Type.TEXT, value);
   }
 
-  private static Expr time(Type type, Instant instant) {
+  private static Expr time(Instant instant) {
     Duration sinceEpoch = Duration.between(Instant.EPOCH, instant);
-    return new Expr.Literal(type, sinceEpoch.dividedBy(ChronoUnit.MICROS.getDuration()));
+    return new Expr.Literal(
+        Type.TIMESTAMPTZ, sinceEpoch.dividedBy(ChronoUnit.MICROS.getDuration()));
   }
 }

@@ -3,7 +3,9 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Zones;
 import dev.dunlin.serve.wire.Utf8;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -27,10 +29,7 @@ enum Setting {
       "client_encoding", "UTF8", text -> Optional.of("UTF8").filter(_ -> Utf8.isNamedBy(text))),
   DATE_STYLE("DateStyle", "ISO, MDY", spellings("ISO, MDY", "iso(, *(mdy|us))?")),
   INTERVAL_STYLE("IntervalStyle", "postgres", oneOf("postgres")),
-  TIME_ZONE(
-      "TimeZone",
-      "UTC",
-      spellings("UTC", "(etc/)?(utc|uct|gmt|universal|zulu)|z|(gmt|utc)?[+-]?0+(:00)?")),
+  TIME_ZONE("TimeZone", "UTC", Setting::zoneName),
   /** Any positive number asks for the shortest exact form. */
   FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
   STANDARD_STRINGS("standard_conforming_strings", "on", spellings("on", "on|true")),
@@ -126,6 +125,20 @@ enum Setting {
 
   private static Optional<String> duration(String text) {
     return Optional.of(text).filter(_ -> millis(text) >= 0);
+  }
+
+  /** A bare number counts hours eastward, and is shown as the POSIX zone that it stands for. */
+  private static Optional<String> zoneName(String text) {
+    if (text.matches("[+-]?(1[0-4]|0?\\d)(\\.\\d+)?")) {
+      int east = 60 * (int) Math.round(Double.parseDouble(text) * 60);
+      return Optional.of("<" + offset(east) + ">" + (east == 0 ? "-00" : offset(-east)));
+    }
+    return Zones.ofSession(text)
+        .map(zone -> zone instanceof ZoneOffset ? text.toUpperCase(Locale.ROOT) : zone.getId());
+  }
+
+  private static String offset(int seconds) {
+    return ZoneOffset.ofTotalSeconds(seconds).getId().replace(":00", "").replace("Z", "+00");
   }
 
   private static Optional<String> onOrOff(String text) {

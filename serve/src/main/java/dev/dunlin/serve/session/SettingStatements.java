@@ -25,7 +25,7 @@ record SettingStatements(Session session) {
       switch (name.toLowerCase(Locale.ROOT)) {
         case "user", "database" -> {}
         case "options" -> applyOptions(value);
-        case "timezone" -> noteZone(value);
+
         default -> set(name.toLowerCase(Locale.ROOT), Optional.of(value), false);
       }
     });
@@ -43,16 +43,6 @@ record SettingStatements(Session session) {
     }
   }
 
-  /** JDBC sends its JVM's zone unasked, so to refuse it would lock those clients out. */
-  private void noteZone(String zone) {
-    if (Setting.TIME_ZONE.read(zone).isEmpty()) {
-      session.zoneGuard().clientAssumes(zone);
-      session.warn(
-          new SqlException(Session.WARNING, "the session's time zone is UTC, not " + zone)
-              .withDetail("A time with no offset is taken as UTC where it meets a timestamptz."));
-    }
-  }
-
   void set(String name, Optional<String> value, boolean local) {
     switch (name) {
       case "min_version" -> session.versions().setMin(value);
@@ -64,10 +54,6 @@ record SettingStatements(Session session) {
               .setModes(
                   new Statement.TransactionModes(
                       Optional.empty(), value.flatMap(Setting.READ_ONLY::read).map("on"::equals)));
-      case "timezone" -> {
-        session.settings().set(Setting.TIME_ZONE, value, local);
-        session.zoneGuard().clientKnowsUtc();
-      }
       default -> session.settings().set(Setting.named(name), value, local);
     }
   }

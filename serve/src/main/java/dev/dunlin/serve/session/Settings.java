@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.expr.value.Zones;
 import dev.dunlin.serve.wire.Backend;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +20,9 @@ final class Settings {
   private final Map<Setting, String> beforeTransaction = new EnumMap<>(Setting.class);
   private final Map<Setting, String> reported = new EnumMap<>(Setting.class);
 
+  private String zoneName = Setting.TIME_ZONE.initial();
+  private ZoneId zone = ZoneOffset.UTC;
+
   Settings() {
     for (Setting setting : Setting.values()) {
       defaults.put(setting, setting.initial());
@@ -26,6 +32,14 @@ final class Settings {
 
   String get(Setting setting) {
     return locals.getOrDefault(setting, requireNonNull(values.get(setting)));
+  }
+
+  ZoneId zone() {
+    if (!zoneName.equals(get(Setting.TIME_ZONE))) {
+      zoneName = get(Setting.TIME_ZONE);
+      zone = Zones.ofSession(zoneName).orElseThrow();
+    }
+    return zone;
   }
 
   /** The time limit of a statement, or 0 for none. */
@@ -78,6 +92,7 @@ final class Settings {
   private static SqlException refusal(Setting setting, String text) {
     return switch (setting) {
       case READ_MODE -> invalid(setting.label(), text, "Use 'fresh' or 'latest'.");
+      case TIME_ZONE -> invalid(setting.label(), text, "Use a name such as 'Europe/Paris'.");
       case STATEMENT_TIMEOUT, LOCK_TIMEOUT ->
           invalid(setting.label(), text, "Use a time such as '500ms' or '10s', or 0 for none.");
       default ->

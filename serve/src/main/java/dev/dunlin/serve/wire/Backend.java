@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** Writes messages to a client. They gather here until a flush, and can be taken back till then. */
@@ -97,13 +99,13 @@ public final class Backend {
     end();
   }
 
-  public void dataRow(List<Field> fields, Formats formats, Batch rows, int row) {
-    begin('D').putTuple(fields, formats, rows, row).end();
+  public void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
+    begin('D').putTuple(fields, formats, zone, rows, row).end();
   }
 
   /** {@code prefix}, then a row of a binary COPY, which is laid out as a data row is. */
   public void copyTuple(byte[] prefix, List<Field> fields, Batch rows, int row) {
-    begin('d').putBytes(prefix).putTuple(fields, Formats.BINARY, rows, row).end();
+    begin('d').putBytes(prefix).putTuple(fields, Formats.BINARY, ZoneOffset.UTC, rows, row).end();
   }
 
   public void copyInResponse(boolean binary, int width) {
@@ -162,7 +164,7 @@ public final class Backend {
     rewind(0);
   }
 
-  private Backend putTuple(List<Field> fields, Formats formats, Batch rows, int row) {
+  private Backend putTuple(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
     putShort(fields.size());
     for (int c = 0; c < fields.size(); c++) {
       Object cell = rows.column(c).cell(row);
@@ -174,7 +176,7 @@ public final class Backend {
       byte[] value =
           formats.isBinary(c)
               ? BinaryFormat.format(cellType, cell)
-              : TextFormat.format(cellType, cell).getBytes(StandardCharsets.UTF_8);
+              : TextFormat.format(cellType, cell, zone).getBytes(StandardCharsets.UTF_8);
       putInt(value.length).putBytes(value);
     }
     return this;

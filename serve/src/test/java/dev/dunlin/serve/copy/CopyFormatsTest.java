@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -144,7 +145,7 @@ class CopyFormatsTest {
   private static Batch load(byte[] data, List<CopyOption> options, long bytesMax)
       throws IOException {
     ByteBuffer rest = ByteBuffer.wrap(data);
-    return new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), options))
+    return new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), options), ZoneOffset.UTC)
         .load(
             new CopyInput(() -> rest.hasRemaining() ? new byte[] {rest.get()} : null),
             new CopyMemory(bytesMax).open(),
@@ -154,7 +155,7 @@ class CopyFormatsTest {
   private static byte[] write(Batch rows, List<CopyOption> options) throws IOException {
     ByteArrayOutputStream messages = new ByteArrayOutputStream();
     Backend backend = new Backend(messages);
-    CopyWriter writer = new CopyWriter(backend, FIELDS, options);
+    CopyWriter writer = new CopyWriter(backend, FIELDS, options, ZoneOffset.UTC);
     writer.begin();
     for (int row = 0; row < rows.size(); row++) {
       writer.write(rows, row);

@@ -12,7 +12,11 @@ tokens { QUERY_OPEN }
 
 terminated : statement (';' | EOF) ;
 
-statement : query | subscribe | definition | write | copy | session | declare | explain ;
+statement : query | subscribe | definition | write | copy | session | declare | explain | prepare | execute ;
+
+prepare : PREPARE identifier ('(' type (',' type)* ')')? AS statement ;
+
+execute : EXECUTE identifier row? ;
 
 subscribe : SUBSCRIBE name (AFTER operand)? (WITHOUT SNAPSHOT)? ;
 
@@ -296,7 +300,7 @@ identifier
   | ABORT | AFTER | ANALYZE | AT | BEGIN | BINARY | BY | CASCADE | CHAIN | CHAR | CHARACTER
   | CHARACTERISTICS | CLOSE | COMMIT | COMMITTED | CONFLICT | COPY | CSV | CURSOR | DATA | DAY
   | DEALLOCATE | DECLARE | DELETE | DELIMITER | DISCARD | DOUBLE | DROP | ENCODING | ESCAPE
-  | EXCLUDE | EXPLAIN | EXTRACT | FILTER | FIRST | FORCE | FREEZE | GENERATED | GROUPING | GROUPS
+  | EXCLUDE | EXECUTE | EXPLAIN | EXTRACT | FILTER | FIRST | FORCE | FREEZE | GENERATED | GROUPING | GROUPS
   | HEADER | HOLD | HOUR | IF | INHERITS | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL
   | MATERIALIZED | MINUTE | MONTH | MOVE | NAMES | NEXT | NO | NOTHING | NULLS | OPERATOR | OVER
   | PARTITION | POSITION | PRECISION | PREPARE | PROGRAM | QUOTE | RANGE | READ | RECURSIVE
@@ -336,7 +340,7 @@ DEFAULT : 'default' ;  DEFERRABLE : 'deferrable' ;  DELETE : 'delete' ;  DELIMIT
 DESC : 'desc' ;  DISCARD : 'discard' ;  DISTINCT : 'distinct' ;  DO : 'do' ;  DOUBLE : 'double' ;
 DROP : 'drop' ;
 ELSE : 'else' ;  ENCODING : 'encoding' ;  END : 'end' ;  ESCAPE : 'escape' ;  EXCEPT : 'except' ;
-EXCLUDE : 'exclude' ;  EXISTS : 'exists' ;  EXPLAIN : 'explain' ;  EXTRACT : 'extract' ;
+EXCLUDE : 'exclude' ;  EXECUTE : 'execute' ;  EXISTS : 'exists' ;  EXPLAIN : 'explain' ;  EXTRACT : 'extract' ;
 FALSE : 'false' ;  FETCH : 'fetch' ;  FILTER : 'filter' ;  FIRST : 'first' ;  FOR : 'for' ;
 FORCE : 'force' ;  FOREIGN : 'foreign' ;  FREEZE : 'freeze' ;  FROM : 'from' ;  FULL : 'full' ;
 GENERATED : 'generated' ;  GROUP : 'group' ;  GROUPING : 'grouping' ;  GROUPS : 'groups' ;

@@ -11,8 +11,8 @@ public final class UnsupportedStatements {
   private static final Set<String> VERBS =
       words(
           """
-          ANALYZE CALL CHECKPOINT CLUSTER COMMENT DO EXECUTE GRANT IMPORT LISTEN LOAD LOCK MERGE
-          NOTIFY PREPARE REASSIGN REFRESH REINDEX RELEASE REVOKE SAVEPOINT SECURITY TRUNCATE
+          ANALYZE CALL CHECKPOINT CLUSTER COMMENT DO GRANT IMPORT LISTEN LOAD LOCK MERGE
+          NOTIFY REASSIGN REFRESH REINDEX RELEASE REVOKE SAVEPOINT SECURITY TRUNCATE
           UNLISTEN VACUUM\
           """);
 
@@ -34,7 +34,12 @@ public final class UnsupportedStatements {
           """);
 
   private static final Set<String> PAIRS =
-      Set.of("SET ROLE", "SET CONSTRAINTS", "COMMIT PREPARED", "ROLLBACK PREPARED");
+      Set.of(
+          "SET ROLE",
+          "SET CONSTRAINTS",
+          "PREPARE TRANSACTION",
+          "COMMIT PREPARED",
+          "ROLLBACK PREPARED");
 
   private static final Set<String> SUPPORTED =
       Set.of(

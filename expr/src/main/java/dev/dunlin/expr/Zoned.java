@@ -1,0 +1,79 @@
+package dev.dunlin.expr;
+
+import dev.dunlin.core.Interval;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.function.Resolution;
+import dev.dunlin.expr.function.ZonedFunctions;
+import dev.dunlin.expr.value.Zones;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/** Writes the {@link SessionZone} into the casts and calls whose results depend on it. */
+final class Zoned {
+  private Zoned() {}
+
+  /** Whether a conversion gives other values in the session's zone than in UTC. */
+  static boolean affects(Type from, Type to) {
+    return from.equals(Type.TIMESTAMPTZ) != to.equals(Type.TIMESTAMPTZ)
+        && !SessionZone.current().equals(ZoneOffset.UTC);
+  }
+
+  static Expr cast(Expr value, Type target) {
+    return new Expr.Call(ZonedFunctions.CAST, List.of(value, zone()), target);
+  }
+
+  /** A resolved call, or one that gives its result in the session's zone. */
+  static Expr call(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    int at =
+        SessionZone.current().equals(ZoneOffset.UTC)
+            ? -1
+            : Ops.types(arguments).indexOf(Type.TIMESTAMPTZ);
+    if (at < 0) {
+      return call;
+    }
+    Expr time = arguments.get(at);
+    return switch (call.function()) {
+      case "+" -> moved(call, time, arguments.get(1 - at));
+      case "-" ->
+          call.type().equals(Type.INTERVAL)
+              ? call
+              : moved(call, time, Functions.call("-", List.of(arguments.getLast())));
+      case "date_trunc" -> arguments.size() == 2 ? withZone("date_trunc", arguments) : call;
+      case "extract" -> withZone(ZonedFunctions.EXTRACT, arguments);
+      case "date_part" -> withZone(ZonedFunctions.DATE_PART, arguments);
+      case "to_char" -> withTimesAs(Type.TIMESTAMP, call);
+      case "concat", "concat_ws" -> withTimesAs(Type.TEXT, call);
+      default -> call;
+    };
+  }
+
+  /** Only months and days have a length that depends on the zone. */
+  private static Expr moved(Expr.Call call, Expr time, Expr span) {
+    return span instanceof Expr.Literal(Type _, Interval fixed)
+            && fixed.months() == 0
+            && fixed.days() == 0
+        ? call
+        : withZone(ZonedFunctions.ADD, List.of(time, span));
+  }
+
+  private static Expr withZone(String function, List<Expr> arguments) {
+    return Resolution.call(function, Lists.concat(arguments, List.of(zone())));
+  }
+
+  private static Expr withTimesAs(Type type, Expr.Call call) {
+    return Resolution.call(
+        call.function(),
+        call.arguments().stream()
+            .map(argument ->
+                argument.type().equals(Type.TIMESTAMPTZ)
+                    ? Casts.explicit(argument, type)
+                    : argument)
+            .toList());
+  }
+
+  private static Expr zone() {
+    return new Expr.Literal(Type.TEXT, Zones.name(SessionZone.current()));
+  }
+}
