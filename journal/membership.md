@@ -89,3 +89,19 @@ repaired. So a proposer at 800 nodes opens 800 connections. What that costs is n
 | trust a restarted node's disk | only the scripted case in `RestartTest`. The 208 default storms missed it |
 | ignore earlier votes | the storms, and two scripted cases |
 | accept a ballot below the promise | the storms |
+
+## A removal that only one node knows of
+
+One seed in 7,200 stalled for good. A cluster of four had one node destroyed and removed. The proposer adopted the roster of three,
+which counted as done, and was destroyed a millisecond later. The other two had voted for that roster, but as two of four they could
+decide nothing, not even that it had been chosen. A drain had the same gap.
+
+| way | |
+|---|---|
+| let the survivors recover the decision | Two equal votes of four do meet every majority. But not once a voter may have forgotten, and not when several members go at once. Only argued |
+| have each member confirm to the proposer, which then tells all | A third phase, and another way out for when the proposer dies in it. Only argued |
+| decide one more roster before acting | Built. A vote on the next roster is stored with the roster that it follows, so a decision proves that a majority has it. There is no new message |
+
+A roster that drops a member is marked *interim*, on disk and when it is passed on. Membership works under it, and the rest of the node
+never sees it. The node that leaves stays until it learns of a later one. The price is the 200 ms gap between renewals, once for each
+removal. `FaultCasesTest` scripts both cases, and both failed before.

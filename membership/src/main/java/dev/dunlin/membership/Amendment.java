@@ -6,6 +6,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Places;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.RosterCodec;
 import dev.dunlin.overlay.Shard;
@@ -20,7 +21,8 @@ import java.util.stream.Collectors;
  * How a roster differs from the one before. Votes carry this, since a whole roster grows with the
  * cluster and goes to every member.
  *
- * @param changed the new roster, with only the members and shards that are new or differ
+ * @param changed the new roster, with only the members and shards that are new or differ, and with
+ *     no places if they are the same
  * @param left the members that are no more
  */
 record Amendment(Roster changed, List<NodeId> left) {
@@ -31,7 +33,8 @@ record Amendment(Roster changed, List<NodeId> left) {
             with(
                 after,
                 fresh(before.members(), after.members()),
-                fresh(before.shards(), after.shards())),
+                fresh(before.shards(), after.shards()),
+                after.places().equals(before.places()) ? Places.NONE : after.places()),
             before.members().stream().map(Member::id).filter(id -> !staying.contains(id)).toList());
     check(
         after.number() == before.number() + 1 && amendment.applyTo(before).equals(after),
@@ -49,7 +52,11 @@ record Amendment(Roster changed, List<NodeId> left) {
       source.shards().forEach(shard -> shards.put(shard.first(), shard));
     }
     left.forEach(members::remove);
-    return with(changed, List.copyOf(members.values()), List.copyOf(shards.values()));
+    return with(
+        changed,
+        List.copyOf(members.values()),
+        List.copyOf(shards.values()),
+        (changed.places().equals(Places.NONE) ? before : changed).places());
   }
 
   void write(WireWriter out) {
@@ -61,7 +68,7 @@ record Amendment(Roster changed, List<NodeId> left) {
     return new Amendment(RosterCodec.read(in), in.readInts().stream().map(NodeId::new).toList());
   }
 
-  static Roster with(Roster roster, List<Member> members, List<Shard> shards) {
+  static Roster with(Roster roster, List<Member> members, List<Shard> shards, Places places) {
     return new Roster(
         roster.cluster(),
         roster.number(),
@@ -69,7 +76,8 @@ record Amendment(Roster changed, List<NodeId> left) {
         shards,
         roster.gridWidth(),
         roster.standby(),
-        roster.nextNodeNumber());
+        roster.nextNodeNumber(),
+        places);
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

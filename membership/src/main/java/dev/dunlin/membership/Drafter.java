@@ -53,7 +53,12 @@ final class Drafter {
     boolean isSame = members.equals(roster.members()) && shards.equals(roster.shards());
     return isSame && !facts.renew()
         ? Optional.empty()
-        : Optional.of(Amendment.with(next.get(), members, shards));
+        : Optional.of(
+            Amendment.with(
+                next.get(),
+                members,
+                shards,
+                next.get().places().fitTo(members, roster.gridWidth())));
   }
 
   private static boolean hasMajority(Roster roster) {

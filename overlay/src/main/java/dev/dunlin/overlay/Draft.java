@@ -176,14 +176,16 @@ final class Draft {
   }
 
   Roster build(long number) {
+    List<Member> all = List.copyOf(members.values());
     return new Roster(
         before.cluster(),
         number,
-        List.copyOf(members.values()),
+        all,
         groups.stream().map(Group::build).toList(),
         before.gridWidth(),
         before.standby(),
-        nextNodeNumber);
+        nextNodeNumber,
+        before.places().fitTo(all, before.gridWidth()));
   }
 
   private Member member(NodeId node) {

@@ -1,54 +1,55 @@
 package dev.dunlin.overlay;
 
-import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * The links of the overlay. Only the members that own a shard are in it. A member's place is its
- * index among those, read as digits of mixed radix, the lowest first. Hop {@code h} of a path sets
- * digit {@code h} to that of its end.
+ * The links of the overlay. A member's {@linkplain Places place} is read as digits of mixed radix,
+ * the lowest first. Hop {@code h} of a path sets digit {@code h} to that of its end.
  *
- * <p>The radices may multiply to more places than there are members. A vacant place is hosted by a
- * stand-in: the member whose highest digit is one less. It has the same lower digits, so it already
- * relays to the same roots. Immutable.
+ * <p>Only the members that own a shard take part. Any other place is hosted by a stand-in: the
+ * nearest owner of those that share the most of its low digits, and so already relay to the same
+ * roots. If no owner shares even the lowest, no path leads through the place. Immutable.
  */
 public final class Grid {
-  private final List<Member> members;
+  private static final int NO_HOST = -1;
+
+  private final List<NodeId> nodes;
   private final Map<NodeId, Integer> places = new HashMap<>();
+  private final BitSet occupied = new BitSet();
 
   /** For each hop, the product of the radices before it. Last, the number of places. */
   private final int[] strides;
 
+  /** For each place, that of its host. */
+  private final int[] hosts;
+
   public Grid(Roster roster) {
     Set<NodeId> owners = roster.shards().stream().map(Shard::owner).collect(Collectors.toSet());
-    members = roster.members().stream().filter(member -> owners.contains(member.id())).toList();
-    for (int place = 0; place < members.size(); place++) {
-      places.put(members.get(place).id(), place);
-    }
-    check(roster.gridWidth() >= 2, "a grid is at least 2 wide");
-    int hops = 1;
-    while (Math.pow(roster.gridWidth(), hops) < members.size()) {
-      hops++;
-    }
-    strides = new int[hops + 1];
-    strides[0] = 1;
-    for (int hop = 0; hop < hops; hop++) {
-      int uncovered = Math.ceilDiv(members.size(), strides[hop]);
-      int radix = 1;
-      while (Math.pow(radix, hops - hop) < uncovered) {
-        radix++;
+    nodes = roster.places().nodes();
+    for (int place = 0; place < nodes.size(); place++) {
+      if (owners.contains(nodes.get(place))) {
+        places.put(nodes.get(place), place);
+        occupied.set(place);
       }
-      strides[hop + 1] = strides[hop] * radix;
     }
+    List<Integer> radices = roster.places().radices();
+    strides = new int[radices.size() + 1];
+    strides[0] = 1;
+    for (int hop = 0; hop < radices.size(); hop++) {
+      strides[hop + 1] = strides[hop] * radices.get(hop);
+    }
+    hosts = IntStream.range(0, nodes.size()).map(this::findHost).toArray();
   }
 
   /** The most hops between two nodes. */
@@ -74,9 +75,16 @@ public final class Grid {
     return place + (digit - digit(place, hop)) * strides[hop];
   }
 
-  /** The places below this one have members. The others are vacant. */
-  public int memberCount() {
-    return members.size();
+  /** Whether some owner has this place's digits from that of {@code hop} up. */
+  public boolean hasSource(int place, int hop) {
+    int first = place - place % strides[hop];
+    int next = occupied.nextSetBit(first);
+    return next >= 0 && next < first + strides[hop];
+  }
+
+  /** Whether some owner has this place's digits up to that of {@code hop}. */
+  public boolean hasTarget(int place, int hop) {
+    return hosts[place] != NO_HOST && (hosts[place] - place) % strides[hop + 1] == 0;
   }
 
   public boolean contains(NodeId node) {
@@ -87,16 +95,15 @@ public final class Grid {
     return requireNonNull(places.get(node), "not in the grid");
   }
 
-  /** The member at a place, or its stand-in. */
+  /** The owner at a place, or its stand-in. Some path must lead through it. */
   public NodeId host(int place) {
-    return members.get(place < members.size() ? place : place - strides[hops() - 1]).id();
+    return nodes.get(hosts[place]);
   }
 
-  /** A node's own place, then any that it stands in for. */
+  /** A node's own place, and any that it stands in for, in order. */
   public List<Integer> placesHostedBy(NodeId node) {
     int own = place(node);
-    int above = own + strides[hops() - 1];
-    return above >= members.size() && above < strides[hops()] ? List.of(own, above) : List.of(own);
+    return IntStream.range(0, hosts.length).filter(place -> hosts[place] == own).boxed().toList();
   }
 
   /** The next node on the way. It is {@code to} itself on the last hop, or if already there. */
@@ -111,13 +118,16 @@ public final class Grid {
     return to;
   }
 
-  /** All that a node sends parcels or routed messages to, in order. They all send to it too. */
+  /** All that a node may send to or hear from, in order. It is a neighbour of each. */
   public List<NodeId> neighbours(NodeId node) {
     Set<NodeId> found = new TreeSet<>();
     for (int place : placesHostedBy(node)) {
       for (int hop = 0; hop < hops(); hop++) {
         for (int digit = 0; digit < radix(hop); digit++) {
-          found.add(host(withDigit(place, hop, digit)));
+          int next = withDigit(place, hop, digit);
+          if (hosts[next] != NO_HOST) {
+            found.add(host(next));
+          }
         }
       }
     }
@@ -134,5 +144,17 @@ public final class Grid {
       }
     }
     return children;
+  }
+
+  private int findHost(int place) {
+    for (int shared = hops(); shared > 0; shared--) {
+      for (int back = 0; back < nodes.size(); back += strides[shared]) {
+        int other = Math.floorMod(place - back, nodes.size());
+        if (occupied.get(other)) {
+          return other;
+        }
+      }
+    }
+    return NO_HOST;
   }
 }

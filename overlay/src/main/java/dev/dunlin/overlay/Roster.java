@@ -21,7 +21,28 @@ public record Roster(
     List<Shard> shards,
     int gridWidth,
     boolean standby,
-    int nextNodeNumber) {
+    int nextNodeNumber,
+    Places places) {
+  /** A roster whose members take their places in order. */
+  public Roster(
+      long cluster,
+      long number,
+      List<Member> members,
+      List<Shard> shards,
+      int gridWidth,
+      boolean standby,
+      int nextNodeNumber) {
+    this(
+        cluster,
+        number,
+        members,
+        shards,
+        gridWidth,
+        standby,
+        nextNodeNumber,
+        Places.of(members, gridWidth));
+  }
+
   public Optional<Member> member(NodeId id) {
     return members.stream().filter(member -> member.id().equals(id)).findFirst();
   }

@@ -21,7 +21,9 @@ public final class RosterCodec {
         .writeList(roster.shards(), RosterCodec::writeShard)
         .writeInt(roster.gridWidth())
         .writeBoolean(roster.standby())
-        .writeInt(roster.nextNodeNumber());
+        .writeInt(roster.nextNodeNumber())
+        .writeInts(roster.places().radices())
+        .writeList(roster.places().nodes(), RosterCodec::writeNode);
   }
 
   public static Roster read(WireReader in) {
@@ -36,7 +38,8 @@ public final class RosterCodec {
         in.readList(RosterCodec::readShard),
         in.readInt(),
         in.readBoolean(),
-        in.readInt());
+        in.readInt(),
+        new Places(in.readInts(), readNodes(in)));
   }
 
   private static void writeMember(Member member, WireWriter out) {

@@ -12,11 +12,13 @@ import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One node's part in all reducer trees, as leaf, relay and root. One thread calls it, and the
@@ -61,6 +63,13 @@ public final class Trees {
   private final int[][] digitOfShard;
 
   private final int[] ownIndexOfShard;
+
+  /** The places that this node hosts, in order. */
+  private final int[] hosted;
+
+  /** For each of those and each hop, the digits from which parcels come, in order. */
+  private final int[][][] sourceDigits;
+
   private final Delivery nothing;
   private final Rounds rounds;
   private final Folder folder = new Folder();
@@ -86,7 +95,18 @@ public final class Trees {
     }
     check(!owned.isEmpty(), "a node with no shard would never send its parcels");
     nothing = new Delivery(Collections.nCopies(owned.size(), List.of()), List.of());
-    rounds = new Rounds(2 * grid.hops() + 1);
+    hosted = grid.placesHostedBy(self).stream().mapToInt(place -> place).toArray();
+    sourceDigits = new int[hosted.length][grid.hops()][];
+    for (int index = 0; index < hosted.length; index++) {
+      int place = hosted[index];
+      Arrays.setAll(
+          sourceDigits[index],
+          hop ->
+              IntStream.range(0, grid.radix(hop))
+                  .filter(digit -> grid.hasSource(grid.withDigit(place, hop, digit), hop))
+                  .toArray());
+    }
+    rounds = new Rounds(1 + hosted.length * grid.hops());
   }
 
   /** Every owned shard calls this once for a route and epoch, with no sections if it has none. */
@@ -134,11 +154,10 @@ public final class Trees {
 
   /** Takes the parcel that has made hop {@code hop} to a place, from the one with {@code digit}. */
   private void arrive(Round round, int hop, int place, int digit, List<Section> sections) {
-    // At the ragged end of the grid, some ranges hold no member, and nothing comes from them.
-    int membersOnward = grid.memberCount() - (place - place % grid.stride(hop + 1));
-    int partCount = Math.min(grid.radix(hop), Math.ceilDiv(membersOnward, grid.stride(hop)));
-    Cover cover = round.cover(2 * hop + (place == ownPlace ? 1 : 2), partCount);
-    if (!cover.add(digit, sections) || !cover.isExact()) {
+    int index = Arrays.binarySearch(hosted, place);
+    int[] digits = sourceDigits[index][hop];
+    Cover cover = round.cover(1 + index * grid.hops() + hop, digits.length);
+    if (!cover.add(Arrays.binarySearch(digits, digit), sections) || !cover.isExact()) {
       return;
     }
     if (hop + 1 < grid.hops()) {
@@ -158,7 +177,7 @@ public final class Trees {
     for (int step = 1; step <= radix; step++) {
       int digit = (ownDigit + step) % radix;
       int next = grid.withDigit(place, hop, digit);
-      if (hop + 1 == grid.hops() && next >= grid.memberCount()) {
+      if (!grid.hasTarget(next, hop)) {
         continue;
       }
       NodeId host = grid.host(next);

@@ -39,11 +39,19 @@ final class Forest {
   final List<Message> inFlight = new ArrayList<>();
 
   Forest(int nodes, int shardsPerNode, int width, long rosterNumber) {
+    this(nodes, 0, shardsPerNode, width, rosterNumber);
+  }
+
+  /** {@code idle} more members, at random places, own no shard. */
+  Forest(int nodes, int idle, int shardsPerNode, int width, long rosterNumber) {
     List<Member> members =
-        IntStream.range(0, nodes)
+        IntStream.range(0, nodes + idle)
             .mapToObj(i -> new Member(new NodeId(2 * i + 5), "n:" + i, "m" + i, ""))
             .toList();
-    Roster first = Founding.roster(members, shardsPerNode, width, false);
+    List<Member> shuffled = new ArrayList<>(members);
+    Collections.shuffle(shuffled, new Random(nodes));
+    List<Member> owners = shuffled.subList(0, nodes);
+    Roster first = Founding.roster(owners, shardsPerNode, width, false);
     roster =
         new Roster(
             first.cluster(),
@@ -55,7 +63,7 @@ final class Forest {
             first.nextNodeNumber());
     ring = new Ring(roster);
     Grid grid = new Grid(roster);
-    for (Member member : members) {
+    for (Member member : owners) {
       NodeId self = member.id();
       trees.put(self, new Trees(self, ring, grid, outbox(self, grid.neighbours(self))));
     }

@@ -6,8 +6,8 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
-import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TreesTest {
   private static final Section.Target BY_KEY = new Section.ByKey(List.of(0));
@@ -28,12 +28,12 @@ class TreesTest {
   private record Cell(Object at, int route, long epoch, int lane, long key, boolean isSum) {}
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 5, 32})
-  void everyRowArrivesOnceThroughShuffledAndRepeatedMessages(int width) {
+  @CsvSource({"2,0", "3,0", "5,0", "32,0", "2,3", "2,40", "3,1", "3,20", "5,9", "32,5"})
+  void everyRowArrivesOnceThroughShuffledAndRepeatedMessages(int width, int idle) {
     for (int nodes : new int[] {3, 4, 5, 7, 9, 10, 11, 17, 26, 28, 33, 64}) {
       long seed = 1000L * width + nodes;
       Random random = new Random(seed);
-      Forest forest = new Forest(nodes, 1 + random.nextInt(3), width, 1);
+      Forest forest = new Forest(nodes, idle, 1 + random.nextInt(3), width, 1);
       Map<Cell, Long> expected = new HashMap<>();
       List<Runnable> sends = new ArrayList<>();
       for (int route : new int[] {-3, 0}) {
@@ -124,7 +124,7 @@ class TreesTest {
   }
 
   private static List<Section> randomSections(Forest forest, Random random) {
-    List<Member> members = forest.roster.members();
+    List<NodeId> owners = List.copyOf(forest.trees.keySet());
     List<Section> sections = new ArrayList<>();
     for (int count = random.nextInt(4); count > 0; count--) {
       int lane = random.nextInt(6);
@@ -132,7 +132,7 @@ class TreesTest {
           switch (lane) {
             case 0 -> new Section.EveryShard();
             case 1 -> new Section.EveryNode();
-            case 2 -> new Section.ToNode(members.get(random.nextInt(members.size())).id());
+            case 2 -> new Section.ToNode(owners.get(random.nextInt(owners.size())));
             default -> BY_KEY;
           };
       int size = random.nextInt(lane < 3 ? 4 : 60);

@@ -1,0 +1,72 @@
+package dev.dunlin.overlay;
+
+import static dev.dunlin.core.Invariants.check;
+
+import dev.dunlin.core.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Where the members sit in the {@link Grid}. A member keeps its place while it is down, and a
+ * newcomer takes a vacant one or a new row. All move only when the cluster has outgrown the shape,
+ * or has halved.
+ *
+ * @param radices for each hop, how many places it chooses among
+ * @param nodes the member at each place, or {@link #VACANT}
+ */
+public record Places(List<Integer> radices, List<NodeId> nodes) {
+  public static final NodeId VACANT = new NodeId(-1);
+  public static final Places NONE = new Places(List.of(), List.of());
+
+  /** The members in order, in the shape with the fewest hops and the most even radices. */
+  static Places of(List<Member> members, int width) {
+    if (members.isEmpty()) {
+      return NONE;
+    }
+    List<Integer> radices = new ArrayList<>();
+    int count = 1;
+    for (int hopsLeft = hopsFor(members.size(), width); hopsLeft > 0; hopsLeft--) {
+      int radix = 1;
+      while (Math.pow(radix, hopsLeft) < Math.ceilDiv(members.size(), count)) {
+        radix++;
+      }
+      radices.add(radix);
+      count *= radix;
+    }
+    List<NodeId> nodes = new ArrayList<>(members.stream().map(Member::id).toList());
+    nodes.addAll(Collections.nCopies(count - members.size(), VACANT));
+    return new Places(List.copyOf(radices), List.copyOf(nodes));
+  }
+
+  /** These places, changed as little as may be for the members that have come and gone. */
+  public Places fitTo(List<Member> members, int width) {
+    if (2 * members.size() <= nodes.size() || hopsFor(members.size(), width) != radices.size()) {
+      return of(members, width);
+    }
+    int rowLength = nodes.size() / radices.getLast();
+    int rowCount = Math.max(radices.getLast(), Math.ceilDiv(members.size(), rowLength));
+    if (radices.size() > 1 && rowCount > Math.min(width, 2 * radices.getFirst())) {
+      return of(members, width);
+    }
+    Set<NodeId> unplaced = new LinkedHashSet<>(members.stream().map(Member::id).toList());
+    List<NodeId> placed = new ArrayList<>(nodes);
+    placed.replaceAll(node -> unplaced.remove(node) ? node : VACANT);
+    placed.addAll(Collections.nCopies(rowLength * rowCount - nodes.size(), VACANT));
+    unplaced.forEach(node -> placed.set(placed.indexOf(VACANT), node));
+    List<Integer> grown = new ArrayList<>(radices);
+    grown.set(grown.size() - 1, rowCount);
+    return new Places(List.copyOf(grown), List.copyOf(placed));
+  }
+
+  private static int hopsFor(int memberCount, int width) {
+    check(width >= 2, "a grid is at least 2 wide");
+    int hops = 1;
+    while (Math.pow(width, hops) < memberCount) {
+      hops++;
+    }
+    return hops;
+  }
+}
