@@ -3,6 +3,7 @@ package dev.dunlin.core;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,18 @@ public final class Hashing {
       }
     }
     return hashes;
+  }
+
+  /** The rows whose key, which is given by column, has a hash that passes a test. */
+  public static Batch within(Batch rows, List<Column> key, LongPredicate holds) {
+    long[] hashes = hash(key, rows.size());
+    int[] kept = new int[hashes.length];
+    int count = 0;
+    for (int row = 0; row < hashes.length; row++) {
+      kept[count] = row;
+      count += holds.test(hashes[row]) ? 1 : 0;
+    }
+    return count == kept.length ? rows : rows.gather(kept, 0, count);
   }
 
   /** Extends a hash, which starts at 0, with one more cell. It uses the SplitMix64 finalizer. */

@@ -63,7 +63,7 @@ final class Explanation {
     Operator operator = node.operator();
     StringJoiner text = new StringJoiner(", ");
     text.add("operator " + operator.number()).add("stage " + operator.stage());
-    if (!operator.inlets().isEmpty() && !operator.inlets().getFirst().isLocal()) {
+    if (!operator.inlets().isEmpty()) {
       text.add("route " + Stage.routeInto(operator.stage()));
       text.add("lane " + operator.inlets().getFirst().firstLane());
     }

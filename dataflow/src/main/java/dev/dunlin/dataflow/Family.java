@@ -34,8 +34,7 @@ record Family(
   /** How the rows travel. */
   enum Kind {
     PARTIALS,
-    ROWS,
-    LOCAL_ROWS
+    ROWS
   }
 
   /** Takes one member's rows: those at some places of a batch without the operators' numbers. */
@@ -56,10 +55,14 @@ record Family(
     }
   }
 
-  static Family ofRows(int stage, Kind kind, List<Type> types, int keyCount) {
+  static Family ofRows(int stage, List<Type> types, int keyCount) {
     List<Type> held = types.stream().map(Step::heldAs).toList();
     return new Family(
-        stage, kind, held.subList(0, keyCount), held.subList(keyCount, held.size()), List.of());
+        stage,
+        Kind.ROWS,
+        held.subList(0, keyCount),
+        held.subList(keyCount, held.size()),
+        List.of());
   }
 
   /**

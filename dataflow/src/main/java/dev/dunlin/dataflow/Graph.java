@@ -58,12 +58,6 @@ final class Graph implements Normaliser.Operators {
     return nodes.get(operator).operator().step();
   }
 
-  Set<Integer> stagesOf(List<Arm> arms) {
-    return arms.stream()
-        .map(arm -> nodes.get(arm.source()).operator().stage())
-        .collect(Collectors.toCollection(TreeSet::new));
-  }
-
   void addView(ViewPlan view) {
     views = views.with(view.id().number(), view);
     update(nodes.get(view.tail().source()).withMoreViews(1));
@@ -143,15 +137,12 @@ final class Graph implements Normaliser.Operators {
       }
       case Step.Rank rank -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
-        Family family =
-            Family.ofRows(stage, Family.Kind.ROWS, Arm.types(rank.input()), rank.partitionCount());
+        Family family = Family.ofRows(stage, Arm.types(rank.input()), rank.partitionCount());
         yield member(number, step, family, rank.input());
       }
       case Step.Keep keep -> {
-        int stage =
-            keep.local() ? upstream.iterator().next() : stages.acquire(upstream, Stages.NO_JOIN);
-        Family.Kind kind = keep.local() ? Family.Kind.LOCAL_ROWS : Family.Kind.ROWS;
-        Family family = Family.ofRows(stage, kind, step.types(), step.types().size());
+        int stage = stages.acquire(upstream, Stages.NO_JOIN);
+        Family family = Family.ofRows(stage, step.types(), step.types().size());
         yield member(number, step, family, keep.input());
       }
     };
@@ -205,7 +196,7 @@ final class Graph implements Normaliser.Operators {
     }
     operator.inlets().forEach(inlets::release);
     Set<Integer> upstream = upstream(operator.step());
-    if (!upstream.isEmpty() && !upstream.contains(operator.stage())) {
+    if (!upstream.isEmpty()) {
       stages.release(operator.stage(), upstream);
     }
     disconnect(operator.feeds());
@@ -228,6 +219,9 @@ final class Graph implements Normaliser.Operators {
   }
 
   private Set<Integer> upstream(Step step) {
-    return stagesOf(step.inputs().stream().flatMap(List::stream).toList());
+    return step.inputs().stream()
+        .flatMap(List::stream)
+        .map(arm -> nodes.get(arm.source()).operator().stage())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -18,10 +18,6 @@ sealed interface Inlet {
     return this instanceof Partials partials ? partials.atLeaf().partCount() : 1;
   }
 
-  default boolean isLocal() {
-    return this instanceof Rows rows && rows.local();
-  }
-
   /** Rows as they travel, not yet folded. */
   default List<Section> sections(Batch rows) {
     return switch (this) {
@@ -42,8 +38,8 @@ sealed interface Inlet {
   record JoinSide(int stage, int firstLane, Section.Target target, int join, int side)
       implements Inlet {}
 
-  /** A family's rows, each after its operator's number. Local ones take no route. */
-  record Rows(int stage, int firstLane, Section.Target target, boolean local) implements Inlet {}
+  /** A family's rows, each after its operator's number. */
+  record Rows(int stage, int firstLane, Section.Target target) implements Inlet {}
 
   /**
    * A family's partial aggregates, each after its operator's number. That number is part of the key

@@ -72,8 +72,7 @@ final class Inlets {
     Section.Target target =
         new Section.ByKey(IntStream.rangeClosed(0, family.keyTypes().size()).boxed().toList());
     return switch (family.kind()) {
-      case ROWS -> new Inlet.Rows(family.stage(), nextLane, target, false);
-      case LOCAL_ROWS -> new Inlet.Rows(family.stage(), nextLane, target, true);
+      case ROWS -> new Inlet.Rows(family.stage(), nextLane, target);
       case PARTIALS ->
           new Inlet.Partials(
               family,

@@ -1,8 +1,10 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /** One version of the shared plan. Immutable, so all of a node's threads read it. */
 public interface Plan {
@@ -20,6 +22,9 @@ public interface Plan {
    * come.
    */
   boolean isDropped(long store);
+
+  /** Those of a live store's rows that belong to a shard which holds these hashes. */
+  Batch within(long store, Batch rows, LongPredicate holds);
 
   /** The operators of one shard, with no state and no epoch yet. */
   ShardFlow newFlow(ShardFlow.Shard shard);

@@ -20,7 +20,7 @@ public final class SharedPlanner implements Planner {
     Arm tail =
         arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()
             ? arms.getFirst()
-            : graph.share(new Step.Keep(arms, graph.stagesOf(arms).size() == 1));
+            : graph.share(new Step.Keep(arms));
     graph.addView(new ViewPlan(view.id(), arms, tail));
     plan = null;
   }

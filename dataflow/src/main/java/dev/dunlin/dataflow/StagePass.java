@@ -1,7 +1,5 @@
 package dev.dunlin.dataflow;
 
-import static java.util.Objects.requireNonNull;
-
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
@@ -9,7 +7,6 @@ import dev.dunlin.dataflow.match.Fanout;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One stage's work on one epoch, on one shard. */
 final class StagePass {
@@ -22,7 +19,7 @@ final class StagePass {
   private final ShardFlow.Shard shard;
   private final Deque<Running> queue = new ArrayDeque<>();
   private final Fanout.Sink<Inlet> sink = this::send;
-  private @Nullable Outbox local;
+
   private long workRows;
 
   /** An operator that is new or has new readers, with those readers and the feeds they replace. */
@@ -88,12 +85,8 @@ final class StagePass {
   /** Works on about this many rows at most, and says how many it did work on. */
   long advance(long budgetRows) {
     while (workRows < budgetRows && !isFinished()) {
-      Running operator = queue.peekFirst();
-      if (operator == null) {
-        // Local rows come last, so that all of an epoch's revisions have met and cancelled.
-        accept(requireNonNull(local).sections());
-        local = null;
-      } else if (!operator.holder.advance(changes -> pass(operator, changes))) {
+      Running operator = queue.getFirst();
+      if (!operator.holder.advance(changes -> pass(operator, changes))) {
         queue.removeFirst().queued = false;
       }
       workRows += OPERATOR_COST_ROWS;
@@ -104,7 +97,7 @@ final class StagePass {
   }
 
   boolean isFinished() {
-    return queue.isEmpty() && local == null;
+    return queue.isEmpty();
   }
 
   private void split(Batch tagged, int part) {
@@ -162,13 +155,6 @@ final class StagePass {
 
   private void send(Inlet inlet, Batch rows) {
     workRows += rows.size();
-    if (!inlet.isLocal()) {
-      epoch.outbox(inlet.stage()).add(inlet, rows);
-      return;
-    }
-    if (local == null) {
-      local = new Outbox();
-    }
-    local.add(inlet, rows);
+    epoch.outbox(inlet.stage()).add(inlet, rows);
   }
 }

@@ -16,9 +16,7 @@ public final class Founding {
 
   private Founding() {}
 
-  /**
-   * Cuts the ring into equal shards, numbered from 0, and gives each a group. None is active yet.
-   */
+  /** Cuts the ring into equal shards, and gives each a group. None is active yet. */
   public static Roster roster(
       List<Member> members, int shardsPerNode, int gridWidth, boolean standby) {
     if (members.size() < GROUP_SIZE || shardsPerNode < 1 || gridWidth < 2) {
@@ -61,7 +59,7 @@ public final class Founding {
       long last = boundary(index + 1, shardCount) - 1;
       shards.add(
           new Shard(
-              new ShardId(index),
+              new ShardId(shardCount + index),
               first,
               last,
               group,

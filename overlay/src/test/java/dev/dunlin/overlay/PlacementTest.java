@@ -38,7 +38,7 @@ class PlacementTest {
     Roster after = next(before, Set.of(dead), List.of(), Set.of());
     assertThat(after.isActive()).isTrue();
     for (Shard shard : after.shards()) {
-      Shard was = before.shards().get(shard.id().number());
+      Shard was = new Ring(before).shard(shard.id());
       assertThat(shard.group()).doesNotContain(dead);
       assertThat(shard.complete()).contains(shard.owner());
       if (was.group().contains(dead)) {
@@ -149,7 +149,7 @@ class PlacementTest {
     return after.shards().stream()
         .mapToLong(shard ->
             shard.group().stream()
-                .filter(node -> !before.shards().get(shard.id().number()).group().contains(node))
+                .filter(node -> !new Ring(before).shard(shard.id()).group().contains(node))
                 .count())
         .sum();
   }

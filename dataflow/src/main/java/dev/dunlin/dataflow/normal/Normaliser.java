@@ -62,7 +62,7 @@ public final class Normaliser {
             && arms.stream()
                 .flatMap(arm -> arm.columns().stream())
                 .allMatch(column -> nodeCount(column) <= COLUMN_NODES_MAX);
-    return small ? arms : List.of(operators.share(new Step.Keep(arms, false)));
+    return small ? arms : List.of(operators.share(new Step.Keep(arms)));
   }
 
   private static int nodeCount(Expr expression) {

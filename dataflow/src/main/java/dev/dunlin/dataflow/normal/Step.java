@@ -95,9 +95,7 @@ public sealed interface Step {
       implements Step {}
 
   /**
-   * Stores its input and passes it on.
-   *
-   * @param local whether the rows stay in the shard and the stage that made them
+   * Stores its input and passes it on. Each row lives where its hash does, so a split can place it.
    */
-  record Keep(List<Arm> input, boolean local) implements Step {}
+  record Keep(List<Arm> input) implements Step {}
 }

@@ -48,13 +48,6 @@ final class Connection {
   }
 
   private Batch needed(long epoch, Batch rows, List<Integer> key) {
-    long[] hashes = Hashing.hash(rows.columns(key), rows.size());
-    int[] kept = new int[hashes.length];
-    int count = 0;
-    for (int row = 0; row < hashes.length; row++) {
-      kept[count] = row;
-      count += neededAfter[ring.indexOf(hashes[row])] < epoch ? 1 : 0;
-    }
-    return count == kept.length ? rows : rows.gather(kept, 0, count);
+    return Hashing.within(rows, rows.columns(key), hash -> neededAfter[ring.indexOf(hash)] < epoch);
   }
 }
