@@ -26,6 +26,9 @@ public final class SqlState {
   public static final String UNIQUE_VIOLATION = "23505";
   public static final String DEPENDENTS_EXIST = "2BP01";
 
+  /** Another definition came first, or is under way. Nothing was done: bind the statement again. */
+  public static final String OUTDATED_PLAN = "40001";
+
   /** The write may be saved in whole, in part or not at all. Send it again. */
   public static final String OUTCOME_UNKNOWN = "40003";
 
@@ -42,6 +45,10 @@ public final class SqlState {
 
   public static final String DISK_FULL = "53100";
   public static final String LIMIT_EXCEEDED = "54000";
+
+  /** Ends a subscription whose relation has other columns from some version on. */
+  public static final String COLUMNS_CHANGED = "55000";
+
   public static final String CANCELED = "57014";
 
   /** Refused because the cluster cannot be reached. None of the write is saved. */

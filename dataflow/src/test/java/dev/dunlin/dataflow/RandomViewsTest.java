@@ -84,6 +84,11 @@ class RandomViewsTest {
   private static Relation.View view(int number, Rel query) {
     List<Field> fields = query.types().stream().map(type -> new Field("c", type, true)).toList();
     return new Relation.View(
-        new RelationId(number), "v" + number, fields, Optional.empty(), 1, "", query, List.of());
+        new RelationId(number),
+        "v" + number,
+        fields,
+        Optional.empty(),
+        Relation.View.Text.NONE,
+        query);
   }
 }

@@ -29,9 +29,7 @@ final class SqlViews implements Catalog {
     String sql = "CREATE MATERIALIZED VIEW v" + nextId().number() + " AS " + select;
     Relation.View view = (Relation.View) bind(sql);
     Rel query = Faults.carry(view.query(), id -> find(id).orElseThrow(), view.key());
-    return register(
-        new Relation.View(
-            nextId(), view.name(), view.fields(), view.key(), 1, select, query, List.of()));
+    return register(view.withId(nextId()).withQuery(query));
   }
 
   @Override

@@ -177,7 +177,7 @@ class FaultsTest {
   private static Relation relation(RelationId id) {
     return id.number() == 0
         ? new Relation.Table(id, "t", List.of(), List.of(), List.of())
-        : new Relation.View(id, "v", List.of(), Optional.empty(), 1, "", TABLE, List.of());
+        : new Relation.View(id, "v", List.of(), Optional.empty(), Relation.View.Text.NONE, TABLE);
   }
 
   private static Rows run(Rel plan, Rows table, Rows view) {

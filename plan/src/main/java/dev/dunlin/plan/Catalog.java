@@ -1,6 +1,7 @@
 package dev.dunlin.plan;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,4 +13,19 @@ public interface Catalog {
 
   /** In the order of their creation. */
   List<Relation> relations();
+
+  /** The version of a relation that is live now, unless its columns or key have changed since. */
+  default Optional<Relation> findByOrigin(RelationId origin) {
+    return find(origin);
+  }
+
+  /** The past and present of one of its relations. */
+  default QueryVersions queryVersions(Relation relation) {
+    return QueryVersions.first(relation, 0);
+  }
+
+  /** What to tell a subscriber of a relation that {@link #findByOrigin} does not find. */
+  default SqlException whyEnded(RelationId origin) {
+    return Violations.dropped();
+  }
 }

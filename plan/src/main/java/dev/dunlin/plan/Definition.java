@@ -7,6 +7,13 @@ public sealed interface Definition {
   /** The relation's id is {@link Relation#UNASSIGNED}. */
   record Create(Relation relation, boolean ifNotExists) implements Definition {}
 
+  /**
+   * CREATE OR REPLACE MATERIALIZED VIEW: the view, and then all that read it, oldest first. Each
+   * has the id of the version that it replaces, by which the later ones read it. A view that is new
+   * has {@link Relation#UNASSIGNED}.
+   */
+  record Replace(List<Relation.View> views) implements Definition {}
+
   /** CREATE OR REPLACE VIEW. */
   record ReplacePlain(Relation.PlainView view) implements Definition {}
 

@@ -15,6 +15,7 @@ public final class DefinitionCodec {
   private static final byte CREATE_TABLE = 1;
   private static final byte CREATE_VIEW = 2;
   private static final byte DROP = 3;
+  private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
 
@@ -31,15 +32,11 @@ public final class DefinitionCodec {
         out.writeBoolean(ifNotExists);
       }
       case Definition.Create(Relation.View view, boolean ifNotExists) -> {
-        out.writeByte(CREATE_VIEW)
-            .writeString(view.name())
-            .writeList(view.fields(), Field::write)
-            .writeBoolean(view.key().isPresent());
-        view.key().ifPresent(out::writeInts);
-        RelCodec.write(view.query(), out.writeInt(view.queryVersion()).writeString(view.sql()));
-        out.writeList(view.plainViews(), (id, to) -> to.writeInt(id.number()));
+        writeView(view, out.writeByte(CREATE_VIEW));
         out.writeBoolean(ifNotExists);
       }
+      case Definition.Replace replace ->
+          out.writeByte(REPLACE).writeList(replace.views(), DefinitionCodec::writeView);
       case Definition.Create(Relation.PlainView view, boolean _) ->
           writePlain(view, out.writeByte(CREATE_PLAIN));
       case Definition.ReplacePlain(Relation.PlainView view) ->
@@ -58,6 +55,7 @@ public final class DefinitionCodec {
     return switch (tag) {
       case CREATE_TABLE -> new Definition.Create(readTable(in), in.readBoolean());
       case CREATE_VIEW -> new Definition.Create(readView(in), in.readBoolean());
+      case REPLACE -> new Definition.Replace(in.readList(DefinitionCodec::readView));
       case CREATE_PLAIN -> new Definition.Create(readPlain(in), false);
       case REPLACE_PLAIN -> new Definition.ReplacePlain(readPlain(in));
       case DROP ->
@@ -79,16 +77,31 @@ public final class DefinitionCodec {
         RelCodec.readExpressions(in));
   }
 
-  private static Relation readView(WireReader in) {
+  private static void writeView(Relation.View view, WireWriter out) {
+    out.writeInt(view.id().number())
+        .writeString(view.name())
+        .writeList(view.fields(), Field::write)
+        .writeBoolean(view.key().isPresent());
+    view.key().ifPresent(out::writeInts);
+    out.writeString(view.sql())
+        .writeString(view.text().zone().getId())
+        .writeList(view.text().inputs(), DefinitionCodec::writeInput)
+        .writeList(view.plainViews(), (id, to) -> to.writeInt(id.number()));
+    RelCodec.write(view.query(), out);
+  }
+
+  private static Relation.View readView(WireReader in) {
     return new Relation.View(
-        Relation.UNASSIGNED,
+        new RelationId(in.readInt()),
         in.readString(),
         in.readList(Field::read),
         in.readBoolean() ? Optional.of(in.readInts()) : Optional.empty(),
-        in.readInt(),
-        in.readString(),
-        RelCodec.read(in),
-        in.readList(from -> new RelationId(from.readInt())));
+        new Relation.View.Text(
+            in.readString(),
+            ZoneId.of(in.readString()),
+            in.readList(DefinitionCodec::readInput),
+            in.readList(from -> new RelationId(from.readInt()))),
+        RelCodec.read(in));
   }
 
   private static void writePlain(Relation.PlainView view, WireWriter out) {
@@ -96,11 +109,7 @@ public final class DefinitionCodec {
         .writeList(view.fields(), Field::write)
         .writeString(view.sql())
         .writeString(view.zone().getId())
-        .writeList(
-            view.inputs(),
-            (input, to) ->
-                to.writeString(input.name())
-                    .writeList(input.columns(), (column, list) -> list.writeString(column)));
+        .writeList(view.inputs(), DefinitionCodec::writeInput);
   }
 
   private static Relation.PlainView readPlain(WireReader in) {
@@ -110,8 +119,15 @@ public final class DefinitionCodec {
         in.readList(Field::read),
         in.readString(),
         ZoneId.of(in.readString()),
-        in.readList(from ->
-            new Relation.PlainView.Input(
-                from.readString(), from.readList(WireReader::readString))));
+        in.readList(DefinitionCodec::readInput));
+  }
+
+  private static void writeInput(Relation.PlainView.Input input, WireWriter out) {
+    out.writeString(input.name())
+        .writeList(input.columns(), (column, to) -> to.writeString(column));
+  }
+
+  private static Relation.PlainView.Input readInput(WireReader in) {
+    return new Relation.PlainView.Input(in.readString(), in.readList(WireReader::readString));
   }
 }

@@ -5,9 +5,11 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A table, a materialized view or a plain view. */
 public sealed interface Relation {
@@ -25,6 +27,13 @@ public sealed interface Relation {
 
   /** Starts at 1, and labels every output. */
   int queryVersion();
+
+  /**
+   * What subscribers know it by: the id of its first query version with these columns and this key.
+   */
+  default RelationId origin() {
+    return id();
+  }
 
   default Kind kind() {
     return switch (this) {
@@ -70,10 +79,8 @@ public sealed interface Relation {
   }
 
   /**
-   * A materialized view.
-   *
-   * @param sql the text of the SELECT, as its author wrote it
-   * @param plainViews those whose queries were put into this one, at any depth
+   * One query version of a materialized view. Each has an id of its own, so a plan names the
+   * versions that it reads.
    */
   record View(
       RelationId id,
@@ -81,10 +88,78 @@ public sealed interface Relation {
       List<Field> fields,
       Optional<List<Integer>> key,
       int queryVersion,
-      String sql,
-      Rel query,
-      List<RelationId> plainViews)
-      implements Relation {}
+      RelationId origin,
+      Text text,
+      Rel query)
+      implements Relation {
+    /**
+     * What it takes to bind the query again, when a view that it reads is replaced.
+     *
+     * @param sql the SELECT, as its author wrote it
+     * @param zone the time zone of the session that defined it
+     * @param inputs the relations that the SELECT names
+     * @param plainViews those whose queries were put into this one, at any depth
+     */
+    public record Text(
+        String sql, ZoneId zone, List<PlainView.Input> inputs, List<RelationId> plainViews) {
+      public static final Text NONE = new Text("", ZoneOffset.UTC, List.of(), List.of());
+    }
+
+    /** The first version of a view. */
+    public View(
+        RelationId id,
+        String name,
+        List<Field> fields,
+        Optional<List<Integer>> key,
+        Text text,
+        Rel query) {
+      this(id, name, fields, key, 1, id, text, query);
+    }
+
+    public String sql() {
+      return text.sql();
+    }
+
+    public List<RelationId> plainViews() {
+      return text.plainViews();
+    }
+
+    public View withQuery(Rel other) {
+      return new View(id, name, fields, key, queryVersion, origin, text, other);
+    }
+
+    public View withId(RelationId number) {
+      return new View(number, name, fields, key, text, query);
+    }
+
+    /** This query as the version after another. */
+    public View succeeding(View last) {
+      return new View(
+          id,
+          name,
+          fields,
+          key,
+          last.queryVersion + 1,
+          fitsSubscribersOf(last) ? last.origin : id,
+          text,
+          query);
+    }
+
+    /** Precisions are inferred, and matter only where they change how a value is held. */
+    private boolean fitsSubscribersOf(View last) {
+      return key.equals(last.key)
+          && fields.size() == last.fields.size()
+          && IntStream.range(0, fields.size())
+              .allMatch(c -> {
+                Type now = fields.get(c).type();
+                Type was = last.fields.get(c).type();
+                return fields.get(c).name().equals(last.fields.get(c).name())
+                    && now.kind() == was.kind()
+                    && now.heldAsLong() == was.heldAsLong()
+                    && (!now.heldAsLong() || now.scale() == was.scale());
+              });
+    }
+  }
 
   /**
    * A name for a SELECT, which is bound again wherever it is read. No plan scans it, and no shard

@@ -63,6 +63,13 @@ public final class Rels {
     return map(rel, input -> mapExpressions(input, change), change);
   }
 
+  /** A whole plan that reads other relations of the same columns. */
+  public static Rel mapRelations(Rel rel, UnaryOperator<RelationId> change) {
+    return rel instanceof Rel.Scan scan
+        ? new Rel.Scan(change.apply(scan.relation()), scan.types())
+        : map(rel, input -> mapRelations(input, change), UnaryOperator.identity());
+  }
+
   /** The tables and views that a plan reads, each once. */
   public static List<RelationId> relations(Rel rel) {
     return rel instanceof Rel.Scan scan

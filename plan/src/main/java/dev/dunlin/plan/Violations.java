@@ -72,6 +72,26 @@ public final class Violations {
         SqlState.UNDEFINED_TABLE, "a table or view that the statement uses has been dropped");
   }
 
+  /** For a statement that was planned with a query version which has been replaced since. */
+  public static SqlException replaced(String name) {
+    return new SqlException(
+        SqlState.OUTDATED_PLAN,
+        "materialized view \"%s\" was changed by another statement".formatted(name));
+  }
+
+  /** For a subscriber, whose rows cannot take the form that they have from {@code version} on. */
+  public static SqlException columnsChanged(String name, long version) {
+    return new SqlException(
+            SqlState.COLUMNS_CHANGED,
+            "the columns or the key of \"%s\" changed at version %d".formatted(name, version))
+        .withDetail("Subscribe again, and start from the new snapshot.");
+  }
+
+  public static SqlException notKept(long version) {
+    return new SqlException(
+        SqlState.VERSION_TOO_OLD, "version %d is no longer kept".formatted(version));
+  }
+
   private static String cells(Relation.Table table, Batch rows, int row, List<Integer> columns) {
     StringJoiner text = new StringJoiner(", ");
     for (int c : columns) {

@@ -41,6 +41,12 @@ final class Definitions {
       case CreateTableContext table ->
           new Definition.Create(
               new TableBinder(table, binding).bind(), table.ifNotExists() != null);
+      case CreateViewContext view when view.REPLACE() != null -> {
+        if (view.ifNotExists() != null) {
+          throw Errors.syntax(view.ifNotExists(), "OR REPLACE cannot go with IF NOT EXISTS");
+        }
+        yield Replacement.of(view(view, binding), binding);
+      }
       case CreateViewContext view ->
           new Definition.Create(view(view, binding), view.ifNotExists() != null);
       case CreatePlainViewContext view ->
@@ -65,15 +71,28 @@ final class Definitions {
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
     Rel rows = block.rows(binding);
     List<String> names = columnNames(block, node.name(), node.names());
+    String sql = Tokens.text(node.query().getStart(), node.query().getStop());
+    return view(
+        name,
+        names,
+        rows,
+        new Relation.View.Text(
+            sql,
+            SessionZone.current(),
+            binding.plainViews().inputs(),
+            binding.plainViews().expanded()),
+        binding);
+  }
+
+  static Relation.View view(
+      String name, List<String> columns, Rel rows, Relation.View.Text text, Binding binding) {
     return new Relation.View(
         Relation.UNASSIGNED,
         name,
-        Outputs.fields(names, rows, binding.catalog()),
+        Outputs.fields(columns, rows, binding.catalog()),
         UniqueKeys.of(rows, binding.catalog()),
-        1,
-        Tokens.text(node.query().getStart(), node.query().getStop()),
-        CopyLimits.apply(rows, binding.catalog(), binding.symbols()),
-        binding.plainViews().expanded());
+        text,
+        CopyLimits.apply(rows, binding.catalog(), binding.symbols()));
   }
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {

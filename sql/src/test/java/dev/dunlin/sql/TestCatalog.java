@@ -36,9 +36,7 @@ final class TestCatalog implements Catalog {
         switch (defined(Binder.bind(statement, BindContext.of(this)))) {
           case Relation.Table t ->
               new Relation.Table(id, t.name(), t.fields(), t.primaryKey(), t.defaults());
-          case Relation.View v ->
-              new Relation.View(
-                  id, v.name(), v.fields(), v.key(), 1, v.sql(), v.query(), v.plainViews());
+          case Relation.View v -> v.withId(id);
           case Relation.PlainView v -> v.withId(id);
         };
     relations.put(relation.name(), relation);

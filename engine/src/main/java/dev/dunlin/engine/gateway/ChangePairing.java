@@ -20,7 +20,7 @@ import java.util.function.IntPredicate;
 final class ChangePairing {
   private static final int PART_ROWS_MAX = 16_384;
 
-  private final Relation relation;
+  private final int queryVersion;
   private final long version;
   private final Batch rows;
   private final List<ChangeOp> ops = new ArrayList<>();
@@ -31,8 +31,8 @@ final class ChangePairing {
 
   private long copiesGiven;
 
-  ChangePairing(Relation relation, long version, List<Batch> parts) {
-    this.relation = relation;
+  ChangePairing(Relation relation, long version, int queryVersion, List<Batch> parts) {
+    this.queryVersion = queryVersion;
     this.version = version;
     rows =
         parts.isEmpty() ? Batch.empty(relation.types()) : Folding.consolidate(Batch.concat(parts));
@@ -59,11 +59,7 @@ final class ChangePairing {
       }
     }
     return new Changes(
-        version,
-        relation.queryVersion(),
-        partOps,
-        rows.gather(part, 0, partOps.size()),
-        done == ops.size());
+        version, queryVersion, partOps, rows.gather(part, 0, partOps.size()), done == ops.size());
   }
 
   private void pair(Optional<List<Integer>> key) {

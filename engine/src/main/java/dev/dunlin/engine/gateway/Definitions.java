@@ -13,6 +13,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.overlay.Ring;
@@ -50,17 +51,23 @@ final class Definitions {
    * replay.
    */
   static void vet(Definition definition, CatalogVersion catalog) {
-    if (definition instanceof Definition.Create create) {
-      switch (catalog.numbered(create.relation())) {
-        case Relation.Table table -> vetKey(table);
-        case Relation.PlainView _ -> {}
-        case Relation.View view -> {
-          Planner planner = new SharedPlanner();
-          addWithInputs(view, catalog, planner, new HashSet<>());
-          var _ = planner.plan();
-        }
-      }
+    if (definition instanceof Definition.Replace replace) {
+      vet(ViewChange.of(replace.views(), catalog), catalog);
+    } else if (definition instanceof Definition.Create(Relation.Table table, boolean _)) {
+      vetKey(table);
+    } else if (definition instanceof Definition.Create(Relation.View view, boolean _)) {
+      vet(new ViewChange(List.of((Relation.View) catalog.numbered(view)), List.of()), catalog);
     }
+  }
+
+  private static void vet(ViewChange change, CatalogVersion catalog) {
+    Planner planner = new SharedPlanner();
+    Set<RelationId> added = new HashSet<>();
+    for (Relation.View view : change.views()) {
+      added.add(view.id());
+      addWithInputs(view, change, catalog, planner, added);
+    }
+    var _ = planner.plan();
   }
 
   void start(
@@ -71,6 +78,7 @@ final class Definitions {
     String name =
         switch (definition) {
           case Definition.Create create -> create.relation().name();
+          case Definition.Replace replace -> replace.views().getFirst().name();
           case Definition.ReplacePlain replace -> replace.view().name();
           case Definition.Drop drop -> drop.names().getFirst();
         };
@@ -141,12 +149,16 @@ final class Definitions {
   }
 
   private static void addWithInputs(
-      Relation.View view, CatalogVersion catalog, Planner planner, Set<RelationId> added) {
+      Relation.View view,
+      ViewChange change,
+      CatalogVersion catalog,
+      Planner planner,
+      Set<RelationId> added) {
     for (RelationId id : Rels.relations(view.query())) {
-      if (catalog.require(id) instanceof Relation.View input && added.add(id)) {
-        addWithInputs(input, catalog, planner, added);
+      if (added.add(id) && catalog.require(id) instanceof Relation.View input) {
+        addWithInputs(input, change, catalog, planner, added);
       }
     }
-    planner.add(catalog.forPlanner(view));
+    planner.add(change.forPlanner(view, catalog));
   }
 }

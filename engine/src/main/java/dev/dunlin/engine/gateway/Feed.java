@@ -1,11 +1,19 @@
 package dev.dunlin.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.QueryVersions;
+import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One relation's changes as they reach this node, put in order for its subscribers here. */
@@ -16,8 +24,13 @@ final class Feed {
   final List<Subscriber> subscribers = new ArrayList<>();
   final long openedAtMillis;
   private final Map<Long, Optional<Batch>> early = new HashMap<>();
+
+  /** The route by which the versions from each key on come. A query change may move the view. */
+  private final NavigableMap<Long, Integer> routes = new TreeMap<>();
+
   private boolean flowing;
-  private int route;
+  private @Nullable QueryVersions queryVersions;
+  private SqlException whyEnded = Violations.dropped();
   private long version;
   private long lastVersion = Long.MAX_VALUE;
 
@@ -25,28 +38,44 @@ final class Feed {
     this.openedAtMillis = openedAtMillis;
   }
 
-  boolean comesBy(int someRoute) {
-    return flowing && route == someRoute;
+  boolean comesBy(int route, long epoch) {
+    return flowing && epoch > version && routes.floorEntry(epoch).getValue() == route;
   }
 
   void add(Subscriber subscriber, @Nullable Cluster cluster) {
     subscribers.add(subscriber);
-    if (flowing && cluster != null) {
-      subscriber.attach(version, cluster);
+    if (cluster != null) {
+      attachAll(cluster);
     }
   }
 
   /** The shards send every version from {@code firstVersion} on. */
-  void start(int feedRoute, long firstVersion, Cluster cluster) {
+  void start(long firstVersion, Cluster cluster) {
     flowing = true;
-    route = feedRoute;
     version = firstVersion - 1;
     attachAll(cluster);
   }
 
+  /** From {@code firstVersion} on, the relation has this route and these query versions. */
+  void follow(long firstVersion, int route, QueryVersions versions) {
+    queryVersions = versions;
+    Long needed = routes.floorKey(version + 1);
+    if (needed != null) {
+      routes.headMap(needed).clear();
+    }
+    if (!flowing) {
+      routes.clear();
+    }
+    if (routes.isEmpty() || routes.lastEntry().getValue() != route) {
+      routes.put(firstVersion, route);
+    }
+    subscribers.forEach(subscriber -> subscriber.label(versions));
+  }
+
   void attachAll(Cluster cluster) {
     if (flowing) {
-      subscribers.forEach(subscriber -> subscriber.attach(version, cluster));
+      subscribers.forEach(
+          subscriber -> subscriber.attach(version, requireNonNull(queryVersions), cluster));
     }
   }
 
@@ -57,11 +86,18 @@ final class Feed {
   }
 
   /** The relation does not exist after this version. */
-  void endAfter(long last) {
-    lastVersion = Math.min(lastVersion, last);
+  void endAfter(long last, Supplier<SqlException> reason) {
+    if (last < lastVersion) {
+      lastVersion = last;
+      whyEnded = reason.get();
+    }
   }
 
-  /** Whether the relation is dropped, and nothing more will come. */
+  SqlException whyEnded() {
+    return whyEnded;
+  }
+
+  /** Whether the relation is gone, and nothing more will come. */
   boolean hasEnded() {
     return flowing ? version >= lastVersion : lastVersion != Long.MAX_VALUE;
   }

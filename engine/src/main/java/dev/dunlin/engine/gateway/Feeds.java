@@ -8,11 +8,13 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Watches;
-import dev.dunlin.plan.Violations;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -51,6 +53,7 @@ final class Feeds {
   /** The rules have changed by these notices, from {@code version} on. It may be a replay. */
   void rulesChanged(List<Command.Notice> notices, long version) {
     Cluster cluster = desk.cluster();
+    Set<Long> tickets = new HashSet<>();
     for (Command.Notice notice : notices) {
       if (notice instanceof Command.Watch watch && watch.node().equals(desk.place().self())) {
         if (watch.interest() == Command.Interest.NONE) {
@@ -58,23 +61,29 @@ final class Feeds {
         } else {
           keptSinceMillis.put(watch.relation(), desk.nowMillis());
         }
-        if (cluster != null) {
-          startIfAwaited(watch, version, cluster);
-        }
+        tickets.add(watch.ticket());
       }
     }
-    feeds.forEach((relation, feed) -> {
-      if (cluster != null && cluster.rules().catalog().isDropped(relation)) {
-        feed.endAfter(version - 1);
-      }
-    });
+    if (cluster != null) {
+      feeds.forEach(
+          (origin, feed) -> follow(origin, feed, tickets.contains(feed.ticket), version, cluster));
+    }
   }
 
-  private void startIfAwaited(Command.Watch watch, long version, Cluster cluster) {
-    Feed feed = feeds.get(watch.relation());
-    Watches.Watched watched = cluster.rules().watches().byRelation().get(watch.relation());
-    if (feed != null && feed.ticket == watch.ticket() && watched != null) {
-      feed.start(Routes.feedOf(watched.stage()), version, cluster);
+  private static void follow(
+      RelationId origin, Feed feed, boolean starts, long version, Cluster cluster) {
+    CatalogVersion catalog = cluster.rules().catalog();
+    Watches.Watched watched = cluster.rules().watches().byRelation().get(origin);
+    if (catalog.isDropped(origin)) {
+      feed.endAfter(version - 1, () -> catalog.whyEnded(origin));
+    } else if (watched != null) {
+      feed.follow(
+          version,
+          Routes.feedOf(watched.stage()),
+          catalog.queryVersions(catalog.findByOrigin(origin).orElseThrow()));
+      if (starts) {
+        feed.start(version, cluster);
+      }
     }
   }
 
@@ -84,7 +93,7 @@ final class Feeds {
       byLane.merge(section.lane(), section.rows(), (a, b) -> Batch.concat(List.of(a, b)));
     }
     feeds.forEach((relation, feed) -> {
-      if (feed.comesBy(route)) {
+      if (feed.comesBy(route, epoch)) {
         feed.arrive(epoch, byLane.get(relation.number()));
       }
     });
@@ -112,7 +121,7 @@ final class Feeds {
   private boolean closes(RelationId relation, Feed feed) {
     for (Subscriber subscriber : feed.subscribers) {
       if (feed.hasEnded() && !subscriber.isFetching()) {
-        subscriber.outlet.end(Violations.dropped());
+        subscriber.outlet.end(feed.whyEnded());
       } else if (desk.outageOutlasts(feed.openedAtMillis)) {
         subscriber.outlet.end(Desk.unavailable());
       }

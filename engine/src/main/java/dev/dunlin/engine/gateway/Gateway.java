@@ -135,7 +135,8 @@ public final class Gateway implements Database {
     Outlet outlet = new Outlet(relation, desk);
     desk.hub.execute(() ->
         feeds.subscribe(
-            relation.id(), new Subscriber(relation, after, snapshot, versionMin, outlet, gathers)));
+            relation.origin(),
+            new Subscriber(relation, after, snapshot, versionMin, outlet, gathers)));
     return outlet;
   }
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Outlet implements Subscription {
   /** {@code rows} is null for a version with no changes. */
-  private record Version(long number, @Nullable Supplier<List<Batch>> rows, long bytes) {}
+  private record Version(
+      long number, int queryVersion, @Nullable Supplier<List<Batch>> rows, long bytes) {}
 
   private final Relation relation;
   private final Desk desk;
@@ -60,7 +61,8 @@ final class Outlet implements Subscription {
     return bytes;
   }
 
-  synchronized void add(long version, @Nullable Supplier<List<Batch>> rows, long rowBytes) {
+  synchronized void add(
+      long version, int queryVersion, @Nullable Supplier<List<Batch>> rows, long rowBytes) {
     if (end != null) {
       return;
     }
@@ -68,7 +70,7 @@ final class Outlet implements Subscription {
     if (!versions.isEmpty() && versions.getLast().rows() == null) {
       versions.removeLast();
     }
-    versions.add(new Version(version, rows, rowBytes));
+    versions.add(new Version(version, queryVersion, rows, rowBytes));
     bytes += rowBytes;
     serve();
   }
@@ -102,15 +104,15 @@ final class Outlet implements Subscription {
       bytes -= version.bytes();
       Supplier<List<Batch>> rows = version.rows();
       if (rows == null) {
-        waiting.complete(pair(version.number(), List.of()));
+        waiting.complete(pair(version, List.of()));
       } else {
-        desk.compute(waiting, () -> pair(version.number(), rows.get()));
+        desk.compute(waiting, () -> pair(version, rows.get()));
       }
     }
   }
 
-  private Changes pair(long version, List<Batch> rows) {
-    return nextPart(new ChangePairing(relation, version, rows));
+  private Changes pair(Version version, List<Batch> rows) {
+    return nextPart(new ChangePairing(relation, version.number(), version.queryVersion(), rows));
   }
 
   private synchronized Changes nextPart(ChangePairing pairing) {

@@ -8,10 +8,13 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -36,6 +39,7 @@ final class Subscriber {
   private final Gathers gathers;
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
+  private QueryVersions queryVersions;
 
   /** The last version that the outlet was given, or that the client says it has. */
   private long given;
@@ -55,6 +59,7 @@ final class Subscriber {
 
     this.outlet = outlet;
     this.gathers = gathers;
+    queryVersions = QueryVersions.first(relation, 0);
     given = after.isPresent() ? Math.max(0, after.getAsLong()) : NO_VERSION;
     claim = new Claim(Math.max(given, versionMin));
   }
@@ -62,11 +67,17 @@ final class Subscriber {
   /**
    * The feed will give every version after {@code feedVersion}. Call it until it has taken effect.
    */
-  void attach(long feedVersion, Cluster cluster) {
+  void attach(long feedVersion, QueryVersions versions, Cluster cluster) {
+    if (base != Long.MAX_VALUE) {
+      return;
+    }
+    label(versions);
+    Optional<Relation> live = cluster.rules().catalog().findByOrigin(relation.origin());
     try {
-      if (base != Long.MAX_VALUE || !claim.isReached(cluster)) {
+      if (live.isEmpty() || !claim.isReached(cluster)) {
         return;
       }
+      checkResumable();
     } catch (SqlException error) {
       outlet.end(error);
       return;
@@ -80,16 +91,23 @@ final class Subscriber {
           base,
           feedVersion);
       fetch(
-          new Question.Rows(snapshot ? List.of(relation.scan()) : List.of()),
+          new Question.Rows(snapshot ? List.of(live.get().scan()) : List.of()),
           rows -> caughtUp(Map.of(base, rows)),
-          outlet::end);
+          this::fetchFailed);
     } else if (given >= feedVersion) {
       base = given;
     } else {
       base = feedVersion;
       fetch(
-          new Question.History(relation.id(), given), this::caughtUpByTag, _ -> fetchDifference());
+          new Question.History(relation.origin(), given),
+          this::caughtUpByTag,
+          _ -> fetchDifference());
     }
+  }
+
+  /** Takes the query versions, which are known before any version that they govern is given. */
+  void label(QueryVersions versions) {
+    queryVersions = versions;
   }
 
   /** The feed has stopped. */
@@ -116,7 +134,7 @@ final class Subscriber {
       heldBytes += rows == null ? 0 : RowBytes.of(rows);
       cutOffIfBehind();
     } else if (rows == null) {
-      give(version, null, 0);
+      give(version, queryVersions.switchesAt(version) ? List::of : null, 0);
     } else {
       // One large version is no sign of a slow reader, so only what waits already counts.
       cutOffIfBehind();
@@ -135,7 +153,34 @@ final class Subscriber {
   }
 
   private void fetchDifference() {
-    fetch(new Question.Difference(relation.id(), given), this::caughtUpByTag, outlet::end);
+    fetch(
+        new Question.Difference(relation.origin(), given), this::caughtUpByTag, this::fetchFailed);
+  }
+
+  /**
+   * If the relation changed meanwhile, the feed attaches this again, or ends it with the reason.
+   */
+  private void fetchFailed(SqlException error) {
+    if (error.state().equals(SqlState.OUTDATED_PLAN)
+        || error.state().equals(SqlState.UNDEFINED_TABLE)) {
+      detach();
+    } else {
+      outlet.end(error);
+    }
+  }
+
+  private void checkResumable() {
+    QueryVersions.Entry then = queryVersions.at(given);
+    if (given == NO_VERSION || (then.number() == 1 && then.origin().equals(relation.origin()))) {
+      return;
+    }
+    if (!then.origin().equals(relation.origin())) {
+      throw Violations.columnsChanged(
+          relation.name(), queryVersions.endOf(then.origin()).orElseThrow());
+    }
+    if (then.firstVersion() > given) {
+      throw Violations.notKept(given);
+    }
   }
 
   private void fetch(
@@ -144,9 +189,16 @@ final class Subscriber {
   }
 
   private void caughtUpByTag(List<Tagged> rows) {
-    caughtUp(
+    Map<Long, List<Tagged>> versions =
         rows.stream()
-            .collect(Collectors.groupingBy(Tagged::tag, TreeMap::new, Collectors.toList())));
+            .collect(Collectors.groupingBy(Tagged::tag, TreeMap::new, Collectors.toList()));
+    // A switch is reported at its own position, even if it changed no row.
+    for (QueryVersions.Entry entry : queryVersions.entries()) {
+      if (entry.firstVersion() > given && entry.firstVersion() <= base) {
+        versions.putIfAbsent(entry.firstVersion(), List.of());
+      }
+    }
+    caughtUp(versions);
   }
 
   private void caughtUp(Map<Long, List<Tagged>> versions) {
@@ -166,6 +218,6 @@ final class Subscriber {
   private void give(long version, @Nullable Supplier<List<Batch>> rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
     given = version;
-    outlet.add(version, rows, bytes);
+    outlet.add(version, queryVersions.at(version).number(), rows, bytes);
   }
 }

@@ -1,10 +1,10 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.operators.Faults;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,15 +12,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The catalog after some number of definitions. */
 public final class CatalogVersion implements Catalog {
   public static final CatalogVersion EMPTY =
       new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), 0);
 
-  private record Entry(Relation relation, long firstVersion) {}
+  private record Entry(Relation relation, QueryVersions versions) {}
 
+  /** An entry is under its id, and under its origin too if that is another. */
   private final Map<RelationId, Entry> byId;
+
   private final Map<String, Relation> byName;
   private final int lastNumber;
 
@@ -38,29 +41,53 @@ public final class CatalogVersion implements Catalog {
 
   @Override
   public Optional<Relation> find(RelationId id) {
-    return Optional.ofNullable(byId.get(id)).map(Entry::relation);
+    return lookUp(id).filter(relation -> relation.id().equals(id));
+  }
+
+  @Override
+  public Optional<Relation> findByOrigin(RelationId origin) {
+    return lookUp(origin).filter(relation -> relation.origin().equals(origin));
+  }
+
+  @Override
+  public QueryVersions queryVersions(Relation relation) {
+    return entry(relation.id()).versions();
+  }
+
+  @Override
+  public SqlException whyEnded(RelationId origin) {
+    for (Entry entry : byId.values()) {
+      OptionalLong end = entry.versions().endOf(origin);
+      if (end.isPresent()) {
+        return Violations.columnsChanged(entry.relation().name(), end.getAsLong());
+      }
+    }
+    return Violations.dropped();
   }
 
   @Override
   public List<Relation> relations() {
-    return byId.values().stream().map(Entry::relation).toList();
+    return byId.entrySet().stream()
+        .filter(pair -> pair.getKey().equals(pair.getValue().relation().id()))
+        .map(pair -> pair.getValue().relation())
+        .toList();
   }
 
-  /** The relation, or an error for the client if it has been dropped. */
+  /** The relation, or an error for the client if it has been dropped or replaced. */
   public Relation require(RelationId id) {
     return entry(id).relation();
   }
 
   /** The first version at which a relation exists, or an error if it has been dropped. */
   public long firstVersion(RelationId id) {
-    return entry(id).firstVersion();
+    return entry(id).versions().live().firstVersion();
   }
 
   public boolean isTable(RelationId id) {
     return require(id) instanceof Relation.Table;
   }
 
-  /** Whether the relation is gone, as opposed to present or yet to be created. */
+  /** Whether an origin is gone, as opposed to present or yet to be created. */
   public boolean isDropped(RelationId id) {
     return id.number() <= lastNumber && !byId.containsKey(id);
   }
@@ -72,60 +99,60 @@ public final class CatalogVersion implements Catalog {
       case Relation.Table table ->
           new Relation.Table(
               id, table.name(), table.fields(), table.primaryKey(), table.defaults());
-      case Relation.View view ->
-          new Relation.View(
-              id,
-              view.name(),
-              view.fields(),
-              view.key(),
-              view.queryVersion(),
-              view.sql(),
-              view.query(),
-              view.plainViews());
+      case Relation.View view -> view.withId(id);
       case Relation.PlainView view -> view.withId(id);
     };
   }
 
-  /** The view as the planner takes it, with its errors carried to the rows that they belong to. */
-  public Relation.View forPlanner(Relation.View view) {
-    Rels.relations(view.query()).forEach(this::require);
-    view.plainViews().forEach(this::require);
-    return new Relation.View(
-        view.id(),
-        view.name(),
-        view.fields(),
-        view.key(),
-        view.queryVersion(),
-        view.sql(),
-        Faults.carry(view.query(), this::require, view.key()),
-        view.plainViews());
+  /** This catalog, in which the numbers up to that of a relation are taken. */
+  CatalogVersion reserving(Relation numbered) {
+    return new CatalogVersion(byId, byName, Math.max(lastNumber, numbered.id().number()));
   }
 
+  /** With a relation, which if it is a later query version takes the place of the last. */
   CatalogVersion with(Relation numbered, long firstVersion) {
-    CatalogVersion next = copy(numbered.id().number());
-    next.byId.put(numbered.id(), new Entry(numbered, firstVersion));
+    Optional<Relation> last = find(numbered.name());
+    Entry entry =
+        new Entry(
+            numbered,
+            last.isPresent()
+                ? queryVersions(last.get()).then(numbered, firstVersion)
+                : QueryVersions.first(numbered, firstVersion));
+    CatalogVersion next = without(last.stream().toList()).reserving(numbered);
+    next.byId.put(numbered.id(), entry);
+    next.byId.put(numbered.origin(), entry);
     next.byName.put(numbered.name(), numbered);
     return next;
   }
 
   CatalogVersion without(Collection<Relation> dropped) {
-    CatalogVersion next = copy(lastNumber);
+    CatalogVersion next =
+        new CatalogVersion(new LinkedHashMap<>(byId), new HashMap<>(byName), lastNumber);
     for (Relation relation : dropped) {
       next.byId.remove(relation.id());
+      next.byId.remove(relation.origin());
       next.byName.remove(relation.name());
     }
     return next;
   }
 
-  private CatalogVersion copy(int newLastNumber) {
-    return new CatalogVersion(new LinkedHashMap<>(byId), new HashMap<>(byName), newLastNumber);
+  private Optional<Relation> lookUp(RelationId id) {
+    return Optional.ofNullable(byId.get(id)).map(Entry::relation);
   }
 
   private Entry entry(RelationId id) {
     Entry entry = byId.get(id);
-    if (entry == null) {
-      throw Violations.dropped();
+    if (entry == null || !entry.relation().id().equals(id)) {
+      throw whyGone(id);
     }
     return entry;
+  }
+
+  private SqlException whyGone(RelationId id) {
+    return byId.values().stream()
+        .filter(entry -> entry.versions().entries().stream().anyMatch(past -> past.id().equals(id)))
+        .findFirst()
+        .map(entry -> Violations.replaced(entry.relation().name()))
+        .orElseGet(Violations::dropped);
   }
 }

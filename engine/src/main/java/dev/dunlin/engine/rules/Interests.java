@@ -54,7 +54,8 @@ final class Interests {
     audiences.keySet().removeIf(catalog::isDropped);
     Watches watches = new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>());
     audiences.forEach((relation, audience) -> {
-      int stage = catalog.isTable(relation) ? Routes.TABLE_STAGE : plan.stageOf(relation);
+      RelationId live = catalog.findByOrigin(relation).orElseThrow().id();
+      int stage = catalog.isTable(live) ? Routes.TABLE_STAGE : plan.stageOf(live);
       List<NodeId> pushTo =
           audience.byNode().entrySet().stream()
               .filter(wish -> wish.getValue() == Command.Interest.PUSH)
@@ -62,7 +63,7 @@ final class Interests {
               .toList();
       watches.byRelation().put(relation, new Watches.Watched(stage, audience.firstEpoch(), pushTo));
       if (stage != Routes.TABLE_STAGE) {
-        watches.views().add(relation);
+        watches.views().add(live);
       }
       if (!pushTo.isEmpty()) {
         watches.feeds().add(Routes.feedOf(stage));

@@ -39,6 +39,7 @@ public final class Rulebook {
   private final Listener listener;
   private final Planner planner = new SharedPlanner();
   private final Interests interests = new Interests();
+  private final ViewChanges viewChanges;
 
   /** With the version at which each came, the oldest first. */
   private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
@@ -48,6 +49,7 @@ public final class Rulebook {
 
   Rulebook(Listener listener) {
     this.listener = listener;
+    viewChanges = new ViewChanges(planner, listener);
   }
 
   Rules rules() {
@@ -103,41 +105,50 @@ public final class Rulebook {
       return;
     }
     try {
-      boolean changed =
-          switch (define.definition()) {
-            case Definition.Create create -> create(create, version);
-            case Definition.Drop drop -> drop(drop);
-            case Definition.ReplacePlain replace -> {
-              catalog = PlainViews.replace(replace.view(), catalog, version);
-              yield true;
-            }
-          };
-      listener.defined(define.ticket(), version, changed);
+      long ticket = define.ticket();
+      switch (define.definition()) {
+        case Definition.Create create -> create(ticket, create, version);
+        case Definition.Replace replace ->
+            catalog = viewChanges.begin(ticket, replace.views(), catalog, version);
+        case Definition.Drop drop -> listener.defined(ticket, version, drop(drop));
+        case Definition.ReplacePlain replace -> {
+          viewChanges.checkNameIsFree(replace.view().name());
+          CatalogVersion next = PlainViews.replace(replace.view(), catalog, version);
+          catalog.find(replace.view().name()).ifPresent(viewChanges::abandonAllThatNeed);
+          catalog = next;
+          listener.defined(ticket, version, true);
+        }
+      }
     } catch (SqlException error) {
       listener.rejected(define.ticket(), error);
     }
   }
 
-  private boolean create(Definition.Create create, long version) {
+  private void create(long ticket, Definition.Create create, long version) {
     Relation relation = catalog.numbered(create.relation());
     if (catalog.find(relation.name()).isPresent()) {
       if (create.ifNotExists()) {
-        return false;
+        listener.defined(ticket, version, false);
+        return;
       }
       throw new SqlException(
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
     }
-    if (relation instanceof Relation.View view) {
-      planner.add(catalog.forPlanner(view));
-    } else if (relation instanceof Relation.PlainView view) {
+    if (create.relation() instanceof Relation.View view) {
+      catalog = viewChanges.begin(ticket, List.of(view), catalog, version);
+      return;
+    }
+    viewChanges.checkNameIsFree(relation.name());
+    if (relation instanceof Relation.PlainView view) {
       PlainViews.checkInputs(view, catalog);
     }
     catalog = catalog.with(relation, version);
-    return true;
+    listener.defined(ticket, version, true);
   }
 
   private boolean drop(Definition.Drop drop) {
     List<Relation> dropped = Drops.resolve(drop, catalog);
+    dropped.forEach(viewChanges::abandonAllThatNeed);
     for (Relation relation : dropped) {
       if (relation instanceof Relation.View) {
         planner.remove(relation.id());

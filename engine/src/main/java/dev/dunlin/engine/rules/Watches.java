@@ -7,8 +7,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The relations whose changes are wanted in an epoch. Immutable.
+ * The relations whose changes are wanted in an epoch, by their origins. Immutable.
  *
+ * @param views the ids of their live query versions
  * @param feeds the routes that carry changes to some node
  */
 public record Watches(

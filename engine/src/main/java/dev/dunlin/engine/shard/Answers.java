@@ -5,7 +5,6 @@ import dev.dunlin.core.Folding;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
@@ -79,14 +78,15 @@ final class Answers {
       Question.History question, long version, Rules rules, Allowance allowance) {
     List<Tagged> changes =
         kept.between(question.relation(), question.after(), version, rules.watches())
-            .orElseThrow(() -> notKept(question.after()));
+            .orElseThrow(() -> Violations.notKept(question.after()));
     changes.forEach(allowance::take);
     return changes;
   }
 
   private List<Tagged> difference(
       Question.Difference question, long version, CatalogVersion catalog) {
-    RelationId relation = question.relation();
+    RelationId relation =
+        catalog.findByOrigin(question.relation()).orElseThrow(Violations::dropped).id();
     List<Batch> both = new ArrayList<>(List.of(Batch.empty(catalog.require(relation).types())));
     scan(relation, question.after(), catalog, rows -> both.add(rows.negate()));
     scan(relation, version, catalog, both::add);
@@ -96,17 +96,13 @@ final class Answers {
   private void scan(
       RelationId relation, long version, CatalogVersion catalog, Consumer<Batch> out) {
     if (version < Math.max(forgottenBefore, catalog.firstVersion(relation))) {
-      throw notKept(version);
+      throw Violations.notKept(version);
     }
     if (catalog.isTable(relation)) {
       tables.scan(relation, version, out);
     } else if (!flow.scan(relation, version, out)) {
-      throw Violations.dropped();
+      // The flow has gone on to an epoch without the view. The client's next try finds out why.
+      throw Violations.replaced(catalog.require(relation).name());
     }
-  }
-
-  private static SqlException notKept(long version) {
-    return new SqlException(
-        SqlState.VERSION_TOO_OLD, "version %d is no longer kept".formatted(version));
   }
 }

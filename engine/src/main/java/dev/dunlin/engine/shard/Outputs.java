@@ -1,43 +1,88 @@
 package dev.dunlin.engine.shard;
 
+import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Folding;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
+import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** Gathers the changes of one shard's watched relations, for their subscribers' nodes. */
 final class Outputs {
   private record StageEpoch(int stage, long epoch) {}
 
   private final Map<StageEpoch, Map<RelationId, List<Batch>>> gathering = new HashMap<>();
-  private final History history;
 
-  Outputs(History history) {
+  /** The new query versions whose rows are still to be taken. */
+  private final Map<StageEpoch, List<Relation>> switching = new HashMap<>();
+
+  private final History history;
+  private final ShardFlow flow;
+
+  Outputs(History history, ShardFlow flow) {
     this.history = history;
+    this.flow = flow;
   }
 
-  void add(RelationId relation, long epoch, Batch changes, Watches watches) {
-    Watches.Watched watched = watches.byRelation().get(relation);
+  /**
+   * Call between two epochs, while the flow still has the plan of the first. Where a query version
+   * takes over, the changes are all its rows less all those of the last one.
+   */
+  void enter(long epoch, Rules before, Rules rules) {
+    if (before.catalog().equals(rules.catalog())) {
+      return;
+    }
+    for (RelationId origin : new TreeSet<>(rules.watches().byRelation().keySet())) {
+      Relation live = rules.catalog().findByOrigin(origin).orElseThrow();
+      Relation last = before.catalog().findByOrigin(origin).orElse(live);
+      if (!last.id().equals(live.id())) {
+        StageEpoch place = new StageEpoch(rules.plan().stageOf(live.id()), epoch);
+        switching.computeIfAbsent(place, _ -> new ArrayList<>()).add(live);
+        scan(last, epoch - 1, rows -> parts(place, origin).add(rows.negate()));
+      }
+    }
+  }
+
+  void add(RelationId relation, long epoch, Batch changes, Rules rules) {
+    RelationId origin = rules.catalog().find(relation).map(Relation::origin).orElse(relation);
+    Watches.Watched watched = rules.watches().byRelation().get(origin);
     if (watched != null) {
-      gathering
-          .computeIfAbsent(new StageEpoch(watched.stage(), epoch), _ -> new TreeMap<>())
-          .computeIfAbsent(relation, _ -> new ArrayList<>())
-          .add(changes);
+      StageEpoch place = new StageEpoch(watched.stage(), epoch);
+      if (switching.getOrDefault(place, List.of()).stream()
+          .noneMatch(live -> live.id().equals(relation))) {
+        parts(place, origin).add(changes);
+      }
     }
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
   List<Section> finish(int stage, long epoch, Watches watches, Delta delta) {
-    Map<RelationId, List<Batch>> gathered = gathering.remove(new StageEpoch(stage, epoch));
+    StageEpoch place = new StageEpoch(stage, epoch);
+    for (Relation live : requireNonNullElse(switching.remove(place), List.<Relation>of())) {
+      List<Batch> parts = parts(place, live.origin());
+      parts.add(Batch.empty(live.types()));
+      scan(live, epoch, parts::add);
+      // Most rows are the same in both versions, and on the same shard.
+      Batch difference = Folding.consolidate(Batch.concat(parts));
+      parts.clear();
+      parts.add(difference);
+    }
+    Map<RelationId, List<Batch>> gathered = gathering.remove(place);
     if (gathered == null) {
       return List.of();
     }
@@ -53,5 +98,19 @@ final class Outputs {
       }
     });
     return sections;
+  }
+
+  private List<Batch> parts(StageEpoch place, RelationId origin) {
+    return gathering
+        .computeIfAbsent(place, _ -> new TreeMap<>())
+        .computeIfAbsent(origin, _ -> new ArrayList<>());
+  }
+
+  private void scan(Relation view, long version, Consumer<Batch> rows) {
+    check(
+        flow.scan(view.id(), version, rows),
+        "view %d is not there at version %d",
+        view.id().number(),
+        version);
   }
 }

@@ -70,10 +70,11 @@ public final class ShardWorker {
   private final Hub hub;
   private final Tables tables = new Tables();
   private final History history = new History();
-  private final Outputs outputs = new Outputs(history);
+
   private final Deltas deltas = new Deltas();
   private final Sent sent = new Sent();
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
+  private final Outputs outputs = new Outputs(history, flow);
   private final Answers answers;
   private final Map<Long, Rules> rulesOfOpenEpochs = new HashMap<>();
   private final List<Waiting> waiting = new ArrayList<>();
@@ -177,11 +178,12 @@ public final class ShardWorker {
   public void close(long epoch, Rules rules, boolean isCut) {
     submit(() -> {
       rulesOfOpenEpochs.put(epoch, rules);
+      enterNextEpoch(epoch);
       if (isCut) {
         deltas.cutAt(epoch);
       }
       Map<RelationId, Batch> changes = tables.close(epoch, deltas.of(epoch));
-      changes.forEach((table, rows) -> outputs.add(table, epoch, rows, rules.watches()));
+      changes.forEach((table, rows) -> outputs.add(table, epoch, rows, rules));
       feed(Routes.TABLE_STAGE, epoch);
       flow.open(epoch, rules.plan(), rules.watches().views(), changes);
       queueAdvance();
@@ -319,7 +321,7 @@ public final class ShardWorker {
   }
 
   private void feed(int stage, long epoch) {
-    Watches watches = watchesOf(epoch);
+    Watches watches = rulesOf(epoch).watches();
     List<Section> sections = outputs.finish(stage, epoch, watches, deltas.of(epoch));
     if (connection != null
         && epoch >= connection.firstFeedEpoch
@@ -328,8 +330,15 @@ public final class ShardWorker {
     }
   }
 
-  private Watches watchesOf(long epoch) {
-    return requireNonNull(rulesOfOpenEpochs.get(epoch)).watches();
+  private Rules rulesOf(long epoch) {
+    return requireNonNull(rulesOfOpenEpochs.get(epoch));
+  }
+
+  /** Acts once: when the epoch is open and the one before it is finished, whichever comes last. */
+  private void enterNextEpoch(long epoch) {
+    if (finishedRules != null && epoch == finished + 1 && rulesOfOpenEpochs.containsKey(epoch)) {
+      outputs.enter(epoch, finishedRules, rulesOf(epoch));
+    }
   }
 
   private void resend(Connection to, Iterator<Sent.Parcel> parcels) {
@@ -383,7 +392,7 @@ public final class ShardWorker {
 
     @Override
     public void changed(RelationId view, long epoch, Batch changes) {
-      outputs.add(view, epoch, changes, watchesOf(epoch));
+      outputs.add(view, epoch, changes, rulesOf(epoch));
     }
 
     @Override
@@ -397,6 +406,7 @@ public final class ShardWorker {
       finished = epoch;
       Rules rules = requireNonNull(rulesOfOpenEpochs.remove(epoch));
       finishedRules = rules;
+      enterNextEpoch(epoch + 1);
       tables.removeDropped(rules.catalog());
       Delta delta = deltas.of(epoch);
       if (delta.through == epoch) {

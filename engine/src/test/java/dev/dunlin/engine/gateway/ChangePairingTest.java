@@ -23,10 +23,8 @@ class ChangePairingTest {
           "v",
           List.of(new Field("k", Type.BIGINT, true)),
           Optional.empty(),
-          1,
-          "",
-          new Rel.Values(TYPES, List.of()),
-          List.of());
+          Relation.View.Text.NONE,
+          new Rel.Values(TYPES, List.of()));
 
   @Test
   void copiesSpanPartsAndDeletesComeFirst() {
@@ -53,6 +51,6 @@ class ChangePairingTest {
   }
 
   private static ChangePairing pairing(BatchBuilder rows) {
-    return new ChangePairing(KEYLESS, 1, List.of(rows.build()));
+    return new ChangePairing(KEYLESS, 1, 1, List.of(rows.build()));
   }
 }

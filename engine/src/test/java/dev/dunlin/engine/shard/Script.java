@@ -116,10 +116,8 @@ final class Script {
             "v" + nextTicket,
             fields(query.types()),
             Optional.empty(),
-            1,
-            "",
-            query,
-            List.of()));
+            Relation.View.Text.NONE,
+            query));
   }
 
   void notice(Command notice) {

@@ -306,31 +306,37 @@ public final class DirectSession {
   private Response describe(String name) {
     checkName(name);
     Relation relation =
-        find(catalog -> catalog.find(name), "relation \"" + name + "\" does not exist");
+        find(
+            catalog -> catalog.find(name),
+            _ ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     Violations.checkStored(relation);
     return new Response.Described(
         new RelationInfo(
-            relation.id(),
+            relation.origin(),
             relation.name(),
             relation instanceof Relation.Table,
             relation.fields(),
             relation.key()));
   }
 
-  private Relation find(RelationId id) {
-    Relation relation = find(catalog -> catalog.find(id), "the table or view has been dropped");
+  private Relation find(RelationId origin) {
+    Relation relation =
+        find(catalog -> catalog.findByOrigin(origin), catalog -> catalog.whyEnded(origin));
     Violations.checkStored(relation);
     return relation;
   }
 
-  private Relation find(Function<Catalog, Optional<Relation>> lookUp, String ifAbsent) {
+  private Relation find(
+      Function<Catalog, Optional<Relation>> lookUp, Function<Catalog, SqlException> ifAbsent) {
     Optional<Relation> known = lookUp.apply(database.catalog());
     if (known.isEmpty() && !database.status().ready()) {
       throw new SqlException(SqlState.UNAVAILABLE, "the node is recovering");
     }
     return known
         .or(() -> lookUp.apply(Catalogs.confirmed(database)))
-        .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, ifAbsent));
+        .orElseThrow(() -> ifAbsent.apply(database.catalog()));
   }
 
   private static void checkName(String name) {

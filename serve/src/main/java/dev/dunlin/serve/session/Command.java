@@ -2,6 +2,7 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.serve.system.ToolQuery;
@@ -11,10 +12,12 @@ import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.ParsedStatement;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One statement of a client's text, whose names have not been looked up yet. */
 public sealed interface Command {
@@ -41,9 +44,34 @@ public sealed interface Command {
 
     @Override
     public Portal bind(Session session, List<Expr.Literal> values, Formats formats) {
-      Statement statement = checked(session, values, context -> Binder.bind(parsed, context));
-      Runner runner = session.runner();
-      return new Portal(session, runner.fields(statement), formats, () -> runner.run(statement));
+      Supplier<Statement> binding =
+          () -> checked(session, values, context -> Binder.bind(parsed, context));
+      Statement statement = binding.get();
+      return new Portal(
+          session,
+          session.runner().fields(statement),
+          formats,
+          () -> run(session, statement, binding));
+    }
+
+    /**
+     * Where PostgreSQL would wait for a lock and then plan again, this binds again until the plan
+     * holds.
+     */
+    private static Result run(Session session, Statement first, Supplier<Statement> binding)
+        throws IOException {
+      Statement statement = first;
+      for (int attempt = 0; ; attempt++) {
+        try {
+          return session.runner().run(statement).withFields(session.runner().fields(statement));
+        } catch (SqlException error) {
+          if (!error.state().equals(SqlState.OUTDATED_PLAN)) {
+            throw error;
+          }
+        }
+        Catalogs.awaitChange(session, attempt);
+        statement = binding.get();
+      }
     }
 
     private static <T> T checked(

@@ -54,7 +54,7 @@ public final class Portal {
   public void executeWhole() throws IOException {
     session.beginStatement();
     Result all = result();
-    fields.ifPresent(present -> session.backend().rowDescription(present, formats));
+    fieldsOf(all).ifPresent(present -> session.backend().rowDescription(present, formats));
     send(all, OptionalLong.empty());
   }
 
@@ -67,7 +67,13 @@ public final class Portal {
       }
     }
     session.beginStatement();
-    send(result(), countMax);
+    Result running = result();
+    Prepared.checkSameTypes(fields, fieldsOf(running));
+    send(running, countMax);
+  }
+
+  private Optional<List<Field>> fieldsOf(Result running) {
+    return running.fields().or(() -> fields);
   }
 
   Result result() throws IOException {
@@ -106,7 +112,7 @@ public final class Portal {
       session.saveHeld();
     }
     ZoneId zone = session.zone();
-    List<Field> columns = fields.orElse(List.of());
+    List<Field> columns = fieldsOf(running).orElse(List.of());
     if (!running.drain(
         session, countMax, (rows, row) -> backend.dataRow(columns, formats, zone, rows, row))) {
       backend.signal(Backend.Signal.PORTAL_SUSPENDED);

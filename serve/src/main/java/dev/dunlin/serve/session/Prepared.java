@@ -25,7 +25,11 @@ public record Prepared(
     Command command, List<Type> parameters, Supplier<Optional<List<Field>>> fields) {
   /** A client decodes rows by the description that it was given once. */
   public void checkStillDescribes(Portal portal) {
-    if (!oids(fields.get()).equals(oids(portal.fields()))) {
+    checkSameTypes(fields.get(), portal.fields());
+  }
+
+  static void checkSameTypes(Optional<List<Field>> described, Optional<List<Field>> given) {
+    if (!oids(described).equals(oids(given))) {
       throw new SqlException(SqlState.NOT_SUPPORTED, "cached plan must not change result type");
     }
   }

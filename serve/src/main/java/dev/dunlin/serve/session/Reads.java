@@ -73,9 +73,10 @@ record Reads(Session session) {
     if (declare.hold()) {
       cursor.hold();
     }
-    session.portals().put(declare.cursor(), cursor);
+    session.portals().makeRoomFor(declare.cursor());
     // A cursor shows the data as of its declaration.
     cursor.result();
+    session.portals().put(declare.cursor(), cursor);
     return Result.done("DECLARE CURSOR");
   }
 

@@ -1,7 +1,10 @@
 package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Field;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** What a statement has given: a command tag, and perhaps rows that are still to be sent. */
@@ -16,6 +19,7 @@ public final class Result {
   private final Rows rows;
   private final String tag;
   private final boolean counted;
+  private Optional<List<Field>> fields = Optional.empty();
   private long lastCount;
 
   /** If {@code counted}, the tag is followed by the number of rows that were sent last. */
@@ -27,6 +31,17 @@ public final class Result {
 
   static Result done(String tag) {
     return new Result(_ -> null, tag, false);
+  }
+
+  /** Notes the columns that the rows have, unless a statement inside this one has said so. */
+  Result withFields(Optional<List<Field>> bound) {
+    fields = fields.or(() -> bound);
+    return this;
+  }
+
+  /** They may not be those that were described, if a view has been replaced since. */
+  Optional<List<Field>> fields() {
+    return fields;
   }
 
   Rows rows() {

@@ -7,6 +7,7 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.system.SystemTables;
 import dev.dunlin.sql.BindContext;
@@ -49,6 +50,11 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public List<Relation> relations() {
     return fetched().relations();
+  }
+
+  @Override
+  public QueryVersions queryVersions(Relation relation) {
+    return fetched().queryVersions(relation);
   }
 
   private Catalog fetched() {

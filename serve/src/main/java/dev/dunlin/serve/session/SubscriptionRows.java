@@ -33,12 +33,20 @@ final class SubscriptionRows implements Rows {
   private final Batch noRows;
   private final Deque<Changes> unsent = new ArrayDeque<>();
   private @Nullable CompletableFuture<Changes> coming;
+
+  /** The last version, if it has had no progress row. */
+  private @Nullable Changes unreported;
+
   private int sentOfFirst;
 
-  /** Whether a progress row is due whatever the time: at the start, and after any change. */
+  /**
+   * Whether a progress row is due whatever the time: at the start, and after any change of rows or
+   * query.
+   */
   private boolean progressOwed = true;
 
   private long progressNanos;
+  private int queryVersion;
   private OptionalLong resumeAfter;
 
   SubscriptionRows(Session session, Statement.Subscribe statement) {
@@ -61,7 +69,7 @@ final class SubscriptionRows implements Rows {
         if (!coming().isDone()) {
           session.backend().flush();
         }
-        accept(session.waiter().await(coming()));
+        accept(awaitNext());
         session.waiter().checkCanceled();
       }
     } catch (SqlException error) {
@@ -86,6 +94,19 @@ final class SubscriptionRows implements Rows {
     subscription.close();
   }
 
+  /** An end comes after a progress row for all that was before it. */
+  private Changes awaitNext() throws IOException {
+    try {
+      return session.waiter().await(coming());
+    } catch (SqlException error) {
+      if (unreported == null || !coming().isCompletedExceptionally()) {
+        throw error;
+      }
+      progressOwed = true;
+      return unreported;
+    }
+  }
+
   private CompletableFuture<Changes> coming() {
     if (coming == null) {
       coming = subscription.next();
@@ -100,11 +121,15 @@ final class SubscriptionRows implements Rows {
       unsent.add(changes);
       progressOwed = true;
     }
+    progressOwed |= changes.queryVersion() != queryVersion;
+    queryVersion = changes.queryVersion();
     long now = System.nanoTime();
+    unreported = changes.complete() ? changes : null;
     if (changes.complete() && (progressOwed || now - progressNanos >= IDLE_PROGRESS_NANOS)) {
       unsent.add(new Changes(changes.version(), changes.queryVersion(), List.of(), noRows, true));
       progressOwed = false;
       progressNanos = now;
+      unreported = null;
     }
   }
 
@@ -155,6 +180,7 @@ final class SubscriptionRows implements Rows {
   private SqlException withResumption(SqlException error) {
     if (resumeAfter.isEmpty()
         || error.state().equals(SqlState.UNDEFINED_TABLE)
+        || error.state().equals(SqlState.COLUMNS_CHANGED)
         || error.state().equals(SqlState.VERSION_TOO_OLD)) {
       return error;
     }

@@ -27,6 +27,7 @@ record Writes(Session session, Reads reads) {
     String tag =
         switch (definition) {
           case Definition.Create create -> "CREATE " + kind(create.relation().kind());
+          case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
           case Definition.ReplacePlain _ -> "CREATE VIEW";
           case Definition.Drop drop -> "DROP " + kind(drop.kind());
         };

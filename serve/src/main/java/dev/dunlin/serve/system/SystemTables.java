@@ -12,10 +12,12 @@ import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.BindContext;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -30,6 +32,7 @@ public record SystemTables(Supplier<Catalog> catalog, NodeStatus status, Login l
           case "dunlin.nodes" -> nodes();
           case "dunlin.shards" -> shards();
           case "dunlin.queries" -> queries();
+          case "dunlin.query_versions" -> queryVersions();
           case "information_schema.schemata" -> schemata();
           case "information_schema.tables" -> tables();
           case "information_schema.columns" -> columns();
@@ -108,6 +111,26 @@ public record SystemTables(Supplier<Catalog> catalog, NodeStatus status, Login l
                 .map(Relation::name)
                 .collect(Collectors.joining(", ")),
             view.sql());
+      }
+    }
+    return rows;
+  }
+
+  private Listing queryVersions() {
+    Listing rows =
+        new Listing("name, query_version:INTEGER, first_version:BIGINT, last_version:BIGINT, sql");
+    for (Relation relation : catalog.get().relations()) {
+      if (relation instanceof Relation.View) {
+        List<QueryVersions.Entry> entries = catalog.get().queryVersions(relation).entries();
+        for (int place = 0; place < entries.size(); place++) {
+          QueryVersions.Entry entry = entries.get(place);
+          rows.add(
+              relation.name(),
+              entry.number(),
+              entry.firstVersion(),
+              place + 1 < entries.size() ? entries.get(place + 1).firstVersion() - 1 : null,
+              entry.sql().orElse(null));
+        }
       }
     }
     return rows;

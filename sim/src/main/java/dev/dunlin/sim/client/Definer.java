@@ -104,6 +104,7 @@ final class Definer {
                             || catalog.find(step.name()).isPresent();
                     case Definition.ReplacePlain _ ->
                         throw new IllegalArgumentException("no step makes a plain view");
+                    case Definition.Replace _ -> true;
                     case Definition.Drop _ ->
                         before.find(step.name()).flatMap(old -> catalog.find(old.id())).isEmpty();
                   },

@@ -40,7 +40,7 @@ definition
     ( '(' (tableElement (',' tableElement)*)? ')' unsupportedTableOption?
     | names? AS rest
     )                                                                               # createTable
-  | CREATE MATERIALIZED VIEW ifNotExists? name names? (WITH settings=parenthesized)?
+  | CREATE (OR REPLACE)? MATERIALIZED VIEW ifNotExists? name names? (WITH settings=parenthesized)?
     AS query (WITH NO? DATA)?                                                       # createView
   | CREATE (OR REPLACE)? VIEW name names? (WITH settings=parenthesized)?
     AS query (WITH identifier? CHECK identifier)?                                   # createPlainView

@@ -35,9 +35,18 @@ public final class Binding {
   private int depth;
 
   public Binding(BindContext context, Parameters parameters) {
+    this(context, context.catalog(), parameters);
+  }
+
+  private Binding(BindContext context, Catalog catalog, Parameters parameters) {
     this.context = context;
-    this.catalog = context.catalog();
+    this.catalog = catalog;
     this.parameters = parameters;
+  }
+
+  /** A fresh one of the same session, for another text. */
+  public Binding over(Catalog other) {
+    return new Binding(context, other, parameters);
   }
 
   /** The same catalog for the whole statement. */

@@ -11,6 +11,7 @@ import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,8 +26,8 @@ public final class PlainViews {
   private final Set<RelationId> expanded = new LinkedHashSet<>();
   private final Set<Relation.PlainView.Input> inputs = new LinkedHashSet<>();
 
-  /** The view whose text is being bound, if it is not the statement's own. */
-  private Relation.@Nullable PlainView inside;
+  /** What the view whose text is being bound could see, if the text is not the statement's own. */
+  private @Nullable List<Relation.PlainView.Input> inside;
 
   PlainViews(Binding binding) {
     this.binding = binding;
@@ -49,7 +50,7 @@ public final class PlainViews {
       return range;
     }
     List<Named> columns = new ArrayList<>();
-    for (Relation.PlainView.Input input : inside.inputs()) {
+    for (Relation.PlainView.Input input : inside) {
       if (input.name().equals(relation.name())) {
         for (String name : input.columns()) {
           range.columns().stream()
@@ -61,19 +62,30 @@ public final class PlainViews {
     return new Range(range.alias(), columns, range.hidden(), range.primaryKey());
   }
 
+  /** Binds a stored SELECT again, as it was meant when it was defined. */
+  public Rel bindAgain(String sql, ZoneId zone, List<Relation.PlainView.Input> visible) {
+    QueryContext query = StatementParser.parse(Tokens.of(sql)).query();
+    List<Relation.PlainView.Input> outside = inside;
+    inside = visible;
+    try {
+      return SessionZone.within(
+          zone,
+          () -> binding.nested(() -> QueryBinder.bind(query, Scope.EMPTY, binding).rows(binding)));
+    } finally {
+      inside = outside;
+    }
+  }
+
+  /** Whether a stored SELECT still gives the columns that its view has. */
+  public static boolean fits(Rel rows, Relation view) {
+    return kinds(rows.types()).equals(kinds(view.types()));
+  }
+
   Rel rows(Relation.PlainView view, NameContext name) {
     expanded.add(view.id());
-    QueryContext query = StatementParser.parse(Tokens.of(view.sql())).query();
-    Relation.PlainView outside = inside;
-    inside = view;
     try {
-      Rel rows =
-          SessionZone.within(
-              view.zone(),
-              () ->
-                  binding.nested(
-                      () -> QueryBinder.bind(query, Scope.EMPTY, binding).rows(binding)));
-      if (!kinds(rows.types()).equals(kinds(view.types()))) {
+      Rel rows = bindAgain(view.sql(), view.zone(), view.inputs());
+      if (!fits(rows, view)) {
         throw new SqlException(INVALID_DEFINITION, "the columns that the view reads have changed")
             .withDetail("Drop the view and create it again.");
       }
@@ -84,8 +96,6 @@ public final class PlainViews {
           .withDetail(error.detail())
           .withContext(
               error.context().isEmpty() ? "view " + Errors.quote(view.name()) : error.context());
-    } finally {
-      inside = outside;
     }
   }
 

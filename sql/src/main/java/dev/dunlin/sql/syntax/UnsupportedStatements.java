@@ -48,6 +48,7 @@ public final class UnsupportedStatements {
           "CREATE OR REPLACE VIEW",
           "DROP VIEW",
           "CREATE MATERIALIZED VIEW",
+          "CREATE OR REPLACE MATERIALIZED VIEW",
           "DROP TABLE",
           "DROP MATERIALIZED VIEW");
 

@@ -1,0 +1,91 @@
+package dev.dunlin.engine.rules;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.operators.Faults;
+import dev.dunlin.plan.Readers;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.Violations;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * New query versions that go live at one position: a view, and those that read it.
+ *
+ * @param views numbered, each after those that it reads
+ * @param replaced the versions that they take the place of, in the same order, or none
+ */
+public record ViewChange(List<Relation.View> views, List<Relation.View> replaced) {
+  /** Checks {@link Definition.Replace#views} against the catalog that they are applied to. */
+  public static ViewChange of(List<Relation.View> bound, CatalogVersion catalog) {
+    Relation.View first = bound.getFirst();
+    Optional<Relation> last = catalog.find(first.name());
+    if (!last.map(Relation::id).orElse(Relation.UNASSIGNED).equals(first.id())) {
+      throw Violations.replaced(first.name());
+    }
+    List<Relation.View> replaced =
+        last.map(view -> Readers.withAllOver((Relation.View) view, catalog)).orElse(List.of());
+    if (last.isPresent() && !ids(replaced).equals(ids(bound))) {
+      throw Violations.replaced(first.name());
+    }
+
+    Map<RelationId, RelationId> newIds = new HashMap<>();
+    List<Relation.View> views = new ArrayList<>();
+    CatalogVersion numbers = catalog;
+    for (Relation.View view : bound) {
+      Drops.inputs(view, catalog).forEach(catalog::require);
+      Relation.View numbered =
+          ((Relation.View) numbers.numbered(view))
+              .withQuery(Rels.mapRelations(view.query(), id -> newIds.getOrDefault(id, id)));
+      numbers = numbers.reserving(numbered);
+      newIds.put(view.id(), numbered.id());
+      views.add(replaced.isEmpty() ? numbered : numbered.succeeding(replaced.get(views.size())));
+    }
+    return new ViewChange(List.copyOf(views), replaced);
+  }
+
+  /** A view as the planner takes it, with its errors carried to the rows that they belong to. */
+  public Relation.View forPlanner(Relation.View view, CatalogVersion catalog) {
+    Function<RelationId, Relation> relations =
+        id ->
+            views.stream()
+                .<Relation>map(Function.identity())
+                .filter(own -> own.id().equals(id))
+                .findFirst()
+                .orElseGet(() -> catalog.require(id));
+    return view.withQuery(Faults.carry(view.query(), relations, view.key()));
+  }
+
+  /** The name that its statement gave. */
+  public String name() {
+    return views.getFirst().name();
+  }
+
+  boolean defines(String name) {
+    return views.stream().anyMatch(view -> view.name().equals(name));
+  }
+
+  /** Whether it reads or replaces a relation. */
+  boolean needs(Relation relation) {
+    return ids(replaced).contains(relation.id())
+        || views.stream()
+            .anyMatch(view ->
+                view.plainViews().contains(relation.id())
+                    || Rels.relations(view.query()).contains(relation.id()));
+  }
+
+  /** Whether either would be out of date once the other had gone live. */
+  boolean conflictsWith(ViewChange other) {
+    return defines(other.name())
+        || replaced.stream().anyMatch(other::needs)
+        || other.replaced.stream().anyMatch(this::needs);
+  }
+
+  private static List<RelationId> ids(List<Relation.View> views) {
+    return views.stream().map(Relation::id).toList();
+  }
+}

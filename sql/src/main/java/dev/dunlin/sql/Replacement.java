@@ -1,0 +1,167 @@
+package dev.dunlin.sql;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Readers;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.PlainViews;
+import dev.dunlin.sql.syntax.Errors;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Binds CREATE OR REPLACE MATERIALIZED VIEW. A plan rests on the keys and the NULLs of what it
+ * reads, so each view over the replaced one is bound again from its text. As a catalog, this shows
+ * the new versions so far under the ids of the old.
+ */
+final class Replacement implements Catalog {
+  private static final String RECURSION = "42P17";
+
+  private final Binding statement;
+  private final Catalog before;
+  private final Map<RelationId, Relation.View> views = new LinkedHashMap<>();
+
+  private Replacement(Binding statement) {
+    this.statement = statement;
+    before = statement.catalog();
+  }
+
+  static Definition of(Relation.View view, Binding binding) {
+    return switch (binding.catalog().find(view.name()).orElse(null)) {
+      case null -> new Definition.Replace(List.of(view));
+      case Relation.View last -> new Replacement(binding).replace(last, view);
+      default ->
+          throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              Errors.quote(view.name()) + " is not a materialized view");
+    };
+  }
+
+  @Override
+  public Optional<Relation> find(String name) {
+    return before.find(name).map(this::newest);
+  }
+
+  @Override
+  public Optional<Relation> find(RelationId id) {
+    return before.find(id).map(this::newest);
+  }
+
+  @Override
+  public List<Relation> relations() {
+    return before.relations().stream().map(this::newest).toList();
+  }
+
+  private Relation newest(Relation relation) {
+    return views.containsKey(relation.id()) ? views.get(relation.id()) : relation;
+  }
+
+  private Definition replace(Relation.View last, Relation.View view) {
+    List<Relation.View> replaced = Readers.withAllOver(last, before);
+    List<RelationId> read = Rels.relations(view.query());
+    if (replaced.stream().anyMatch(old -> read.contains(old.id()))) {
+      throw new SqlException(
+          RECURSION, "materialized view " + Errors.quote(view.name()) + " would read itself");
+    }
+    add(last, view);
+    for (Relation.View reader : replaced.subList(1, replaced.size())) {
+      Binding binding = statement.over(this);
+      Relation.View.Text text = reader.text();
+      Rel rows =
+          check(
+              reader,
+              last,
+              () -> binding.plainViews().bindAgain(text.sql(), text.zone(), text.inputs()));
+      add(
+          reader,
+          Definitions.view(
+              reader.name(),
+              reader.fields().stream().map(Field::name).toList(),
+              rows,
+              text,
+              binding));
+    }
+    checkPlainViews(last);
+    return new Definition.Replace(List.copyOf(views.values()));
+  }
+
+  /** One over another plain view still fits if that one does. */
+  private void checkPlainViews(Relation.View replaced) {
+    Set<String> names = views.values().stream().map(Relation::name).collect(Collectors.toSet());
+    for (Relation relation : before.relations()) {
+      if (relation instanceof Relation.PlainView plain
+          && plain.inputs().stream().anyMatch(input -> names.contains(input.name()))) {
+        check(
+            plain,
+            replaced,
+            () ->
+                statement
+                    .over(this)
+                    .plainViews()
+                    .bindAgain(plain.sql(), plain.zone(), plain.inputs()));
+      }
+    }
+  }
+
+  private static Rel check(Relation reader, Relation.View replaced, Supplier<Rel> binding) {
+    String trouble;
+    try {
+      Rel rows = binding.get();
+      if (PlainViews.fits(rows, reader)) {
+        return rows;
+      }
+      trouble = "the number or the types of its columns would change";
+    } catch (SqlException error) {
+      trouble = error.getMessage();
+    }
+    throw new SqlException(
+            SqlState.DEPENDENTS_EXIST,
+            "cannot replace materialized view %s because other objects depend on it"
+                .formatted(replaced.name()))
+        .withDetail(
+            "It would break %s %s: %s.".formatted(reader.kind().words(), reader.name(), trouble));
+  }
+
+  /** A NUMERIC that was held as an object stays so, or subscribers would have to start over. */
+  private void add(Relation.View last, Relation.View view) {
+    List<Expr> columns = new ArrayList<>(Ops.identity(view.types()));
+    List<Field> fields = new ArrayList<>(view.fields());
+    for (int c = 0; c < Math.min(fields.size(), last.fields().size()); c++) {
+      Type was = last.types().get(c);
+      Field field = fields.get(c);
+      if (was.kind() == Type.Kind.NUMERIC
+          && field.type().kind() == Type.Kind.NUMERIC
+          && !was.heldAsLong()
+          && field.type().heldAsLong()) {
+        columns.set(
+            c, Casts.explicit(columns.get(c), Type.numeric(Type.ANY, field.type().scale())));
+        fields.set(c, new Field(field.name(), columns.get(c).type(), field.nullable()));
+      }
+    }
+    Rel query =
+        fields.equals(view.fields())
+            ? view.query()
+            : new Rel.Project(view.query(), List.copyOf(columns));
+    views.put(
+        last.id(),
+        new Relation.View(
+            last.id(), view.name(), List.copyOf(fields), view.key(), view.text(), query));
+  }
+}
