@@ -8,6 +8,7 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprText;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.StepText;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -91,16 +92,7 @@ final class Explanation {
                       .map(Explanation::describe)
                       .collect(Collectors.joining(", ")),
                   aggregate.keyTypes().size());
-      case Step.Rank rank ->
-          "Rank %s by %s, with %s partition columns%s"
-              .formatted(
-                  lowerCase(rank.kind()),
-                  rank.order().stream()
-                      .map(
-                          key -> ExprText.describe(key.value()) + (key.descending() ? " DESC" : ""))
-                      .toList(),
-                  rank.partitionCount(),
-                  rank.placeMax() == Long.MAX_VALUE ? "" : ", top " + rank.placeMax());
+      case Step.Partitioned rows -> StepText.of(rows.rel());
       case Step.Keep _ -> "Keep";
     };
   }

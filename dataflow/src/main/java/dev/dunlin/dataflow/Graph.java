@@ -135,10 +135,11 @@ final class Graph implements Normaliser.Operators {
         Family family = inlets.familyFor(stages.acquire(upstream, Stages.NO_JOIN), aggregate);
         yield member(number, step, family, family.input(aggregate));
       }
-      case Step.Rank rank -> {
+      case Step.Partitioned rows -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
-        Family family = Family.ofRows(stage, Arm.types(rank.input()), rank.partitionCount());
-        yield member(number, step, family, rank.input());
+        Family family =
+            Family.ofRows(stage, Arm.types(rows.input()), rows.rel().partition().size());
+        yield member(number, step, family, rows.input());
       }
       case Step.Keep keep -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);

@@ -11,13 +11,12 @@ import dev.dunlin.operators.AggregateState;
 import dev.dunlin.operators.Aggregation;
 import dev.dunlin.operators.JoinState;
 import dev.dunlin.operators.OneOff;
-import dev.dunlin.operators.RankState;
+import dev.dunlin.operators.PartitionedState;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.store.RowBag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One operator's state on one shard. */
@@ -52,7 +51,7 @@ sealed interface Holder {
         boolean holdsEmptyKey = shard.holds(Hashing.combine(0, operator.number()));
         yield new Groups(aggregation.newState(holdsEmptyKey));
       }
-      case Step.Rank rank -> new Ranks(rank);
+      case Step.Partitioned step -> new Partitions(PartitionedState.of(step.rel()));
       case Step.Keep keep -> new Bag(keep.types());
     };
   }
@@ -206,16 +205,13 @@ sealed interface Holder {
     }
   }
 
-  /** A rank's partitions. */
-  final class Ranks implements Holder {
-    private final RankState state;
+  /** The partitions of a rank, window or repeat. */
+  final class Partitions implements Holder {
+    private final PartitionedState state;
     private final List<Batch> input = new ArrayList<>();
 
-    Ranks(Step.Rank rank) {
-      List<Integer> partition = IntStream.range(0, rank.partitionCount()).boxed().toList();
-      state =
-          new RankState(
-              Arm.types(rank.input()), rank.kind(), partition, rank.order(), rank.placeMax());
+    Partitions(PartitionedState state) {
+      this.state = state;
     }
 
     @Override

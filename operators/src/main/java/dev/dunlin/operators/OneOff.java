@@ -2,7 +2,6 @@ package dev.dunlin.operators;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.Type;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -10,6 +9,7 @@ import dev.dunlin.expr.Projection;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -74,7 +74,7 @@ public final class OneOff {
       }
       case Rel.Join join -> join(join, out);
       case Rel.Aggregate aggregate -> aggregate(aggregate, out);
-      case Rel.Rank rank -> rank(rank, out);
+      case Rel.Partitioned step -> partitioned(step, out);
       case Rel.Union union -> union.inputs().forEach(input -> stream(input, out));
     }
   }
@@ -160,33 +160,42 @@ public final class OneOff {
     state.flush(out);
   }
 
-  private void rank(Rel.Rank rank, Consumer<Batch> out) {
-    Keyed input = Keyed.of(rank.input(), rank.partition());
-    List<Type> types = input.rel().types();
+  private void partitioned(Rel.Partitioned step, Consumer<Batch> out) {
+    Keyed input = Keyed.of(step.input(), step.partition());
     Batch rows = Batches.withSign(collect(input.rel()), 1);
-    if (rank.partition().isEmpty()
-        && rank.kind() == Rel.RankKind.ROW_NUMBER
-        && rank.placeMax() < rows.size()) {
-      SortColumns sorting = new SortColumns(types, rank.order());
-      int[] first = sorting.firstRows(rows, rank.placeMax());
-      Batch best = rows.gather(first, 0, first.length);
-      // Rows in error sort first, but take no place.
-      rows = sorting.startsWithError(best) ? rows : best;
-    }
-    if (rank.kind() == Rel.RankKind.ROW_NUMBER) {
-      // Each copy of a row gets a place of its own, so the work follows the weights.
-      for (long weight : rows.weights()) {
-        quota.holdRows(Math.max(0, Math.min(weight, rank.placeMax()) - 1), 0);
-      }
-    }
-    RankState state = new RankState(types, rank.kind(), input.key(), rank.order(), rank.placeMax());
-    state.add(rows);
+    Rel.Partitioned keyed = Rels.over(step, input.rel(), 0, input.key());
+    PartitionedState state = PartitionedState.of(keyed);
+    state.add(keyed instanceof Rel.Rank rank ? contenders(rank, rows) : rows);
     List<Integer> shown =
         IntStream.concat(
-                IntStream.range(0, rank.input().types().size()), IntStream.of(types.size()))
+                IntStream.range(0, step.input().types().size()),
+                IntStream.range(rows.width(), keyed.types().size()))
             .boxed()
             .toList();
-    state.flush(ranked -> out.accept(ranked.withColumns(ranked.columns(shown))));
+    state.flush(given -> {
+      quota.giveRows(given.size());
+      out.accept(given.withColumns(given.columns(shown)));
+    });
+  }
+
+  /** The rows that may get a place. */
+  private Batch contenders(Rel.Rank rank, Batch all) {
+    if (rank.kind() != Rel.RankKind.ROW_NUMBER) {
+      return all;
+    }
+    Batch rows = all;
+    if (rank.partition().isEmpty() && rank.placeMax() < all.size()) {
+      SortColumns sorting = new SortColumns(rank.input().types(), rank.order());
+      int[] first = sorting.firstRows(all, rank.placeMax());
+      Batch best = all.gather(first, 0, first.length);
+      // Rows in error sort first, but take no place.
+      rows = sorting.startsWithError(best) ? all : best;
+    }
+    // Each copy of a row gets a place of its own, so the work follows the weights.
+    for (long weight : rows.weights()) {
+      quota.holdRows(Math.max(0, Math.min(weight, rank.placeMax()) - 1), 0);
+    }
+    return rows;
   }
 
   /** An input, with any computed key columns appended, and the places of its key. */

@@ -56,6 +56,14 @@ final class Quota {
     }
   }
 
+  /** Counts rows that a series or a window function gives, each of which costs as a pair does. */
+  void giveRows(long count) {
+    pairs += count;
+    if (pairs > pairsMax) {
+      throw tooLarge("it makes more than " + pairsMax + " rows");
+    }
+  }
+
   void giveCopies(long[] weights) {
     for (long weight : weights) {
       copies += Math.abs(Math.clamp(weight, -COPIES_MAX, COPIES_MAX));

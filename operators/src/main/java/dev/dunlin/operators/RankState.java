@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * they were and as they are, and no places are stored. Rows whose first term is an error sort
  * first, so the walk knows of them before it gives a place.
  */
-public final class RankState {
+public final class RankState implements PartitionedState {
   private static final int ROOT = 0;
 
   /** How many of a partition's rows this epoch has touched. */
@@ -67,6 +67,7 @@ public final class RankState {
     rows = sorted.rows();
   }
 
+  @Override
   public void add(Batch changes) {
     int[] owners = partitionIndex.findOrAdd(changes.columns(partition), changes.size());
     int[] ids = sorted.findOrAdd(owners, sorting.widen(changes));
@@ -83,7 +84,7 @@ public final class RankState {
     }
   }
 
-  /** Ends the epoch, and gives the changes: the input's columns and then the place. */
+  @Override
   public void flush(Consumer<Batch> out) {
     if (touchedPartitions.isEmpty()) {
       return;
@@ -96,7 +97,7 @@ public final class RankState {
     settleTouched();
   }
 
-  /** Adds changes that were flushed before, and numbers nothing. Weights may pass below zero. */
+  @Override
   public void load(Batch changes) {
     add(changes);
     settleTouched();
@@ -110,7 +111,7 @@ public final class RankState {
     touchedRows.release();
   }
 
-  /** Gives the whole result, between epochs. */
+  @Override
   public void snapshot(Consumer<Batch> out) {
     check(touchedRows.isEmpty(), "a snapshot of a ranking in the middle of an epoch");
     Output output = new Output(out);
@@ -122,7 +123,7 @@ public final class RankState {
     output.emit();
   }
 
-  /** About how much memory the state holds. */
+  @Override
   public long bytes() {
     return partitions.bytes() + partitionIndex.bytes() + rows.bytes();
   }

@@ -10,8 +10,10 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.WindowCall;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -40,7 +42,7 @@ final class RandomPlans {
     }
     Rel input = plan(depth - 1);
     List<Type> types = input.types();
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(11)) {
       case 0, 1 -> new Rel.Filter(input, condition(types));
       case 2 -> new Rel.Project(input, some(1, 3, () -> value(types)));
       case 3, 4 -> join(input, plan(random.nextInt(depth)));
@@ -48,6 +50,8 @@ final class RandomPlans {
           new Rel.Aggregate(
               input, some(0, 2, () -> value(types)), some(1, 3, () -> aggregate(types)));
       case 7 -> new Rel.Union(List.of(pair(input), pair(plan(random.nextInt(depth)))));
+      case 8 -> window(input);
+      case 9 -> new Rel.Repeat(input, call("%", value(types), integer(3)));
       default -> rank(input, pick(random, rankKinds));
     };
   }
@@ -59,6 +63,22 @@ final class RandomPlans {
         some(0, 1, () -> value(input.types())),
         order(input.types()),
         pick(random, List.of(1L, 3L, Long.MAX_VALUE)));
+  }
+
+  /** Its frames take all of a tie or none, so that no value decides who is in them. */
+  private Rel window(Rel input) {
+    List<Type> types = input.types();
+    List<Frame.Edge> edges = List.of(Frame.UNBOUNDED, Frame.PEERS);
+    Supplier<WindowCall> calls =
+        () ->
+            new WindowCall(
+                pick(
+                    random,
+                    List.of(WindowCall.Kind.COUNT, WindowCall.Kind.SUM, WindowCall.Kind.MAX)),
+                Casts.implicit(value(types), Type.BIGINT),
+                new Frame(pick(random, edges), pick(random, edges)),
+                Type.BIGINT);
+    return new Rel.Window(input, some(0, 1, () -> value(types)), order(types), some(1, 2, calls));
   }
 
   List<SortKey> order(List<Type> types) {

@@ -57,6 +57,11 @@ final class Reference {
       case Rel.Join join -> join(join, out);
       case Rel.Aggregate aggregate -> aggregate(aggregate, out);
       case Rel.Rank rank -> rank(rank, out);
+      case Rel.Window window ->
+          groups(window.input(), window.partition())
+              .values()
+              .forEach(partition -> WindowReference.add(this, window, partition, out));
+      case Rel.Repeat repeat -> repeat(repeat, out);
       case Rel.Union union -> union.inputs().forEach(input -> run(input).weights.forEach(out::add));
     }
     return out;
@@ -75,7 +80,7 @@ final class Reference {
     return copies;
   }
 
-  private Object evaluate(Expr expr, List<Type> types, List<Object> row) {
+  Object evaluate(Expr expr, List<Type> types, List<Object> row) {
     if (expr instanceof Expr.Input input) {
       return row.get(input.index());
     }
@@ -160,7 +165,7 @@ final class Reference {
             concat(key, aggregate.calls().stream().map(c -> call(c, types, rows)).toList()), 1));
   }
 
-  private Object call(AggregateCall call, List<Type> types, Rows rows) {
+  Object call(AggregateCall call, List<Type> types, Rows rows) {
     Map<Object, Long> values = new HashMap<>();
     byte worst = 0;
     for (Map.Entry<List<Object>, Long> entry : rows.weights.entrySet()) {
@@ -230,6 +235,20 @@ final class Reference {
     return fits ? (Object) sum.unscaledValue().longValueExact() : OUT_OF_RANGE;
   }
 
+  private void repeat(Rel.Repeat repeat, Rows out) {
+    run(repeat.input())
+        .weights
+        .forEach((row, weight) -> {
+          Object count = evaluate(repeat.count(), repeat.input().types(), row);
+          if (count instanceof Failed) {
+            out.add(concat(row, List.of(count)), weight);
+          }
+          for (long number = 0; count instanceof Long end && number < end; number++) {
+            out.add(concat(row, List.of(number)), weight);
+          }
+        });
+  }
+
   private void rank(Rel.Rank rank, Rows out) {
     List<Type> types = rank.input().types();
     Comparator<List<Object>> byTerms = byTerms(types, rank.order());
@@ -259,7 +278,7 @@ final class Reference {
     }
   }
 
-  private Comparator<List<Object>> byTerms(List<Type> types, List<SortKey> order) {
+  Comparator<List<Object>> byTerms(List<Type> types, List<SortKey> order) {
     Comparator<List<Object>> comparator = (_, _) -> 0;
     for (SortKey key : order) {
       Comparator<Object> values = (a, b) -> Ordering.compareObjects(key.value().type(), a, b);

@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -70,6 +71,19 @@ public sealed interface Rel {
     }
   }
 
+  /**
+   * A step that keeps its input's rows and adds columns to them. What it gives for a row depends
+   * only on the rows of the same partition.
+   */
+  sealed interface Partitioned extends Rel {
+    Rel input();
+
+    List<Expr> partition();
+
+    /** All that it computes from each row. */
+    List<Expr> expressions();
+  }
+
   /** How a {@link Rank} numbers ties. */
   enum RankKind {
     ROW_NUMBER,
@@ -94,10 +108,57 @@ public sealed interface Rel {
    * instead of their places.
    */
   record Rank(Rel input, RankKind kind, List<Expr> partition, List<SortKey> order, long placeMax)
-      implements Rel {
+      implements Partitioned {
+    @Override
+    public List<Expr> expressions() {
+      return Lists.concat(partition, order.stream().map(SortKey::value).toList());
+    }
+
     @Override
     public List<Type> types() {
       return Stream.concat(input.types().stream(), Stream.of(Type.BIGINT)).toList();
+    }
+  }
+
+  /**
+   * The input's columns, then the calls. Ties in {@code order} are broken by the rows' values.
+   * While the first term of any row is an error, every call in its partition gives the largest such
+   * error.
+   */
+  record Window(Rel input, List<Expr> partition, List<SortKey> order, List<WindowCall> calls)
+      implements Partitioned {
+    @Override
+    public List<Type> types() {
+      return Lists.concat(input.types(), calls.stream().map(WindowCall::type).toList());
+    }
+
+    @Override
+    public List<Expr> expressions() {
+      List<Expr> all = new ArrayList<>(partition);
+      order.forEach(key -> all.add(key.value()));
+      calls.forEach(call -> all.addAll(call.expressions()));
+      return all;
+    }
+  }
+
+  /**
+   * Each row {@code count} times, and after it the number of the copy, as a BIGINT from 0. A row
+   * whose count is an error comes once, with that error for its number.
+   */
+  record Repeat(Rel input, Expr count) implements Partitioned {
+    @Override
+    public List<Type> types() {
+      return Lists.concat(input.types(), List.of(Type.BIGINT));
+    }
+
+    @Override
+    public List<Expr> partition() {
+      return Ops.identity(input.types());
+    }
+
+    @Override
+    public List<Expr> expressions() {
+      return List.of(count);
     }
   }
 

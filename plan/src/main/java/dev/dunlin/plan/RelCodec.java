@@ -19,6 +19,8 @@ public final class RelCodec {
   private static final byte AGGREGATE = 6;
   private static final byte RANK = 7;
   private static final byte UNION = 8;
+  private static final byte WINDOW = 9;
+  private static final byte REPEAT = 10;
 
   private RelCodec() {}
 
@@ -47,6 +49,12 @@ public final class RelCodec {
         writeExpressions(rank.partition(), out.writeByte(RANK).writeEnum(rank.kind()));
         out.writeList(rank.order(), RelCodec::writeSortKey).writeLong(rank.placeMax());
       }
+      case Rel.Window window -> {
+        writeExpressions(window.partition(), out.writeByte(WINDOW));
+        out.writeList(window.order(), RelCodec::writeSortKey)
+            .writeList(window.calls(), WindowCodec::write);
+      }
+      case Rel.Repeat repeat -> ExprCodec.write(repeat.count(), out.writeByte(REPEAT));
       case Rel.Union _ -> out.writeByte(UNION);
     }
   }
@@ -77,6 +85,13 @@ public final class RelCodec {
               readExpressions(in),
               in.readList(RelCodec::readSortKey),
               in.readLong());
+      case WINDOW ->
+          new Rel.Window(
+              inputs.getFirst(),
+              readExpressions(in),
+              in.readList(RelCodec::readSortKey),
+              in.readList(WindowCodec::read));
+      case REPEAT -> new Rel.Repeat(inputs.getFirst(), ExprCodec.read(in));
       case UNION -> new Rel.Union(inputs);
       default -> throw new MalformedException("unknown step of a plan " + tag);
     };

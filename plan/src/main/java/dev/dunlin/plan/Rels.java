@@ -2,6 +2,7 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -16,7 +17,7 @@ public final class Rels {
       case Rel.Project project -> List.of(project.input());
       case Rel.Join join -> List.of(join.left(), join.right());
       case Rel.Aggregate aggregate -> List.of(aggregate.input());
-      case Rel.Rank rank -> List.of(rank.input());
+      case Rel.Partitioned step -> List.of(step.input());
       case Rel.Union union -> union.inputs();
     };
   }
@@ -54,7 +55,30 @@ public final class Rels {
               each(rank.partition(), expr),
               each(rank.order(), key -> key.map(expr)),
               rank.placeMax());
+      case Rel.Window window ->
+          new Rel.Window(
+              input.apply(window.input()),
+              each(window.partition(), expr),
+              each(window.order(), key -> key.map(expr)),
+              each(window.calls(), call -> call.map(expr)));
+      case Rel.Repeat repeat ->
+          new Rel.Repeat(input.apply(repeat.input()), expr.apply(repeat.count()));
       case Rel.Union union -> new Rel.Union(each(union.inputs(), input));
+    };
+  }
+
+  /**
+   * A step over other rows. They have its input's columns from {@code offset} on, and its partition
+   * at {@code places}.
+   */
+  public static Rel.Partitioned over(
+      Rel.Partitioned step, Rel rows, int offset, List<Integer> places) {
+    List<Expr> partition = places.stream().map(Ops.identity(rows.types())::get).toList();
+    return switch ((Rel.Partitioned) map(step, _ -> rows, expr -> expr.shifted(offset))) {
+      case Rel.Rank rank ->
+          new Rel.Rank(rows, rank.kind(), partition, rank.order(), rank.placeMax());
+      case Rel.Window window -> new Rel.Window(rows, partition, window.order(), window.calls());
+      case Rel.Repeat repeat -> repeat;
     };
   }
 

@@ -9,6 +9,8 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
 import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted set of weighted rows for each row of another store, its <em>owner</em>. The sets are
@@ -21,8 +23,10 @@ public final class SortedRows {
   /** How many numbers an owner gives its set: the root, and each end if it is remembered. */
   public static final int OWNER_NUMBERS = 3;
 
-  private static final int LOWER = 0;
-  private static final int HIGHER = 1;
+  /** The numbers that link a row to its two subtrees. */
+  public static final int LOWER = 0;
+
+  public static final int HIGHER = 1;
   private static final int PREFIX = 2;
 
   private static final int WARM_ROWS = 64;
@@ -49,6 +53,8 @@ public final class SortedRows {
   /** The nodes above the one in hand, each followed by the side that was taken from it. */
   private final IntArrayList path = new IntArrayList(0);
 
+  private @Nullable IntConsumer watcher;
+
   /**
    * @param extraNumbers how many numbers the caller keeps in each row, after {@link #WEIGHT}
    * @param rootNumber the first of the {@link #OWNER_NUMBERS}, which are zero for an empty set
@@ -64,6 +70,16 @@ public final class SortedRows {
   /** The rows of all the sets, for reading cells and for the caller's numbers. */
   public RowStore rows() {
     return rows;
+  }
+
+  /** From now on, tells of each row that is found, added or removed, and of every node above it. */
+  public void watch(IntConsumer nodes) {
+    watcher = nodes;
+  }
+
+  /** Whether a row is among about one in so many. Every node above such a row is among them too. */
+  public static boolean isAmongHighest(int id, int oneIn) {
+    return priority(id) > Long.MAX_VALUE - Long.divideUnsigned(-1, oneIn);
   }
 
   /** Adds each change to its owner's set. Returns +1 if its row came, -1 if it went, or else 0. */
@@ -102,6 +118,7 @@ public final class SortedRows {
     int id = rows.add(columns, row);
     rows.setNumber(id, PREFIX, prefixes[row]);
     int found = descend(owner, id);
+    tellWatcher(found == NONE ? id : found);
     if (found != NONE) {
       rows.remove(id);
       return found;
@@ -143,6 +160,7 @@ public final class SortedRows {
       }
     }
     attach(owner, lower == NONE ? higher : lower);
+    tellWatcher(id);
     rows.remove(id);
   }
 
@@ -254,6 +272,15 @@ public final class SortedRows {
       node = (int) page.get(Records.slot(node), side) - 1;
     }
     return node;
+  }
+
+  private void tellWatcher(int id) {
+    if (watcher != null) {
+      watcher.accept(id);
+      for (int at = 0; at < path.size(); at += 2) {
+        watcher.accept(path.get(at));
+      }
+    }
   }
 
   /** Hangs a node at the end of {@link #path}. */

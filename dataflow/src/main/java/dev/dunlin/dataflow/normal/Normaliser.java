@@ -4,10 +4,11 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.rewrite.JoinConditions;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Brings a plan to arms over shared operators, composing all filters and projections between. */
 public final class Normaliser {
@@ -48,7 +49,7 @@ public final class Normaliser {
       case Rel.Project project ->
           Arm.filter(bounded(Arm.project(arms(project.input()), project.columns())), conditions);
       case Rel.Aggregate aggregate -> List.of(aggregate(aggregate).filter(conditions));
-      case Rel.Rank rank -> List.of(rank(rank).filter(conditions));
+      case Rel.Partitioned step -> List.of(partitioned(step).filter(conditions));
       case Rel.Union union ->
           Arm.filter(
               bounded(union.inputs().stream().flatMap(input -> arms(input).stream()).toList()),
@@ -101,19 +102,18 @@ public final class Normaliser {
     return groups.project(asWritten);
   }
 
-  private Arm rank(Rel.Rank rank) {
-    int count = rank.partition().size();
-    List<Expr> columns = Step.concat(rank.partition(), Ops.identity(rank.input().types()));
-    List<SortKey> order =
-        rank.order().stream().map(key -> key.map(value -> value.shifted(count))).toList();
-    Arm ranked =
-        operators.share(
-            new Step.Rank(
-                Arm.project(arms(rank.input()), columns),
-                rank.kind(),
-                count,
-                order,
-                rank.placeMax()));
-    return Arm.of(ranked.source(), ranked.columns().subList(count, ranked.columns().size()));
+  private Arm partitioned(Rel.Partitioned step) {
+    List<Expr> own = Ops.identity(step.input().types());
+    List<Expr> columns = step.partition().equals(own) ? own : Step.concat(step.partition(), own);
+    int offset = columns.size() - own.size();
+    Rel.Partitioned keyed =
+        Rels.over(
+            step,
+            new Rel.Values(Ops.types(columns), List.of()),
+            offset,
+            IntStream.range(0, step.partition().size()).boxed().toList());
+    Arm rows =
+        operators.share(new Step.Partitioned(Arm.project(arms(step.input()), columns), keyed));
+    return Arm.of(rows.source(), rows.columns().subList(offset, rows.columns().size()));
   }
 }

@@ -3,7 +3,6 @@ package dev.dunlin.dataflow.normal;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.SortKey;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,7 +14,7 @@ public sealed interface Step {
       case Table _, Constants _ -> List.of();
       case Join join -> List.of(join.left(), join.right());
       case Aggregate aggregate -> List.of(aggregate.input());
-      case Rank rank -> List.of(rank.input());
+      case Partitioned step -> List.of(step.input());
       case Keep keep -> List.of(keep.input());
     };
   }
@@ -31,7 +30,7 @@ public sealed interface Step {
               : concat(Arm.types(join.left()), Arm.types(join.right()));
       case Aggregate aggregate ->
           concat(aggregate.keyTypes(), aggregate.calls().stream().map(CallShape::type).toList());
-      case Rank rank -> concat(Arm.types(rank.input()), List.of(Type.BIGINT));
+      case Partitioned step -> step.rel().types();
       case Keep keep -> Arm.types(keep.input());
     };
   }
@@ -40,7 +39,7 @@ public sealed interface Step {
   default boolean canBeScanned() {
     return switch (this) {
       case Table _, Constants _, Join _ -> false;
-      case Aggregate _, Rank _, Keep _ -> true;
+      case Aggregate _, Partitioned _, Keep _ -> true;
     };
   }
 
@@ -89,10 +88,12 @@ public sealed interface Step {
     }
   }
 
-  /** The input's first columns are the partition. */
-  record Rank(
-      List<Arm> input, Rel.RankKind kind, int partitionCount, List<SortKey> order, long placeMax)
-      implements Step {}
+  /**
+   * A rank, window or repeat. The input's first columns are the partition.
+   *
+   * @param rel what it computes, over no rows of the input's types
+   */
+  record Partitioned(List<Arm> input, Rel.Partitioned rel) implements Step {}
 
   /**
    * Stores its input and passes it on. Each row lives where its hash does, so a split can place it.

@@ -98,7 +98,8 @@ public final class RowOrder implements SortedRows.Order {
     return 0;
   }
 
-  private static int compareCells(Term term, boolean exact, Cells rows, int first, int second) {
+  /** If {@code exact}, only cells that are the same bit for bit are equal. */
+  public static int compareCells(Term term, boolean exact, Cells rows, int first, int second) {
     int cell = term.cell();
     byte firstMark = rows.mark(first, cell);
     byte secondMark = rows.mark(second, cell);

@@ -15,12 +15,17 @@ import java.util.List;
 
 /** An ORDER BY, compiled. Terms that are not plain columns are appended to the rows. */
 public final class SortColumns {
-  private final List<Type> types;
+  private final List<Expr> columns;
   private final Projection widen;
   private final RowOrder order;
 
   public SortColumns(List<Type> inputTypes, List<SortKey> keys) {
-    List<Expr> columns = new ArrayList<>(Ops.identity(inputTypes));
+    this(inputTypes, keys, List.of());
+  }
+
+  /** Widened rows also have the values of {@code others}. */
+  public SortColumns(List<Type> inputTypes, List<SortKey> keys, List<Expr> others) {
+    columns = new ArrayList<>(Ops.identity(inputTypes));
     List<RowOrder.Term> terms = new ArrayList<>();
     for (SortKey key : keys) {
       if (!columns.contains(key.value())) {
@@ -33,14 +38,19 @@ public final class SortColumns {
               key.descending(),
               key.nullsFirst()));
     }
-    types = Ops.types(columns);
+    others.stream().filter(other -> !columns.contains(other)).forEachOrdered(columns::add);
     widen = Projection.compile(columns);
     order = new RowOrder(terms, inputTypes);
   }
 
   /** The types of widened rows. */
   public List<Type> types() {
-    return types;
+    return Ops.types(columns);
+  }
+
+  /** The column of widened rows that holds a term, or one of the other values. */
+  public Expr column(Expr value) {
+    return new Expr.Input(columns.indexOf(value), value.type());
   }
 
   /** The rows, followed by the terms that had to be computed. */

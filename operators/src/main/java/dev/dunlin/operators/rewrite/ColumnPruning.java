@@ -31,9 +31,9 @@ public final class ColumnPruning {
       }
       case Rel.Join join -> pruneJoin(join, wanted);
       case Rel.Aggregate aggregate -> pruneAggregate(aggregate, wanted);
-      // All of a rank's input columns break its ties.
-      case Rel.Rank rank ->
-          narrow(over(rank, range(rank.input().types().size())), range(rel.types().size()), wanted);
+      // All of the input's columns break ties.
+      case Rel.Partitioned step ->
+          narrow(over(step, range(step.input().types().size())), range(rel.types().size()), wanted);
       case Rel.Union _ -> Rels.map(rel, input -> prune(input, wanted), expr -> expr);
     };
   }

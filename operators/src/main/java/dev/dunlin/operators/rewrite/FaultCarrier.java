@@ -81,6 +81,8 @@ public final class FaultCarrier {
       case Rel.Aggregate aggregate -> aggregate(carry(aggregate.input()), aggregate);
       case Rel.Rank rank when rank.kind() == Rel.RankKind.CAPPED -> cap(carry(rank.input()), rank);
       case Rel.Rank rank -> rank(carry(rank.input()), rank);
+      case Rel.Window window -> WindowFaults.window(carry(window.input()), window);
+      case Rel.Repeat repeat -> WindowFaults.repeat(carry(repeat.input()), repeat);
       case Rel.Union union -> union(union.inputs().stream().map(this::carry).toList());
     };
   }

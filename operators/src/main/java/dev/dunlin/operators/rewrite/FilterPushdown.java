@@ -32,9 +32,9 @@ public final class FilterPushdown {
           aggregate.keys().isEmpty()
               ? filter(Rels.map(rel, FilterPushdown::apply, expr -> expr), conjuncts)
               : pushThrough(rel, aggregate.keys(), _ -> true, conjuncts);
-      case Rel.Rank rank ->
+      case Rel.Partitioned step ->
           pushThrough(
-              rel, Ops.identity(rank.input().types()), rank.partition()::contains, conjuncts);
+              rel, Ops.identity(step.input().types()), step.partition()::contains, conjuncts);
       case Rel.Union _ -> Rels.map(rel, input -> push(input, conjuncts), expr -> expr);
       case Rel.Join join -> pushIntoJoin(join, conjuncts);
     };

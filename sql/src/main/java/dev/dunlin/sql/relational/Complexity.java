@@ -1,5 +1,6 @@
 package dev.dunlin.sql.relational;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.plan.Rel;
@@ -11,7 +12,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Holds one statement's expressions and plans to {@link Limits}. A few words of SQL can double a
@@ -116,7 +116,8 @@ public final class Complexity {
       case Rel.Scan _, Rel.Values _ -> Collections.nCopies(width, Extent.LEAF);
       case Rel.Filter _, Rel.Join _ -> read.subList(0, width);
       case Rel.Project _, Rel.Aggregate _ -> own.subList(0, width);
-      case Rel.Rank _ -> Stream.concat(read.stream(), Stream.of(Extent.LEAF)).toList();
+      case Rel.Partitioned _ ->
+          Lists.concat(read, Collections.nCopies(width - read.size(), Extent.LEAF));
       case Rel.Union _ ->
           IntStream.range(0, width).mapToObj(column -> largest(inputs, column)).toList();
     };
@@ -154,10 +155,7 @@ public final class Complexity {
         aggregate.calls().forEach(call -> all.add(call.argument()));
         aggregate.calls().forEach(call -> all.add(call.filter()));
       }
-      case Rel.Rank rank -> {
-        all.addAll(rank.partition());
-        rank.order().forEach(key -> all.add(key.value()));
-      }
+      case Rel.Partitioned step -> all.addAll(step.expressions());
     }
     return all;
   }

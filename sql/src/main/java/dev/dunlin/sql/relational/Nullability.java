@@ -5,6 +5,7 @@ import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,7 +44,11 @@ public final class Nullability {
         aggregate.keys().forEach(key -> columns.add(mayBeNull(key, inputs.getFirst())));
         aggregate.calls().forEach(call -> columns.add(call.kind() != AggregateCall.Kind.COUNT));
       }
-      case Rel.Rank _ -> {
+      case Rel.Window window -> {
+        columns.addAll(inputs.getFirst());
+        window.calls().forEach(call -> columns.add(call.kind() != WindowCall.Kind.COUNT));
+      }
+      case Rel.Rank _, Rel.Repeat _ -> {
         columns.addAll(inputs.getFirst());
         columns.add(false);
       }

@@ -1,5 +1,8 @@
 package dev.dunlin.sql.relational;
 
+import static dev.dunlin.plan.StepText.list;
+import static dev.dunlin.plan.StepText.word;
+
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprText;
 import dev.dunlin.expr.Ops;
@@ -8,12 +11,9 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.StepText;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** A plan as indented lines, for EXPLAIN. */
 public final class PlanText {
@@ -27,7 +27,7 @@ public final class PlanText {
     }
     if (!query.order().isEmpty()) {
       lines.add(
-          "  ".repeat(lines.size()) + "Sort" + list(" by ", query.order(), PlanText::sortKey));
+          "  ".repeat(lines.size()) + "Sort" + list(" by ", query.order(), StepText::sortKey));
     }
     describe(query.rows(), lines.size(), catalog, lines);
     return lines;
@@ -59,12 +59,7 @@ public final class PlanText {
           "Aggregate"
               + list(" ", aggregate.calls(), PlanText::call)
               + list(" by ", aggregate.keys(), ExprText::describe);
-      case Rel.Rank rank ->
-          "Rank "
-              + word(rank.kind())
-              + list(" within ", rank.partition(), ExprText::describe)
-              + list(" by ", rank.order(), PlanText::sortKey)
-              + (rank.placeMax() == Long.MAX_VALUE ? "" : " up to " + rank.placeMax());
+      case Rel.Partitioned step -> StepText.of(step);
       case Rel.Union _ -> "Union";
     };
   }
@@ -84,24 +79,7 @@ public final class PlanText {
         + ")";
   }
 
-  private static String sortKey(SortKey key) {
-    String nulls = key.nullsFirst() ? " nulls first" : " nulls last";
-    return ExprText.describe(key.value())
-        + (key.descending() ? " desc" : "")
-        + (key.nullsFirst() == key.descending() ? "" : nulls);
-  }
-
   private static String where(Expr condition) {
     return condition.equals(Ops.TRUE) ? "" : " where " + ExprText.describe(condition);
-  }
-
-  private static String word(Enum<?> kind) {
-    return kind.name().toLowerCase(Locale.ROOT);
-  }
-
-  private static <T> String list(String prefix, List<T> items, Function<T, String> text) {
-    return items.isEmpty()
-        ? ""
-        : prefix + items.stream().map(text).collect(Collectors.joining(", "));
   }
 }

@@ -97,6 +97,8 @@ public final class UniqueKeys {
       case Rel.Join join -> join(join);
       case Rel.Aggregate aggregate -> aggregate(aggregate);
       case Rel.Rank rank -> rank(rank);
+      case Rel.Window window -> window(window);
+      case Rel.Repeat repeat -> repeat(repeat);
       case Rel.Union union -> unrelated(union.types().size());
     };
   }
@@ -163,6 +165,21 @@ public final class UniqueKeys {
       add(concat(attributes(rank.partition(), input.columns()), List.of(place)), input.row());
     }
     return new Attributes(concat(input.columns(), List.of(place)), input.row());
+  }
+
+  private Attributes window(Rel.Window window) {
+    Attributes input = visit(window.input());
+    Attributes results = unrelated(window.calls().size());
+    add(List.of(input.row()), results.row());
+    return new Attributes(concat(input.columns(), results.columns()), input.row());
+  }
+
+  private Attributes repeat(Rel.Repeat repeat) {
+    Attributes input = visit(repeat.input());
+    int number = count++;
+    int row = count++;
+    identify(row, List.of(input.row(), number));
+    return new Attributes(concat(input.columns(), List.of(number)), row);
   }
 
   /** Notes what is known of rows that pass a condition. */

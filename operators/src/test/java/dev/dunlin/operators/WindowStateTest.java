@@ -1,0 +1,144 @@
+package dev.dunlin.operators;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Frame;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class WindowStateTest {
+  private static final List<Type> TYPES =
+      List.of(
+          Type.BOOLEAN,
+          Type.INTEGER,
+          Type.numeric(6, 0),
+          Type.BIGINT,
+          Type.NUMERIC,
+          Type.DOUBLE,
+          Type.TEXT,
+          Type.INTERVAL);
+  private static final Rel ROWS = Plans.scan(0, TYPES);
+  private static final Expr WIDE = Casts.explicit(Plans.column(ROWS, 2), Type.INTEGER);
+  private static final int SEEDS = Integer.getInteger("seeds", 300);
+
+  @Test
+  void windowFunctionsEqualRecomputation() {
+    List<Expr> values = Lists.concat(Ops.identity(TYPES), List.of(WIDE, WIDE));
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Random random = new Random(seed);
+      follow(RandomWindows.over(ROWS, values, random), random, seed % 3 == 0 ? 2 : 0, seed);
+    }
+  }
+
+  @Test
+  void sessionsSplitAndMerge() {
+    for (int seed = 0; seed < SEEDS / 10; seed++) {
+      Random random = new Random(seed);
+      long gap = random.nextLong(1, 200);
+      List<WindowCall> calls =
+          List.of(
+              new WindowCall(
+                  WindowCall.Kind.SESSION_FIRST,
+                  WIDE,
+                  new Frame(Frame.UNBOUNDED, Frame.PEERS),
+                  Type.INTEGER,
+                  gap),
+              new WindowCall(
+                  WindowCall.Kind.SESSION_LAST,
+                  WIDE,
+                  new Frame(Frame.PEERS, Frame.UNBOUNDED),
+                  Type.INTEGER,
+                  gap));
+      List<SortKey> order = List.of(new SortKey(WIDE, false, false));
+      follow(new Rel.Window(ROWS, List.of(), order, calls), random, 0, seed);
+    }
+  }
+
+  @Test
+  void limitsThatGoBackwardsAreWithinTheSlack() {
+    Expr wobble = Plans.call("*", Plans.call("%", WIDE, Plans.integer(3)), Plans.integer(50));
+    for (int seed = 0; seed < SEEDS / 10; seed++) {
+      Random random = new Random(seed);
+      Frame.Edge edge = new Frame.Range(WIDE, Plans.call("-", WIDE, wobble), false, 200);
+      Frame frame =
+          Revisions.pick(
+              random, List.of(new Frame(edge, Frame.PEERS), new Frame(Frame.UNBOUNDED, edge)));
+      WindowCall count = new WindowCall(WindowCall.Kind.COUNT, Ops.TRUE, frame, Type.BIGINT);
+      List<SortKey> order = List.of(new SortKey(WIDE, random.nextBoolean(), false));
+      follow(new Rel.Window(ROWS, List.of(), order, List.of(count)), random, 0, seed);
+    }
+  }
+
+  @Test
+  void repeatsEqualRecomputation() {
+    for (int seed = 0; seed < 20; seed++) {
+      follow(new Rel.Repeat(ROWS, Plans.column(ROWS, 1)), new Random(seed), 5, seed);
+    }
+  }
+
+  @Test
+  void anEmptiedPartitionHoldsNothing() {
+    Rel rows = Plans.scan(0, List.of(Type.BIGINT));
+    Expr time = Plans.column(rows, 0);
+    WindowCall highest =
+        new WindowCall(
+            WindowCall.Kind.MAX, time, new Frame(new Frame.Rows(-100), Frame.PEERS), Type.BIGINT);
+    PartitionedState state =
+        PartitionedState.of(
+            new Rel.Window(
+                rows, List.of(), List.of(new SortKey(time, false, false)), List.of(highest)));
+    Batch all =
+        Batch.inserts(List.of(new LongColumn(LongStream.range(0, 20_000).toArray())), 20_000);
+    state.add(all);
+    Rows result = Rows.from(state::flush);
+    assertThat(result.weights).hasSize(20_000);
+
+    state.add(all.negate());
+    state.flush(result::add);
+
+    assertThat(result.weights).isEmpty();
+    assertThat(state.bytes()).isLessThan(1000);
+  }
+
+  /** Now and then goes on with a new state, which is loaded with all changes in another order. */
+  private static void follow(Rel.Partitioned plan, Random random, int errorPercent, int seed) {
+    Revisions input = new Revisions(random, TYPES, errorPercent);
+    Reference reference = new Reference(List.of(input.present));
+    PartitionedState state = PartitionedState.of(plan);
+    List<Batch> history = new ArrayList<>();
+    Rows result = new Rows();
+    for (int epoch = 0; epoch < 20; epoch++) {
+      List<Batch> changes = input.next();
+      history.addAll(changes);
+      changes.forEach(state::add);
+      state.flush(result::add);
+      assertThat(result.weights)
+          .as("seed %d: %s", seed, plan)
+          .isEqualTo(reference.run(plan).weights);
+      if (random.nextInt(6) == 0) {
+        state = PartitionedState.of(plan);
+        Collections.shuffle(history, random);
+        history.forEach(state::load);
+      }
+      if (random.nextBoolean()) {
+        assertThat(Rows.from(state::snapshot).weights)
+            .as("seed %d", seed)
+            .isEqualTo(result.weights);
+      }
+    }
+  }
+}
