@@ -46,9 +46,6 @@ public final class SqlState {
   public static final String DISK_FULL = "53100";
   public static final String LIMIT_EXCEEDED = "54000";
 
-  /** Ends a subscription whose relation has other columns from some version on. */
-  public static final String COLUMNS_CHANGED = "55000";
-
   public static final String CANCELED = "57014";
 
   /** Refused because the cluster cannot be reached. None of the write is saved. */

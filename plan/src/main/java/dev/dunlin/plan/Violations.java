@@ -82,7 +82,7 @@ public final class Violations {
   /** For a subscriber, whose rows cannot take the form that they have from {@code version} on. */
   public static SqlException columnsChanged(String name, long version) {
     return new SqlException(
-            SqlState.COLUMNS_CHANGED,
+            SqlState.DATATYPE_MISMATCH,
             "the columns or the key of \"%s\" changed at version %d".formatted(name, version))
         .withDetail("Subscribe again, and start from the new snapshot.");
   }

@@ -180,7 +180,7 @@ final class SubscriptionRows implements Rows {
   private SqlException withResumption(SqlException error) {
     if (resumeAfter.isEmpty()
         || error.state().equals(SqlState.UNDEFINED_TABLE)
-        || error.state().equals(SqlState.COLUMNS_CHANGED)
+        || error.state().equals(SqlState.DATATYPE_MISMATCH)
         || error.state().equals(SqlState.VERSION_TOO_OLD)) {
       return error;
     }

@@ -39,6 +39,7 @@ public final class Checker {
   private static final long NOTICE_MICROS = 3_000_000;
 
   private final Model model = new Model();
+  private final QueryChanges queries = new QueryChanges(model, this);
   private final Cluster cluster;
   private final Map<Machine, DiskAudit> disks = new LinkedHashMap<>();
   private final Map<Long, Roster> rosters = new HashMap<>();
@@ -87,6 +88,10 @@ public final class Checker {
               "%s adopted %s after %s"
                   .formatted(machine, Rosters.describe(roster), Rosters.describe(first)));
     }
+  }
+
+  public QueryChanges queries() {
+    return queries;
   }
 
   public Model model() {
@@ -168,6 +173,10 @@ public final class Checker {
   public void compareResults() {
     deferred.forEach(Runnable::run);
     deferred.clear();
+  }
+
+  void atEnd(Runnable check) {
+    deferred.add(check);
   }
 
   void saw(long version) {

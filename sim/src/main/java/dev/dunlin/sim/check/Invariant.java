@@ -31,6 +31,26 @@ public enum Invariant {
    * later one.
    */
   DEFINITIONS_HOLD_EVERYWHERE,
+  /**
+   * All nodes give each query version the same text and first position, and its author that
+   * position.
+   */
+  ONE_POSITION_FOR_EACH_QUERY_VERSION,
+
+  /**
+   * Each output names the query version that governs its position, whose result it therefore is.
+   */
+  OUTPUTS_NAME_THEIR_QUERY_VERSION,
+
+  /** A view gets a new query version wherever one that it reads does. */
+  DEPENDENTS_SWITCH_TOGETHER,
+
+  /**
+   * A subscriber is told that the columns have changed only if they have, and gets nothing from
+   * there on.
+   */
+  SUBSCRIBERS_LEARN_OF_NEW_COLUMNS,
+
   /** The balances of all accounts total 0 at every version. */
   TRANSFERS_TOTAL_ZERO,
   /** A call fails only with a SQLSTATE that its circumstances explain. */

@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 public final class Transcript {
   private record Change(ChangeOp op, Row row) {}
 
-  private record Version(long number, List<Change> changes) {}
+  private record Version(long number, int queryVersion, List<Change> changes) {}
 
   private final Checker checker;
   private final Relation relation;
@@ -26,6 +26,7 @@ public final class Transcript {
   private final boolean hasSnapshot;
   private final List<Version> versions = new ArrayList<>();
   private List<Change> partial = new ArrayList<>();
+  private int partialQueryVersion;
 
   Transcript(Checker checker, Relation relation, Catalog catalog, boolean hasSnapshot) {
     this.checker = checker;
@@ -44,13 +45,17 @@ public final class Transcript {
     Invariant.VERSIONS_ONLY_GO_UP.require(
         changes.version() > last,
         () -> "%s went from version %s to %s".formatted(relation.name(), last, changes.version()));
+    Invariant.OUTPUTS_NAME_THEIR_QUERY_VERSION.require(
+        partial.isEmpty() || changes.queryVersion() == partialQueryVersion,
+        () -> "%s has two query versions at %s".formatted(relation.name(), changes.version()));
+    partialQueryVersion = changes.queryVersion();
     checker.saw(changes.version());
     List<Row> rows = Row.allOf(changes.rows(), relation.types());
     for (int row = 0; row < rows.size(); row++) {
       partial.add(new Change(changes.ops().get(row), rows.get(row)));
     }
     if (changes.complete()) {
-      versions.add(new Version(changes.version(), partial));
+      versions.add(new Version(changes.version(), changes.queryVersion(), partial));
       partial = new ArrayList<>();
     }
   }
@@ -62,7 +67,7 @@ public final class Transcript {
 
   /** A version that was skipped is a claim that nothing changed in it, so it is compared too. */
   void verify() {
-    if (versions.isEmpty()) {
+    if (versions.isEmpty() || !isLabelled(versions.getFirst())) {
       return;
     }
     Map<Row, Integer> held = new LinkedHashMap<>();
@@ -75,12 +80,21 @@ public final class Transcript {
       held.putAll(Row.bag(start.get()));
     }
     for (Version version : versions.subList(hasSnapshot ? 0 : 1, versions.size())) {
+      if (!isLabelled(version)) {
+        return;
+      }
       while (next < version.number()) {
         compare(held, next++);
       }
       version.changes().forEach(change -> apply(held, change, version.number()));
       compare(held, next++);
     }
+  }
+
+  private boolean isLabelled(Version version) {
+    return checker
+        .queries()
+        .requireLabel(relation, catalog, version.number(), version.queryVersion());
   }
 
   private void compare(Map<Row, Integer> held, long version) {

@@ -9,6 +9,7 @@ import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sim.model.TableShape;
 import dev.dunlin.sim.model.ViewShape;
 import dev.dunlin.sim.model.ViewSpec;
+import dev.dunlin.sim.model.Wording;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayDeque;
@@ -17,7 +18,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Creates and drops tables and views, one at a time. Several race each other for the same names.
+ * Creates, replaces and drops tables and views, one at a time. Several race each other for the same
+ * names.
  */
 final class Definer {
   /** {@code races} are the SQLSTATEs that another definer's work may cause. */
@@ -71,11 +73,11 @@ final class Definer {
     users.await(
         visit,
         visit.database().define(definition),
-        _ -> {
+        defined -> {
           finish.run();
           isBusy = false;
           steps.removeFirst();
-          requireEverywhere(step, definition, visit);
+          requireEverywhere(step, definition, defined.version(), visit);
         },
         error -> {
           finish.run();
@@ -85,15 +87,21 @@ final class Definer {
   }
 
   private void failed(Step step, SqlException error) {
-    if (!Users.isPassing(error)) {
+    if (!Users.isPassing(error) && !error.state().equals(SqlState.OUTDATED_PLAN)) {
       Users.requireReason(step.races().contains(error.state()), step.sql(), error);
       steps.removeFirst();
     }
   }
 
-  private void requireEverywhere(Step step, Definition definition, Users.Visit visit) {
+  private void requireEverywhere(
+      Step step, Definition definition, long version, Users.Visit visit) {
     Catalog before = visit.catalog();
     users.checker.tally("definitions done");
+    if (definition instanceof Definition.Replace(List<Relation.View> views)
+        && before.find(step.name()).orElse(null) instanceof Relation.View last) {
+      users.checker.tally(views.size() > 1 ? "views replaced with dependents" : "views replaced");
+      users.checker.queries().defined(last, before, views.getFirst().sql(), version);
+    }
     for (NodeProcess process : users.processes()) {
       Consumer<Catalog> require =
           catalog ->
@@ -104,14 +112,19 @@ final class Definer {
                             || catalog.find(step.name()).isPresent();
                     case Definition.ReplacePlain _ ->
                         throw new IllegalArgumentException("no step makes a plain view");
-                    case Definition.Replace _ -> true;
+                    case Definition.Replace _ ->
+                        catalog
+                            .find(step.name())
+                            .map(view ->
+                                catalog.queryVersions(view).live().firstVersion() >= version)
+                            .orElse(Users.mayBeDropped(step.name(), true));
                     case Definition.Drop _ ->
                         before.find(step.name()).flatMap(old -> catalog.find(old.id())).isEmpty();
                   },
                   () -> "node %s lacks: %s".formatted(process.machine(), step.sql()));
       // A node that was voted out may not know it yet, and so may be behind until it confirms.
       if (process.isReady() && process.roster().number() >= visit.process().roster().number()) {
-        require.accept(process.database().catalog());
+        require.accept(users.visit(process).catalog());
       }
       if (process.roster().number() < visit.process().roster().number() || users.oneIn(4)) {
         users.await(
@@ -125,7 +138,9 @@ final class Definer {
 
   private void plan(Catalog catalog) {
     Relation target = users.pick(catalog.relations());
-    if (users.oneIn(2) && Users.mayBeDropped(target)) {
+    if (users.oneIn(3)) {
+      replaceView(target instanceof Relation.View ? ViewSpec.named(target.name()) : drawView());
+    } else if (users.oneIn(2) && Users.mayBeDropped(target)) {
       String kind = target instanceof Relation.View ? "MATERIALIZED VIEW" : "TABLE";
       steps.add(
           new Step(
@@ -136,12 +151,28 @@ final class Definer {
         createTables(Users.PASSING);
       }
     } else {
-      createView(
-          new ViewSpec(
-              users.pick(List.of(ViewShape.values())),
-              users.random.nextInt(ViewSpec.VARIANTS),
-              users.oneIn(4) ? Users.PASSING : Users.LASTING));
+      createView(drawView());
     }
+  }
+
+  private ViewSpec drawView() {
+    return new ViewSpec(
+        users.pick(List.of(ViewShape.values())),
+        users.random.nextInt(ViewSpec.VARIANTS),
+        users.oneIn(4) ? Users.PASSING : Users.LASTING);
+  }
+
+  private void replaceView(ViewSpec view) {
+    Wording wording =
+        new Wording(
+            users.random.nextInt(ViewSpec.VARIANTS),
+            view.shape() != ViewShape.TOTAL && users.oneIn(5));
+    steps.add(
+        new Step(
+            "CREATE OR REPLACE MATERIALIZED VIEW %s AS %s"
+                .formatted(view.name(), view.select(wording)),
+            view.name(),
+            List.of(SqlState.UNDEFINED_TABLE)));
   }
 
   private void createTables(String family) {
@@ -155,7 +186,10 @@ final class Definer {
       steps.add(
           new Step(
               "CREATE MATERIALIZED VIEW %s%s AS %s"
-                  .formatted(users.oneIn(2) ? "IF NOT EXISTS " : "", view.name(), view.select()),
+                  .formatted(
+                      users.oneIn(2) ? "IF NOT EXISTS " : "",
+                      view.name(),
+                      view.select(view.firstWording())),
               view.name(),
               List.of(SqlState.UNDEFINED_TABLE, SqlState.DUPLICATE_TABLE)));
     }

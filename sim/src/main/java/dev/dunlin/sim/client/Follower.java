@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 final class Follower {
   private final Users users;
   private final Relation relation;
+  private final Catalog catalog;
   private final boolean snapshot;
   private final Transcript transcript;
   private final long pauseMicros;
@@ -21,12 +22,13 @@ final class Follower {
   Follower(Users users, Relation relation, Catalog catalog) {
     this.users = users;
     this.relation = relation;
+    this.catalog = catalog;
     snapshot = !users.oneIn(5);
     transcript = users.checker.follow(relation, catalog, snapshot);
     pauseMicros = users.oneIn(4) ? 15_000 : 500;
   }
 
-  /** Whether its relation was dropped, or it has left. */
+  /** Whether its relation was dropped or has other columns, or it has left. */
   boolean hasEnded() {
     return hasEnded;
   }
@@ -54,9 +56,10 @@ final class Follower {
               changes.version() >= versionMin,
               () -> "%s began at %s, below %s".formatted(this, changes.version(), versionMin));
           transcript.add(changes);
+          users.visit(visit.process());
           users.within(pauseMicros, () -> goOn(visit, subscription));
         },
-        this::failed);
+        error -> failed(visit, error));
   }
 
   private void goOn(Users.Visit visit, Subscription subscription) {
@@ -71,7 +74,13 @@ final class Follower {
     }
   }
 
-  private void failed(SqlException error) {
+  private void failed(Users.Visit visit, SqlException error) {
+    if (error.state().equals(SqlState.DATATYPE_MISMATCH)) {
+      users.visit(visit.process());
+      users.checker.queries().columnsChanged(relation, catalog, error);
+      hasEnded = true;
+      return;
+    }
     Invariant.SUBSCRIPTIONS_RESUME.require(
         !error.state().equals(SqlState.VERSION_TOO_OLD), () -> this + ": " + error.getMessage());
     hasEnded = error.state().equals(SqlState.UNDEFINED_TABLE) && Users.mayBeDropped(relation);

@@ -59,9 +59,12 @@ final class Reader {
     Relation relation = users.pick(visit.catalog().relations());
     Question question = whole(relation, visit.catalog());
     if (relation instanceof Relation.View && users.oneIn(3)) {
+      ViewSpec view = ViewSpec.named(relation.name());
       question =
           new Question(
-              ViewSpec.named(relation.name()).select(), question.mayBeDropped(), question.rows());
+              view.select(view.firstWording()),
+              question.mayBeDropped(),
+              version -> checker.model().rows(view, view.firstWording(), visit.catalog(), version));
     } else if (isWholeNumber(relation.types().getFirst()) && users.oneIn(3)) {
       question = narrowed(question, relation.fields().getFirst().name());
     }
@@ -78,7 +81,11 @@ final class Reader {
     return new Question(
         "SELECT * FROM " + relation.name(),
         Users.mayBeDropped(relation),
-        version -> checker.model().rows(relation, catalog, version));
+        version -> {
+          // The binder makes _query_version a constant of the plan.
+          checker.queries().requireLabel(relation, catalog, version, relation.queryVersion());
+          return checker.model().rows(relation, catalog, version);
+        });
   }
 
   private Question narrowed(Question whole, String firstColumn) {
@@ -132,7 +139,13 @@ final class Reader {
                   && (sql.contains("ratios") || sql.contains(" / "));
           boolean isDropped =
               error.state().equals(SqlState.UNDEFINED_TABLE) && question.mayBeDropped();
-          Users.requireReason(isRatio || isDropped || Users.isPassing(error), sql, error);
+          Users.requireReason(
+              isRatio
+                  || isDropped
+                  || error.state().equals(SqlState.OUTDATED_PLAN)
+                  || Users.isPassing(error),
+              sql,
+              error);
           ended.accept(isRatio);
         });
   }

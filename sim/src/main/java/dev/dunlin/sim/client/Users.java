@@ -26,8 +26,7 @@ import java.util.random.RandomGenerator;
 
 /** What all simulated clients share: the way to the cluster, and whether to keep going. */
 final class Users {
-  /** This family's tables, and its views of variant 0, are never dropped. */
-  static final String LASTING = "a";
+  static final String LASTING = ViewSpec.LASTING;
 
   static final String PASSING = "b";
 
@@ -62,7 +61,7 @@ final class Users {
   }
 
   static boolean mayBeDropped(String name, boolean isView) {
-    return !name.endsWith("_" + LASTING) || (isView && ViewSpec.named(name).k() != 0);
+    return isView ? ViewSpec.named(name).mayBeDropped() : !name.endsWith("_" + LASTING);
   }
 
   static boolean mayBeDropped(Relation relation) {
@@ -150,7 +149,7 @@ final class Users {
   Optional<Visit> visit() {
     Optional<NodeProcess> process = pick(cluster.machines()).process();
     try {
-      return process.map(up -> new Visit(up, up.database().catalog()));
+      return process.map(this::visit);
     } catch (SqlException error) {
       requireReason(isPassing(error), "asking for the catalog", error);
       return Optional.empty();
@@ -160,7 +159,13 @@ final class Users {
   /** A random node of those that serve. There must be one. */
   Visit visitReady() {
     NodeProcess process = pick(processes().stream().filter(NodeProcess::isReady).toList());
-    return new Visit(process, process.database().catalog());
+    return visit(process);
+  }
+
+  Visit visit(NodeProcess process) {
+    Catalog catalog = process.database().catalog();
+    checker.queries().see(catalog);
+    return new Visit(process, catalog);
   }
 
   /** After a pause, tries random nodes until one answers. */

@@ -92,13 +92,13 @@ public final class Workload {
         visit
             .catalog()
             .find(new ViewSpec(ViewShape.TOTAL, 0, Users.LASTING).name())
-            .filter(view -> !followed.contains(view.id()));
+            .filter(view -> !followed.contains(view.origin()));
     if (total.isEmpty() && (relations.isEmpty() || followers.size() >= followersMax)) {
       return;
     }
     Relation relation =
         total.orElseGet(() -> users.oneIn(3) ? users.pick(relations) : relations.getLast());
-    if (followed.add(relation.id()) || users.oneIn(4)) {
+    if (followed.add(relation.origin()) || users.oneIn(4)) {
       followers.add(new Follower(users, relation, visit.catalog()));
       followers.getLast().subscribe(visit);
     }

@@ -41,16 +41,18 @@ public final class Recomputation {
   private static final int RISK = 3;
 
   private final ViewSpec view;
-  private final Function<String, List<Row>> tables;
+  private final Function<String, List<Row>> relations;
 
-  private Recomputation(ViewSpec view, Function<String, List<Row>> tables) {
+  private Recomputation(ViewSpec view, Function<String, List<Row>> relations) {
     this.view = view;
-    this.tables = tables;
+    this.relations = relations;
   }
 
-  /** A view's rows, given each table's rows by its name. */
-  public static List<Row> of(ViewSpec view, Function<String, List<Row>> tables) {
-    return new Recomputation(view, tables).rows(view.k());
+  /** A view's rows, given those of each table and view that it reads, by name. */
+  public static List<Row> of(
+      ViewSpec view, Wording wording, Function<String, List<Row>> relations) {
+    List<Row> rows = new Recomputation(view, relations).rows(wording.k());
+    return wording.isWide() ? select(rows, row -> row.plus(1)) : rows;
   }
 
   private List<Row> rows(long k) {
@@ -70,7 +72,13 @@ public final class Recomputation {
           group(
               payments(),
               p -> Row.of(p.get(MERCHANT), window(p, 1)),
-              g -> Row.of(sum(g, AMOUNT), g.size()));
+              g ->
+                  Row.of(
+                      sum(g, AMOUNT),
+                      g.getFirst().has(MERCHANT)
+                          ? (Object)
+                              (g.size() + k * (g.getFirst().number(MERCHANT).longValue() % 2))
+                          : Row.NULL));
       case RANGES ->
           group(
               payments(),
@@ -201,10 +209,10 @@ public final class Recomputation {
   }
 
   private List<Row> table(TableShape table) {
-    return tables.apply(table.nameIn(view.family()));
+    return relations.apply(table.nameIn(view.family()));
   }
 
   private List<Row> view(ViewShape other) {
-    return of(view.sibling(other), tables);
+    return relations.apply(view.sibling(other).name());
   }
 }

@@ -5,9 +5,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/** One view of the workload. Its name says what it means, however often it is dropped and made. */
+/**
+ * One view of the workload. Its name says its shape, what it reads, and the wording that CREATE
+ * gives it.
+ */
 public record ViewSpec(ViewShape shape, int k, String family) {
   public static final int VARIANTS = 3;
+
+  /** The family whose tables are never dropped. */
+  public static final String LASTING = "a";
 
   /** The view with this name. */
   public static ViewSpec named(String name) {
@@ -20,15 +26,32 @@ public record ViewSpec(ViewShape shape, int k, String family) {
     return shape.name().toLowerCase(Locale.ROOT) + k + "_" + family;
   }
 
-  public String select() {
-    String sql = shape.template().replace("{k}", Integer.toString(k));
+  /** Views of this family and variant 0 stay, so that every run ends with some. */
+  public boolean mayBeDropped() {
+    return k != 0 || !family.equals(LASTING);
+  }
+
+  public Wording firstWording() {
+    return new Wording(k, false);
+  }
+
+  /** The wording that has this text. */
+  public Wording wordingOf(String sql) {
+    return Wording.ALL.stream()
+        .filter(wording -> select(wording).equals(sql))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public String select(Wording wording) {
+    String sql = shape.template().replace("{k}", Integer.toString(wording.k()));
     for (TableShape table : TableShape.values()) {
       sql = sql.replace(placeholder(table), table.nameIn(family));
     }
     for (ViewSpec view : viewsRead()) {
       sql = sql.replace(placeholder(view.shape), view.name());
     }
-    return sql;
+    return wording.isWide() ? "SELECT q.*, 1 AS extra FROM (%s) q".formatted(sql) : sql;
   }
 
   /** The views that must exist for this one to, in an order to make them in, and then itself. */
@@ -43,7 +66,7 @@ public record ViewSpec(ViewShape shape, int k, String family) {
     return new ViewSpec(other, k, family);
   }
 
-  private List<ViewSpec> viewsRead() {
+  public List<ViewSpec> viewsRead() {
     return Stream.of(ViewShape.values())
         .filter(other -> shape.template().contains(placeholder(other)))
         .map(this::sibling)

@@ -1,0 +1,23 @@
+package dev.dunlin.sim.model;
+
+import dev.dunlin.plan.QueryVersions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The query versions of one view, from its creation to its drop, as far as any client saw them. */
+public final class ViewHistory {
+  private final List<QueryVersions.Entry> entries = new ArrayList<>();
+
+  /** Takes what one node says, and returns whether that agrees with all that any has said. */
+  public boolean merge(QueryVersions versions) {
+    List<QueryVersions.Entry> said = versions.entries();
+    int common = Math.min(said.size(), entries.size());
+    boolean agrees = said.subList(0, common).equals(entries.subList(0, common));
+    entries.addAll(said.subList(common, said.size()));
+    return agrees;
+  }
+
+  public QueryVersions versions() {
+    return new QueryVersions(entries);
+  }
+}
