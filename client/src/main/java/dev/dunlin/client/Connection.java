@@ -10,6 +10,7 @@ import java.io.*;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -172,8 +173,9 @@ final class Connection {
         long call = reader.readLong();
         Response response = Response.decode(reader);
         if (call == 0 && response instanceof Response.Failed failed) {
-          // A node that refuses the protocol's version has read nothing after the hello.
-          if (failed.error().state().equals(SqlState.NOT_SUPPORTED)) {
+          // A node that refuses the protocol's version, or is full, has read no request.
+          if (List.of(SqlState.NOT_SUPPORTED, SqlState.TOO_MANY_CONNECTIONS)
+              .contains(failed.error().state())) {
             fail(failed.error());
           }
           throw failed.error();

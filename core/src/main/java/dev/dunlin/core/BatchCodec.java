@@ -64,6 +64,11 @@ public final class BatchCodec {
     return new Batch(columns, weights);
   }
 
+  /** How many cells and weights a batch has, from its first few bytes. */
+  public static long cellCount(WireReader in) {
+    return in.readInt() * (in.readCount() + 1L);
+  }
+
   public static void writeCell(@Nullable Object cell, WireWriter out) {
     switch (cell) {
       case null -> out.writeByte(NULL);

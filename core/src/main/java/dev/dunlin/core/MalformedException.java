@@ -7,4 +7,11 @@ public final class MalformedException extends RuntimeException {
   public MalformedException(String message) {
     super(message);
   }
+
+  /** For what was read from outside. A broken invariant is for {@link Invariants#check}. */
+  public static void require(boolean holds, String complaint) {
+    if (!holds) {
+      throw new MalformedException(complaint);
+    }
+  }
 }

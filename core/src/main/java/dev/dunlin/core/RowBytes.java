@@ -4,7 +4,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Weighs rows with their texts, which {@link Batch#estimatedBytes} leaves out. */
 public final class RowBytes {
+  private static final int SAMPLE_ROWS = 16;
+
+  /** A guess that allows for the objects which many cells share. */
+  private static final int OBJECT_BYTES = 32;
+
   private RowBytes() {}
+
+  /** About how much memory the rows hold, judged from a few of them. */
+  public static long onHeap(Batch rows) {
+    int step = Math.max(1, rows.size() / SAMPLE_ROWS);
+    long bytes = rows.estimatedBytes();
+    for (Column column : rows.columns()) {
+      if (column instanceof ObjectColumn objects) {
+        for (int row = 0; row < rows.size(); row += step) {
+          bytes +=
+              (long) Math.min(step, rows.size() - row)
+                  * (OBJECT_BYTES + length(objects.values()[row]));
+        }
+      }
+    }
+    return bytes;
+  }
 
   public static long of(Batch rows) {
     long bytes = rows.estimatedBytes();

@@ -44,6 +44,8 @@ public final class SqlState {
   public static final String OVERLOADED = "53000";
 
   public static final String DISK_FULL = "53100";
+  public static final String OUT_OF_MEMORY = "53200";
+  public static final String TOO_MANY_CONNECTIONS = "53300";
   public static final String LIMIT_EXCEEDED = "54000";
 
   public static final String CANCELED = "57014";

@@ -4,6 +4,7 @@ import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.cursors.ObjectCursor;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
@@ -137,6 +138,15 @@ final class Flow implements ShardFlow {
   @Override
   public void forgetBefore(long version) {
     sweeper.forgetBefore(Math.min(version, lastOpened - open.size()));
+  }
+
+  @Override
+  public long bytes() {
+    long bytes = 0;
+    for (ObjectCursor<Running> operator : operators.values()) {
+      bytes += operator.value.holder.bytes();
+    }
+    return bytes;
   }
 
   private @Nullable StagePass begin(Cursor cursor) {

@@ -38,6 +38,11 @@ sealed interface Holder {
     throw new IllegalStateException("this operator stores no input");
   }
 
+  /** About how much memory its own state holds. */
+  default long bytes() {
+    return 0;
+  }
+
   /** Ends a load. */
   default void loaded() {}
 
@@ -158,6 +163,11 @@ sealed interface Holder {
       state.snapshot(rows);
     }
 
+    @Override
+    public long bytes() {
+      return state.bytes();
+    }
+
     private static List<List<Batch>> noInput() {
       return List.of(new ArrayList<>(), new ArrayList<>());
     }
@@ -203,6 +213,11 @@ sealed interface Holder {
     public void snapshot(long epoch, Consumer<Batch> rows) {
       state.snapshot(rows);
     }
+
+    @Override
+    public long bytes() {
+      return state.bytes();
+    }
   }
 
   /** The partitions of a rank, window or repeat. */
@@ -235,6 +250,11 @@ sealed interface Holder {
     @Override
     public void snapshot(long epoch, Consumer<Batch> rows) {
       state.snapshot(rows);
+    }
+
+    @Override
+    public long bytes() {
+      return state.bytes();
     }
   }
 
@@ -270,6 +290,11 @@ sealed interface Holder {
     @Override
     public void snapshot(long epoch, Consumer<Batch> rows) {
       state.scan(rows);
+    }
+
+    @Override
+    public long bytes() {
+      return state.bytes();
     }
   }
 }

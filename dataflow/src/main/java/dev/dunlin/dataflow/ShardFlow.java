@@ -16,6 +16,9 @@ import java.util.function.Consumer;
  * only for its own inputs, so stages may be at different epochs.
  */
 public interface ShardFlow {
+  /** How many epochs late, on average, it lets go of what it is told to forget. */
+  int FORGET_DELAY_EPOCHS = Sweeper.ROUND_EPOCHS / 2;
+
   /** What a flow needs from its shard. Calls come only from within {@link #advance}. */
   interface Shard {
     /** Whether the shard holds this point of the ring. A key of no columns hashes to 0. */
@@ -73,6 +76,9 @@ public interface ShardFlow {
 
   /** No version below this one will be scanned again. */
   void forgetBefore(long version);
+
+  /** About how much memory the operators' state holds. It visits them all. */
+  long bytes();
 
   /**
    * Puts rows that an {@link Intake} gave back into state, in any order, and gives no output. The

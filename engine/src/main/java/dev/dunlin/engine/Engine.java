@@ -3,6 +3,7 @@ package dev.dunlin.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -11,6 +12,7 @@ import dev.dunlin.core.disk.Disk;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.gateway.Gateway;
+import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.log.InputLog;
@@ -42,8 +44,6 @@ public final class Engine {
   /** Well under the time after which a gateway gives a write up. */
   private static final int OUT_OF_TOUCH_TICKS_MAX = 30;
 
-  private static final long EARLY_BYTES_MAX = 64L << 20;
-
   /** A message of a roster that this node has yet to learn. */
   private record Early(String from, Bytes message) {}
 
@@ -57,6 +57,7 @@ public final class Engine {
   private final InputLog log;
   private final Keeper keeper;
   private final Residents residents;
+  private final Headroom headroom;
   private final Membership membership;
   private final List<Early> early = new ArrayList<>();
   private long earlyBytes;
@@ -91,7 +92,12 @@ public final class Engine {
     keeper = new Keeper(environment, settings.checkpoints(), new FromKeeper());
     residents =
         new Residents(
-            new Ledger(gateway.events()), keeper, environment.hub(), environment.workers());
+            new Ledger(gateway.events()),
+            keeper,
+            environment.hub(),
+            environment.workers(),
+            environment.memory());
+    headroom = new Headroom(environment, residents);
   }
 
   public Database database() {
@@ -120,9 +126,23 @@ public final class Engine {
     membership.handOver(done);
   }
 
+  /** A message that cannot be read counts as lost. */
   public void receive(String from, byte[] message) {
-    WireReader in = new WireReader(message);
-    Envelope envelope = Envelope.open(in);
+    try {
+      take(from, message);
+    } catch (MalformedException malformed) {
+      hangUp(from, malformed);
+    }
+  }
+
+  private void hangUp(String peer, MalformedException why) {
+    environment.network().hangUp(peer, why);
+    membership.linkBroken(peer);
+  }
+
+  private void take(String from, byte[] message) {
+    WireReader in = Envelope.open(message);
+    Envelope envelope = Envelope.of(message);
     long theirs = in.readLong();
     if (envelope == Envelope.MEMBERSHIP) {
       membership.receive(from, in);
@@ -130,7 +150,7 @@ public final class Engine {
       holdBack(from, message);
       membership.heardOf(from, theirs);
     } else if (theirs == rosterNumber && seat != null) {
-      dispatch(seat.nodeAt(from), envelope, in, message);
+      dispatch(from, seat.nodeAt(from), envelope, in, message);
     }
   }
 
@@ -138,12 +158,13 @@ public final class Engine {
     membership.linkBroken(peer);
   }
 
-  private void dispatch(@Nullable NodeId from, Envelope envelope, WireReader in, byte[] message) {
+  private void dispatch(
+      String sender, @Nullable NodeId from, Envelope envelope, WireReader in, byte[] message) {
     if (from == null) {
       return;
     }
     if (envelope == Envelope.CHECKPOINT) {
-      keeper.receive(from, in);
+      keeper.receive(sender, from, in);
     } else if (envelope == Envelope.LOG) {
       log.receive(from, in);
       if (run != null) {
@@ -152,12 +173,12 @@ public final class Engine {
         log.flush();
       }
     } else if (run != null) {
-      run.receive(from, envelope, in, message);
+      run.receive(envelope, in, message);
     }
   }
 
   private void holdBack(String from, byte[] message) {
-    if (earlyBytes > EARLY_BYTES_MAX) {
+    if (earlyBytes > environment.memory().earlyBytesMax()) {
       overflowed.add(from);
     } else {
       early.add(new Early(from, new Bytes(message)));
@@ -216,8 +237,9 @@ public final class Engine {
     seat = next;
     custody = new Custody(next, log, residents, membership);
     residents.adopt(next.ring, next.self);
+    headroom.adopt(next.ring, next.self);
     if (next.roster.isActive() && !next.ring.ownedBy(next.self).isEmpty()) {
-      run = new Run(next, environment, settings, log, residents, gateway.events());
+      run = new Run(next, environment, settings, log, residents, headroom, gateway.events());
       residents.reportTo(run);
       run.queueTurn();
     }
@@ -292,6 +314,11 @@ public final class Engine {
   }
 
   private final class FromKeeper implements Keeper.Listener {
+    @Override
+    public void malformed(String from, MalformedException why) {
+      hangUp(from, why);
+    }
+
     @Override
     public void surveyed(long roster, ShardId shard, long safeCut) {
       if (roster == rosterNumber && run != null) {

@@ -3,8 +3,10 @@ package dev.dunlin.engine;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /** The start of every message between nodes: what kind it is, and which roster it belongs to. */
 enum Envelope {
@@ -17,6 +19,7 @@ enum Envelope {
   BROADCAST(6);
 
   private static final List<Envelope> ALL = List.of(values());
+  private static final byte[] NO_CHECKSUM = new byte[Integer.BYTES];
 
   private final int tag;
 
@@ -24,15 +27,33 @@ enum Envelope {
     this.tag = tag;
   }
 
+  /** The message ends with a checksum, since TCP's own has only 16 bits. */
   byte[] seal(long roster, Consumer<WireWriter> body) {
     WireWriter out = new WireWriter().writeByte(tag).writeLong(roster);
     body.accept(out);
-    return out.toBytes();
+    int length = out.size();
+    byte[] message = out.writeRaw(NO_CHECKSUM, 0, Integer.BYTES).toBytes();
+    ByteBuffer.wrap(message).putInt(length, checksum(message, length));
+    return message;
   }
 
-  /** Reads the kind. The roster's number comes next, as a long. */
-  static Envelope open(WireReader in) {
-    byte tag = in.readByte();
+  /** Reads what follows the kind: the roster's number, as a long, and then the body. */
+  static WireReader open(byte[] message) {
+    int length = message.length - Integer.BYTES;
+    if (length < 1 || ByteBuffer.wrap(message).getInt(length) != checksum(message, length)) {
+      throw new MalformedException("its checksum is wrong");
+    }
+    return new WireReader(message, 1, length - 1);
+  }
+
+  private static int checksum(byte[] message, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(message, 0, length);
+    return (int) crc.getValue();
+  }
+
+  static Envelope of(byte[] message) {
+    byte tag = message[0];
     for (Envelope envelope : ALL) {
       if (envelope.tag == tag) {
         return envelope;

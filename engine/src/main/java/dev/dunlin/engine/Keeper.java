@@ -6,6 +6,7 @@ import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.checkpoint.Checkpoints;
 import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Loop;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -28,6 +29,8 @@ final class Keeper implements Archive {
     void stored(long roster, ShardId shard, long through);
 
     void holds(long roster, ShardId shard, long safeCut);
+
+    void malformed(String from, MalformedException why);
   }
 
   /** A node that returns within this time finds its files still there. */
@@ -62,8 +65,14 @@ final class Keeper implements Archive {
     });
   }
 
-  void receive(NodeId from, WireReader message) {
-    onKeeper(files -> files.receive(from, message));
+  void receive(String sender, NodeId from, WireReader message) {
+    onKeeper(files -> {
+      try {
+        files.receive(from, message);
+      } catch (MalformedException why) {
+        environment.hub().execute(() -> listener.malformed(sender, why));
+      }
+    });
   }
 
   /** Deletes the files of shards that this node has long had no part in. */

@@ -1,7 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.core.WireReader;
-
 /**
  * Kinds of message that should not wait behind each other. A network may carry each on a connection
  * of its own.
@@ -16,7 +14,7 @@ public enum Lane {
 
   /** The lane of a message that an engine has sent. */
   public static Lane of(byte[] message) {
-    return switch (Envelope.open(new WireReader(message))) {
+    return switch (Envelope.of(message)) {
       case MEMBERSHIP -> CONTROL;
       case LOG, TREE, ROUTED, BROADCAST -> DATA;
       case CHECKPOINT -> BULK;

@@ -1,19 +1,26 @@
 package dev.dunlin.engine;
 
+import static dev.dunlin.core.MalformedException.require;
+
 import dev.dunlin.core.Loop;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.epoch.Pace;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.message.Allowance;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
@@ -29,9 +36,13 @@ import java.util.function.Consumer;
  * the shards' workers. What it has in flight is dropped with it, and the next run sends that again.
  */
 final class Run implements Cluster, Residents.Listener {
+  private static final long CONGESTED_WAIT_MILLIS = 5;
+
   private final Seat seat;
   private final Grid grid;
   private final Loop hub;
+  private final Environment.Network network;
+  private final Memory memory;
   private final Environment.Observer observer;
   private final InputLog log;
   private final Residents residents;
@@ -48,7 +59,10 @@ final class Run implements Cluster, Residents.Listener {
       Settings settings,
       InputLog log,
       Residents residents,
+      Headroom headroom,
       Gateway.Events gateway) {
+    network = environment.network();
+    memory = environment.memory();
     this.seat = seat;
     this.log = log;
     this.residents = residents;
@@ -62,9 +76,9 @@ final class Run implements Cluster, Residents.Listener {
             seat.ring,
             residents,
             log,
-            this::sendOnRoute,
+            new Trunk(),
             new Pace(settings.epochMillis(), cutMillis(seat.roster, settings), hub),
-            environment.disks().isNearlyFull());
+            headroom);
   }
 
   /** A new owner replays from the last safe cut, so cuts come more often while a move waits. */
@@ -83,18 +97,24 @@ final class Run implements Cluster, Residents.Listener {
     abandoned = true;
   }
 
-  void receive(NodeId from, Envelope envelope, WireReader in, byte[] whole) {
+  void receive(Envelope envelope, WireReader in, byte[] whole) {
     switch (envelope) {
-      case TREE -> trees.receive(from, in);
+      case TREE -> trees.receive(in);
       case ROUTED -> {
         NodeId to = new NodeId(in.readInt());
         if (to.equals(seat.self)) {
-          handle(Message.read(in));
+          handle(vetted(Message.read(in)));
         } else {
+          require(grid.contains(to), "it is for a node that is not in the grid");
           forward(to, whole);
         }
       }
-      case BROADCAST -> spread((Message.Ask) Message.read(in), whole);
+      case BROADCAST -> {
+        if (!(vetted(Message.read(in)) instanceof Message.Ask ask)) {
+          throw new MalformedException("only a question is sent to all");
+        }
+        spread(ask, whole);
+      }
       case MEMBERSHIP, LOG, CHECKPOINT ->
           throw new IllegalArgumentException("not for a run: " + envelope);
     }
@@ -130,8 +150,8 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   @Override
-  public boolean isShortOfDisk() {
-    return epochs.isShortOfDisk();
+  public boolean isShortOf(Shortage shortage) {
+    return epochs.isShortOf(shortage);
   }
 
   @Override
@@ -165,6 +185,31 @@ final class Run implements Cluster, Residents.Listener {
     }
   }
 
+  /**
+   * A notice that could not be read would stop every node, once logged. Rows are left to the
+   * worker.
+   */
+  private Message vetted(Message message) {
+    switch (message) {
+      case Message.Append append -> {
+        requireOwned(append.shard());
+        byte[] command = append.command().array();
+        if (command.length == 0 || !Command.isOfPiece(command)) {
+          var _ = Command.decode(command);
+        }
+      }
+      case Message.Try trial -> requireOwned(trial.shard());
+      case Message.Ask ask ->
+          require(grid.contains(ask.gateway()), "its sender is not in the grid");
+      case Message.Reply _ -> {}
+    }
+    return message;
+  }
+
+  private void requireOwned(ShardId id) {
+    require(residents.owns(id), "it is for a shard that this node does not own");
+  }
+
   private void send(NodeId to, Message message) {
     if (to.equals(seat.self)) {
       handle(message);
@@ -192,7 +237,12 @@ final class Run implements Cluster, Residents.Listener {
       }
       case Message.Try trial -> residents.worker(trial.shard()).tryOut(trial.command().array());
       case Message.Ask ask -> {
-        Allowance allowance = new Allowance();
+        Allowance allowance =
+            new Allowance(
+                memory.answerBytesMax(),
+                own ->
+                    !memory.isNearlyFull().getAsBoolean()
+                        && network.waitingBytes() - own < memory.congestedBytes());
         residents.ownedWorkers().forEach(worker -> worker.ask(ask, allowance));
       }
       case Message.Reply reply -> gateway.reply(reply);
@@ -236,6 +286,22 @@ final class Run implements Cluster, Residents.Listener {
               queueTurn();
             }
           });
+    }
+  }
+
+  private final class Trunk implements ShardWorker.Trunk {
+    @Override
+    public void send(ShardId shard, int route, long epoch, List<Section> sections) {
+      sendOnRoute(shard, route, epoch, sections);
+    }
+
+    @Override
+    public void whenClear(Runnable task) {
+      if (network.waitingBytes() < memory.congestedBytes()) {
+        task.run();
+      } else if (!abandoned) {
+        hub.schedule(CONGESTED_WAIT_MILLIS, () -> whenClear(task));
+      }
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.dunlin.log;
 
 import static dev.dunlin.core.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -202,7 +202,10 @@ public final class InputLog {
     }
     for (Note note : post.open(message)) {
       Role role = roles.get(note.shard());
-      requireNonNull(role, "a note for a shard that is not held here").receive(from, note);
+      if (role == null) {
+        throw new MalformedException("a note for a shard that is not held here");
+      }
+      role.receive(from, note);
     }
     announce();
   }

@@ -133,15 +133,9 @@ public final class Membership {
     tick();
   }
 
+  /** Throws {@link MalformedException}, having changed nothing, if the message cannot be read. */
   public void receive(String fromAddress, WireReader message) {
-    Letter letter;
-    try {
-      letter = Letter.read(message);
-    } catch (MalformedException e) {
-      ignore(fromAddress, e.getMessage());
-      return;
-    }
-    open(fromAddress, letter);
+    open(fromAddress, Letter.read(message));
   }
 
   /** A message to or from it may be lost. If it is up, there will be a new roster. */
@@ -343,7 +337,7 @@ public final class Membership {
     }
   }
 
-  private void ignore(String from, @Nullable String reason) {
+  private void ignore(String from, String reason) {
     if (self.now() - ignoredMillis >= NOTICE_MILLIS) {
       ignoredMillis = self.now();
       out.log("ignoring a message from " + from + ": " + reason);

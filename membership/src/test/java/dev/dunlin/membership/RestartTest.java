@@ -3,6 +3,7 @@ package dev.dunlin.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -220,8 +221,9 @@ class RestartTest {
     host.membership().receive("n:1", new WireReader(out.toBytes()));
     assertThat(host.log.getLast()).contains("another cluster");
     world.assertStill(11_000);
-    host.membership().receive("n:1", new WireReader(Arrays.copyOf(out.toBytes(), 20)));
-    assertThat(host.log.getLast()).contains("ignoring a message");
+    WireReader cutShort = new WireReader(Arrays.copyOf(out.toBytes(), 20));
+    assertThatThrownBy(() -> host.membership().receive("n:1", cutShort))
+        .isInstanceOf(MalformedException.class);
   }
 
   @Test

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close ends in channelInactive.
 final class ClientChannel extends ChannelInboundHandlerAdapter implements ClientConnection {
   private static final System.Logger LOG = System.getLogger(ClientChannel.class.getName());
-  private static final int WAITING_BYTES_MAX = 1 << 20;
+  private static final int WAITING_BYTES_MAX = 256 << 10;
   private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
   private static final int WRITE_BYTES_MAX = 512 << 10;
 

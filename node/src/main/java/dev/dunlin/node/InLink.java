@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.util.function.BiConsumer;
 
 /**
  * The receiving end of a link, on the hub. All that it sends back is how many messages have come.
@@ -16,17 +17,24 @@ import java.io.IOException;
 final class InLink extends ChannelInboundHandlerAdapter {
   static final int MESSAGE_BYTES_MAX = 1 << 30;
 
-  private final String from;
+  final String from;
   private final Channel channel;
   private final Guard guard;
   private final Links.Receiver receiver;
+  private final BiConsumer<String, MalformedException> complain;
   private final MessageReader reader = new MessageReader();
   private long received;
   private int quietSweeps;
   private boolean hasRead;
 
   /** Welcomes the caller. */
-  InLink(String from, Channel channel, Guard guard, Links.Receiver receiver) {
+  InLink(
+      String from,
+      Channel channel,
+      Guard guard,
+      Links.Receiver receiver,
+      BiConsumer<String, MalformedException> complain) {
+    this.complain = complain;
     this.from = from;
     this.channel = channel;
     this.guard = guard;
@@ -36,6 +44,10 @@ final class InLink extends ChannelInboundHandlerAdapter {
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, 256 << 10));
     channel.pipeline().addLast(this);
     channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Welcome().packet()));
+  }
+
+  void close() {
+    channel.close();
   }
 
   /** Says whether the link is still open. */
@@ -71,7 +83,10 @@ final class InLink extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException || cause instanceof MalformedException) {
+    if (cause instanceof MalformedException why) {
+      complain.accept(from, why);
+      channel.close();
+    } else if (cause instanceof IOException) {
       channel.close();
     } else {
       guard.fail(cause);

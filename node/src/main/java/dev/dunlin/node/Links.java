@@ -3,16 +3,22 @@ package dev.dunlin.node;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
 import io.netty.channel.Channel;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node's connections to its peers. Each carries one lane's messages one way, and is made by the
@@ -20,13 +26,14 @@ import java.util.Set;
  * always the sender's to report. What is sent in a turn of the hub leaves together at its end.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close ends in channelInactive.
-final class Links implements OutLink.Listener {
+final class Links implements Environment.Network, OutLink.Listener {
   private static final System.Logger LOG = System.getLogger(Links.class.getName());
 
   /** So that a dead peer is not called for each message. */
   private static final long REDIAL_MILLIS = 20;
 
   private static final long NOTICE_MILLIS = 30_000;
+  private static final long COMPLAINT_GAP_MILLIS = 100;
 
   /** Gets what comes from the peers, on the hub. */
   interface Receiver {
@@ -36,14 +43,15 @@ final class Links implements OutLink.Listener {
   }
 
   /**
-   * @param waitingBytesMax a link breaks once more than this waits for it
+   * @param waitingBytesMax once more than this waits for all links together, the fullest breaks
    * @param sweepMillis how often links confirm what they have received. A sender gives up after
    *     {@link OutLink#SILENT_SWEEPS_MAX} of these
    * @param idleSweeps after so many with nothing to send, a link is closed
    */
   record Limits(long waitingBytesMax, long sweepMillis, int idleSweeps) {
-    static final Limits DEFAULT =
-        new Limits(Math.max(64L << 20, Runtime.getRuntime().maxMemory() / 8), 1000, 60);
+    static Limits within(Memory memory) {
+      return new Limits(memory.linkBytesMax(), 1000, 60);
+    }
   }
 
   private final String address;
@@ -52,12 +60,15 @@ final class Links implements OutLink.Listener {
   private final Limits limits;
   private final Receiver receiver;
   private final Map<Lane, Map<String, OutLink>> outgoing = new HashMap<>();
+  private final AtomicLong waitingBytes = new AtomicLong();
   private final Set<InLink> incoming = new HashSet<>();
   private final List<OutLink> unflushed = new ArrayList<>();
   private final Map<String, Long> brokenAtMillis = new HashMap<>();
 
   /** When the log last told of each peer's trouble. */
   private final Map<String, Long> noticedAtMillis = new HashMap<>();
+
+  private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
 
   Links(String address, long cluster, LoopThread hub, Limits limits, Receiver receiver) {
     this.address = address;
@@ -68,18 +79,37 @@ final class Links implements OutLink.Listener {
     hub.schedule(limits.sweepMillis(), this::sweep);
   }
 
+  @Override
+  public void send(String to, byte[] message) {
+    send(to, Lane.of(message), message);
+  }
+
+  @Override
+  public void hangUp(String peer, MalformedException why) {
+    incoming.stream().filter(link -> link.from.equals(peer)).forEach(InLink::close);
+    complain(peer, why);
+  }
+
+  @Override
+  public long waitingBytes() {
+    return waitingBytes.get();
+  }
+
   /** Call on the hub. */
   void send(String to, Lane lane, byte[] message) {
     check(message.length <= InLink.MESSAGE_BYTES_MAX, "a message is over 1 GB");
     Map<String, OutLink> links = outgoing.computeIfAbsent(lane, _ -> new HashMap<>());
     OutLink link = links.get(to);
     if (link == null) {
-      link = new OutLink(new Greeting.Link(address, to, cluster, lane), hub, this);
+      link = new OutLink(new Greeting.Link(address, to, cluster, lane), hub, this, waitingBytes);
       links.put(to, link);
       Long broken = brokenAtMillis.get(to);
       hub.schedule(broken == null ? 0 : broken + REDIAL_MILLIS - hub.nowMillis(), link::dial);
     }
-    if (link.add(message, limits.waitingBytesMax())) {
+    if (waitingBytes.get() > limits.waitingBytesMax()) {
+      breakFullest();
+    }
+    if (link.add(message)) {
       if (unflushed.isEmpty()) {
         hub.atEndOfTurn(this::flush);
       }
@@ -111,7 +141,7 @@ final class Links implements OutLink.Listener {
             hub.guard()
                 .run(() -> {
                   if (registered.isSuccess() && channel.isActive()) {
-                    incoming.add(new InLink(from, channel, hub.guard(), receiver));
+                    incoming.add(new InLink(from, channel, hub.guard(), receiver, this::complain));
                   }
                 }));
   }
@@ -129,6 +159,26 @@ final class Links implements OutLink.Listener {
       LOG.log(Level.WARNING, "no link to " + link.to() + ": " + reason);
     }
     receiver.linkBroken(link.to());
+  }
+
+  /** The first message of each is left out, so that one of any size can pass. */
+  private void breakFullest() {
+    List<OutLink> all =
+        outgoing.values().stream().flatMap(links -> links.values().stream()).toList();
+    if (all.stream().mapToLong(OutLink::bytesBehindFirst).sum() > limits.waitingBytesMax()) {
+      OutLink fullest = Collections.max(all, Comparator.comparingLong(OutLink::bytesBehindFirst));
+      fullest.fail(
+          (fullest.bytesBehindFirst() >> 20) + " MB waited for it, so it is stuck or too slow");
+    }
+  }
+
+  private void complain(String peer, MalformedException why) {
+    if (hub.nowMillis() - complainedAtMillis >= COMPLAINT_GAP_MILLIS) {
+      complainedAtMillis = hub.nowMillis();
+      LOG.log(
+          Level.WARNING,
+          "closed the link from " + peer + " after a malformed message: " + why.getMessage());
+    }
   }
 
   private void flush() {

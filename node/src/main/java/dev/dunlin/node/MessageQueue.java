@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The messages that wait for one link. They leave in frames of bounded size, which small messages
@@ -13,14 +14,19 @@ final class MessageQueue {
   private static final int FRAME_BYTES_MAX = 256 << 10;
 
   private final Queue<byte[]> messages = new ArrayDeque<>();
+  private final AtomicLong bytesOfAll;
   private long bytes;
 
   /** How much of the first message has left, or -1 if not even its length has. */
   private int sent = -1;
 
+  MessageQueue(AtomicLong bytesOfAll) {
+    this.bytesOfAll = bytesOfAll;
+  }
+
   void add(byte[] message) {
     messages.add(message);
-    bytes += Integer.BYTES + message.length;
+    count(Integer.BYTES + message.length);
   }
 
   boolean isEmpty() {
@@ -34,7 +40,7 @@ final class MessageQueue {
 
   void clear() {
     messages.clear();
-    bytes = 0;
+    count(-bytes);
     sent = -1;
   }
 
@@ -51,10 +57,15 @@ final class MessageQueue {
       sent += count;
       if (sent == message.length) {
         messages.remove();
-        bytes -= Integer.BYTES + message.length;
+        count(-Integer.BYTES - message.length);
         sent = -1;
       }
     }
     return frame;
+  }
+
+  private void count(long change) {
+    bytes += change;
+    bytesOfAll.addAndGet(change);
   }
 }

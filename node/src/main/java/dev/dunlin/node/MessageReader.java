@@ -2,10 +2,13 @@ package dev.dunlin.node;
 
 import dev.dunlin.core.MalformedException;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a link's bytes into messages, each a length of 4 bytes and then that many. */
 final class MessageReader {
+  private static final int FIRST_BYTES_MAX = 8 << 20;
+
   private int headerBytes;
   private int length;
   private byte @Nullable [] message;
@@ -23,9 +26,13 @@ final class MessageReader {
       if (length < 0 || length > bytesMax) {
         throw new MalformedException("a message of " + length + " bytes");
       }
-      message = new byte[length];
+      // A damaged length must not take memory that no bytes come to fill.
+      message = new byte[Math.min(length, FIRST_BYTES_MAX)];
     }
     int count = Math.min(in.readableBytes(), length - filled);
+    if (filled + count > message.length) {
+      message = Arrays.copyOf(message, (int) Math.min(length, 4L * (filled + count)));
+    }
     in.readBytes(message, filled, count);
     filled += count;
     if (filled < length) {

@@ -13,6 +13,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class OutLink extends ChannelInboundHandlerAdapter {
   private final LoopThread hub;
   private final Listener listener;
   private final MessageReader reader = new MessageReader();
-  private final MessageQueue queue = new MessageQueue();
+  private final MessageQueue queue;
   private @Nullable Channel channel;
   private boolean isWelcomed;
   private boolean isFlushing;
@@ -49,7 +50,8 @@ final class OutLink extends ChannelInboundHandlerAdapter {
   private int silentSweeps;
   private int idleSweeps;
 
-  OutLink(Greeting.Link greeting, LoopThread hub, Listener listener) {
+  OutLink(Greeting.Link greeting, LoopThread hub, Listener listener, AtomicLong waitingForAll) {
+    queue = new MessageQueue(waitingForAll);
     this.greeting = greeting;
     this.hub = hub;
     this.listener = listener;
@@ -71,10 +73,7 @@ final class OutLink extends ChannelInboundHandlerAdapter {
    * Queues a message, and says whether it is the first since the queue was last empty. One that
    * comes between a failure and its report is lost with the others.
    */
-  boolean add(byte[] message, long waitingBytesMax) {
-    if (queue.bytesBehindFirst() > waitingBytesMax) {
-      fail("over " + (waitingBytesMax >> 20) + " MB waited for it, so it is stuck or too slow");
-    }
+  boolean add(byte[] message) {
     if (hasEnded) {
       return false;
     }
@@ -83,6 +82,10 @@ final class OutLink extends ChannelInboundHandlerAdapter {
     sent++;
     idleSweeps = 0;
     return first;
+  }
+
+  long bytesBehindFirst() {
+    return queue.bytesBehindFirst();
   }
 
   /** Writes what the socket will take. The rest follows when it has room. */
@@ -184,7 +187,7 @@ final class OutLink extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void fail(String reason) {
+  void fail(String reason) {
     if (end()) {
       hub.execute(() -> listener.broke(greeting, reason));
     }

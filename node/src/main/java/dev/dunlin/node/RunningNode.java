@@ -1,9 +1,9 @@
 package dev.dunlin.node;
 
 import dev.dunlin.engine.Engine;
-import dev.dunlin.engine.Lane;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.serve.ClientServer;
@@ -163,9 +163,11 @@ public final class RunningNode implements AutoCloseable {
                 Transport.name(),
                 options.cores(),
                 options.directory()));
+    Memory memory =
+        new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull);
     Links links =
-        startEngine(identity.origin(entrance.seeds()), identity.first().cluster(), folder);
-    doorway.serve(links, new ClientServer(database())::serve);
+        startEngine(identity.origin(entrance.seeds()), identity.first().cluster(), folder, memory);
+    doorway.serve(links, new ClientServer(database(), memory)::serve);
   }
 
   private Roster newestRoster(Identity identity) {
@@ -174,7 +176,7 @@ public final class RunningNode implements AutoCloseable {
     return known.number() > identity.first().number() ? known : identity.first();
   }
 
-  private Links startEngine(Origin origin, long cluster, DataFolder folder)
+  private Links startEngine(Origin origin, long cluster, DataFolder folder, Memory memory)
       throws IOException, InterruptedException {
     LoopThread hub = new LoopThread("hub", guard);
     LoopThread keeper = new LoopThread("keeper", guard);
@@ -193,7 +195,8 @@ public final class RunningNode implements AutoCloseable {
       keep(hub);
     }
     Workers workers = keep(new Workers(options.cores(), guard));
-    Links links = new Links(origin.address(), cluster, hub, Links.Limits.DEFAULT, new ToEngine());
+    Links links =
+        new Links(origin.address(), cluster, hub, Links.Limits.within(memory), new ToEngine());
     Commentary commentary = new Commentary(() -> database().status(), hub);
     Environment environment =
         new Environment(
@@ -201,8 +204,9 @@ public final class RunningNode implements AutoCloseable {
             keeper,
             workers.forShards(),
             workers.forQueries(),
-            (address, message) -> links.send(address, Lane.of(message), message),
+            links,
             disks,
+            memory,
             new SecureRandom(),
             new ToOperator(folder, hub, commentary));
     hub.execute(() -> {

@@ -2,6 +2,7 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.expr.Expr;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -35,6 +36,11 @@ public sealed interface Mutation {
 
   /** Deletes each stored row with one of these keys for which {@code condition} is true. */
   record Delete(Batch rows, Expr condition) implements Mutation {}
+
+  default boolean onlyDeletes() {
+    return this instanceof Delete
+        || (this instanceof Put && Arrays.stream(rows().weights()).allMatch(weight -> weight < 0));
+  }
 
   default Mutation withRows(Batch others) {
     return switch (this) {

@@ -1,8 +1,11 @@
 package dev.dunlin.serve;
 
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.serve.direct.DirectSession;
 import dev.dunlin.serve.postgres.PostgresServer;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.room.Seats;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -15,11 +18,15 @@ public final class ClientServer {
   private static final Duration START_UP_TIME_MAX = Duration.ofSeconds(30);
 
   private final Database database;
+  private final ClientMemory clientMemory;
+  private final Seats directSeats;
   private final PostgresServer postgres;
 
-  public ClientServer(Database database) {
+  public ClientServer(Database database, Memory memory) {
+    clientMemory = new ClientMemory(memory.clientBytesMax());
+    directSeats = new Seats(memory.clientsMax());
     this.database = database;
-    postgres = new PostgresServer(database);
+    postgres = new PostgresServer(database, clientMemory, new Seats(memory.clientsMax()));
   }
 
   /** Blocks until the connection ends, and closes it. */
@@ -31,7 +38,7 @@ public final class ClientServer {
       int code = input.readInt();
       if (code == DIRECT_CODE) {
         watchdog.interrupt();
-        DirectSession.serve(database, connection);
+        DirectSession.serve(database, connection, clientMemory, directSeats);
       } else {
         postgres.serve(length, code, input, connection.output(), watchdog::interrupt);
       }

@@ -48,8 +48,9 @@ final class Page {
     return size;
   }
 
+  /** Free slots are left out, since later records take them. */
   long bytes() {
-    return 80L + bytes.length + (long) Long.BYTES * taken.length;
+    return 80L + lengthFor(size, stride) + (long) Long.BYTES * taken.length;
   }
 
   /** Takes the lowest free slot, whose fields are all zero. */

@@ -1,8 +1,10 @@
 package dev.dunlin.tree;
 
 import static dev.dunlin.core.Invariants.check;
+import static dev.dunlin.core.MalformedException.require;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
@@ -126,18 +128,22 @@ public final class Trees {
   /**
    * Takes a parcel. One that is repeated, late, or of another roster changes nothing.
    *
-   * @param from only for the error if the parcel is misaddressed: its name says what it covers
+   * @throws MalformedException if it cannot be read, or is not for this node
    */
-  public void receive(NodeId from, WireReader message) {
+  public void receive(WireReader message) {
     ParcelName name = ParcelName.read(message);
     List<Section> sections = SectionCodec.readAll(message);
     if (name.roster() != ring.roster().number()) {
       return;
     }
+    require(name.hop() >= 0 && name.hop() < grid.hops(), "a parcel has made too many hops");
     int radix = grid.radix(name.hop());
     int place = name.source() / radix * grid.stride(name.hop() + 1) + name.target();
-    check(
-        grid.host(place).equals(self), "node %d sent a parcel for place %d", from.number(), place);
+    int index = Arrays.binarySearch(hosted, place);
+    require(
+        index >= 0
+            && Arrays.binarySearch(sourceDigits[index][name.hop()], name.source() % radix) >= 0,
+        "a parcel is misaddressed");
     Round round = rounds.open(name.route(), name.epoch());
     if (round != null) {
       if (round.hear()) {

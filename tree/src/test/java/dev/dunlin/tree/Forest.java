@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /** The trees of a whole cluster, on a network that shuffles and repeats messages. */
 final class Forest {
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
-  record Message(NodeId from, NodeId to, byte[] bytes) {}
+  record Message(NodeId to, byte[] bytes) {}
 
   record Key(NodeId node, int route, long epoch) {}
 
@@ -74,7 +74,7 @@ final class Forest {
   }
 
   void receive(Message message) {
-    trees.get(message.to()).receive(message.from(), new WireReader(message.bytes()));
+    trees.get(message.to()).receive(new WireReader(message.bytes()));
   }
 
   /** Delivers some message in flight, which may stay in flight to come again. */
@@ -98,7 +98,7 @@ final class Forest {
         assertThat(neighbours.contains(to)).as("sent to a neighbour").isTrue();
         WireWriter out = new WireWriter();
         message.accept(out);
-        sent.add(new Message(self, to, out.toBytes()));
+        sent.add(new Message(to, out.toBytes()));
         inFlight.add(sent.getLast());
       }
 

@@ -4,6 +4,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import java.io.*;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 
 /**
  * A connection opens with {@link #START_CODE} in an 8-byte packet. Then each side sends frames: a
@@ -40,6 +41,11 @@ public final class Frames {
 
   /** The next frame. Memory is taken only as its bytes arrive, whatever its length claims. */
   public static byte[] read(InputStream in, int bytesMax) throws IOException {
+    return read(in, bytesMax, _ -> {});
+  }
+
+  /** The same, but {@code reserve} hears the length first, and may throw. */
+  public static byte[] read(InputStream in, int bytesMax, IntConsumer reserve) throws IOException {
     long length = 0;
     int next = 0x80;
     for (int shift = 0; next >= 0x80; shift += 7) {
@@ -52,6 +58,7 @@ public final class Frames {
         throw new MalformedException("a frame is longer than " + bytesMax + " bytes");
       }
     }
+    reserve.accept((int) length);
     byte[] frame = in.readNBytes((int) length);
     if (frame.length < length) {
       throw new EOFException("the connection was closed inside a frame");

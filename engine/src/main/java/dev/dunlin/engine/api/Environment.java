@@ -1,6 +1,7 @@
 package dev.dunlin.engine.api;
 
 import dev.dunlin.core.Loop;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.disk.Disk;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -23,6 +24,7 @@ public record Environment(
     Executor queries,
     Network network,
     Disks disks,
+    Memory memory,
     RandomGenerator random,
     Observer observer) {
   /**
@@ -33,6 +35,12 @@ public record Environment(
   public interface Network {
     /** Called on the hub. Nobody changes {@code message} afterwards. */
     void send(String address, byte[] message);
+
+    /** Closes the links from a peer that has sent what cannot be read. Called on the hub. */
+    void hangUp(String address, MalformedException why);
+
+    /** How much waits to be sent, to all peers together. Any thread may ask. */
+    long waitingBytes();
   }
 
   /**

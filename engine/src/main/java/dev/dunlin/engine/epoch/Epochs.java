@@ -7,6 +7,8 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
@@ -20,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,14 +65,14 @@ public final class Epochs {
   private final InputLog log;
   private final ShardWorker.Trunk trunk;
   private final Pace pace;
-  private final BooleanSupplier isDiskNearlyFull;
+  private final Headroom headroom;
   private final Map<ShardId, Progress> shards = new LinkedHashMap<>();
   private final Map<Long, Word> earlyWords = new HashMap<>();
   private boolean reported;
   private @Nullable Muster muster;
   private int connectedCount;
   private long trimmedThrough = -1;
-  private boolean shortOfDisk;
+  private long shortages;
 
   public Epochs(
       Ring ring,
@@ -79,13 +80,13 @@ public final class Epochs {
       InputLog log,
       ShardWorker.Trunk trunk,
       Pace pace,
-      BooleanSupplier isDiskNearlyFull) {
+      Headroom headroom) {
     this.ring = ring;
     this.residents = residents;
     this.log = log;
     this.trunk = trunk;
     this.pace = pace;
-    this.isDiskNearlyFull = isDiskNearlyFull;
+    this.headroom = headroom;
     ledger = residents.ledger();
     residents.owned().forEach(resident -> shards.put(resident.id(), new Progress()));
   }
@@ -100,8 +101,8 @@ public final class Epochs {
     return ledger.hasUnsafeCut() && pace.isLastCutOld();
   }
 
-  public boolean isShortOfDisk() {
-    return shortOfDisk;
+  public boolean isShortOf(Shortage shortage) {
+    return (shortages & shortage.bit()) != 0;
   }
 
   /**
@@ -251,7 +252,13 @@ public final class Epochs {
       if (ledger.isCut(ledger.current())) {
         pace.cutCalled();
       }
-      shortOfDisk = word.shortOfDisk();
+      shortages = word.shortages();
+      headroom.review();
+      // Changes are let go of only as epochs pass and cuts become safe.
+      pace.setHurried(headroom.isTight());
+      if (headroom.isTight()) {
+        pace.want(ledger.current());
+      }
       trim(word.storedCut());
     }
   }
@@ -307,8 +314,7 @@ public final class Epochs {
         resident.id(),
         Routes.WORD,
         epoch,
-        Word.part(
-            resident.id(), resident.noticesOf(epoch), storedCut, isDiskNearlyFull.getAsBoolean()));
+        Word.part(resident.id(), resident.noticesOf(epoch), storedCut, headroom.shortages()));
   }
 
   private void callForCutIfDue() {

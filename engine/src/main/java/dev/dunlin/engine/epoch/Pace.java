@@ -16,12 +16,15 @@ public final class Pace {
   /** Until a cut is safe, shards hold all that they have sent in memory. */
   private static final long UNSAFE_MILLIS_MAX = 20_000;
 
+  private static final int HURRY_FACTOR = 4;
+
   private final long epochMillis;
   private final long cutMillis;
   private final Loop clock;
   private long closedAtMillis;
   private long cutAtMillis;
   private boolean hasInputSinceCut;
+  private boolean isHurried;
   private long wanted;
   private long wantedAtOnce;
 
@@ -57,6 +60,10 @@ public final class Pace {
     closedAtMillis = clock.nowMillis();
   }
 
+  void setHurried(boolean hurried) {
+    isHurried = hurried;
+  }
+
   void tookInput() {
     hasInputSinceCut = true;
   }
@@ -66,8 +73,9 @@ public final class Pace {
    * do.
    */
   boolean isCutDue(double turn) {
-    return clock.nowMillis() - cutAtMillis
-        >= (hasInputSinceCut ? cutMillis : IDLE_CUT_MILLIS) * (1 + turn);
+    long waitMillis =
+        isHurried ? cutMillis / HURRY_FACTOR : hasInputSinceCut ? cutMillis : IDLE_CUT_MILLIS;
+    return clock.nowMillis() - cutAtMillis >= waitMillis * (1 + turn);
   }
 
   boolean isLastCutOld() {

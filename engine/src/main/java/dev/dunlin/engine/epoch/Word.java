@@ -18,23 +18,22 @@ import java.util.stream.IntStream;
  *
  * @param notices those logged in the epoch, by shard and then in order
  * @param storedCut the last cut that every shard has on three nodes
- * @param shortOfDisk whether any owner's disk is nearly full
+ * @param shortages the bits of all that any owner is short of
  */
-record Word(List<Bytes> notices, long storedCut, boolean shortOfDisk) {
+record Word(List<Bytes> notices, long storedCut, long shortages) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
-  private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BOOLEAN);
+  private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
   /** One shard's part. Most shards are in the same state, so the trees fold those rows to a few. */
-  static List<Section> part(
-      ShardId shard, List<Bytes> notices, long storedCut, boolean shortOfDisk) {
+  static List<Section> part(ShardId shard, List<Bytes> notices, long storedCut, long shortages) {
     Section state =
         new Section(
             STATE,
             new Section.EveryNode(),
             0,
-            new BatchBuilder(STATE_TYPES, 1).add(1, storedCut, shortOfDisk ? 1L : 0L).build());
+            new BatchBuilder(STATE_TYPES, 1).add(1, storedCut, shortages).build());
     if (notices.isEmpty()) {
       return List.of(state);
     }
@@ -49,7 +48,7 @@ record Word(List<Bytes> notices, long storedCut, boolean shortOfDisk) {
   static Word of(List<Section> sections) {
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
-    boolean shortOfDisk = false;
+    long shortages = 0;
     for (Section section : sections) {
       Batch rows = section.rows();
       long[] first = ((LongColumn) rows.column(0)).values();
@@ -66,10 +65,10 @@ record Word(List<Bytes> notices, long storedCut, boolean shortOfDisk) {
       } else {
         for (int row = 0; row < rows.size(); row++) {
           storedCut = Math.min(storedCut, first[row]);
-          shortOfDisk |= second[row] != 0;
+          shortages |= second[row];
         }
       }
     }
-    return new Word(notices, storedCut, shortOfDisk);
+    return new Word(notices, storedCut, shortages);
   }
 }

@@ -4,9 +4,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Bounds the rows that this node has let in and whose results are not out yet. What a row costs
- * depends on the queries, so the bound is learned: it grows while results come promptly, and halves
- * when they do not.
+ * Bounds the rows and bytes that this node has let in and whose results are not out yet. What a row
+ * costs depends on the queries, so the bound on rows is learned: it grows while results come
+ * promptly, and halves when they do not.
  */
 final class Budget {
   private static final long ROWS_MIN = 2_000;
@@ -15,35 +15,55 @@ final class Budget {
   private static final long PROMPT_MILLIS = 600;
   private static final long LATE_MILLIS = 1_200;
 
-  private record Saved(long rows, long admittedAtMillis) {}
+  private record Saved(long rows, long bytes, long admittedAtMillis) {}
+
+  private final long bytesMax;
 
   private final NavigableMap<Long, Saved> byPosition = new TreeMap<>();
   private long rowsMax = ROWS_AT_START;
   private long rows;
   private long cutAtMillis = Long.MIN_VALUE;
 
+  private long bytes;
+  private long abandonedRows;
+  private long abandonedBytes;
+
+  Budget(long bytesMax) {
+    this.bytesMax = bytesMax;
+  }
+
   boolean hasRoom() {
-    return rows < rowsMax;
+    return rows < rowsMax && bytes < bytesMax;
   }
 
-  void take(long count) {
-    rows += count;
+  void take(SplitWrite.Piece piece) {
+    rows += piece.rows.length;
+    bytes += piece.command.array().length;
   }
 
-  void giveBack(long count) {
-    rows -= count;
+  /** The piece may still wait for a disk or a worker, so it counts until the cluster moves on. */
+  void abandon(SplitWrite.Piece piece) {
+    abandonedRows += piece.rows.length;
+    abandonedBytes += piece.command.array().length;
   }
 
   /** Rows that were taken are given back once their position is finished. */
-  void saved(long count, long position, long admittedAtMillis) {
+  void saved(SplitWrite.Piece piece, long position, long admittedAtMillis) {
     byPosition.merge(
         position,
-        new Saved(count, admittedAtMillis),
+        new Saved(piece.rows.length, piece.command.array().length, admittedAtMillis),
         (a, b) ->
-            new Saved(a.rows() + b.rows(), Math.min(a.admittedAtMillis(), b.admittedAtMillis())));
+            new Saved(
+                a.rows() + b.rows(),
+                a.bytes() + b.bytes(),
+                Math.min(a.admittedAtMillis(), b.admittedAtMillis())));
   }
 
   void finished(long version, long nowMillis) {
+    rows -= abandonedRows;
+    bytes -= abandonedBytes;
+    abandonedRows = 0;
+    abandonedBytes = 0;
     while (!byPosition.isEmpty() && byPosition.firstKey() <= version) {
       Saved done = byPosition.pollFirstEntry().getValue();
       long waitMillis = nowMillis - done.admittedAtMillis();
@@ -56,6 +76,7 @@ final class Budget {
         rowsMax = Math.clamp(Math.min(prompt, rowsMax + done.rows()), rowsMax, ROWS_MAX);
       }
       rows -= done.rows();
+      bytes -= done.bytes();
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.Rules;
 
 /** A live cluster, as a gateway uses it. Called on the hub. */
@@ -18,8 +19,8 @@ public interface Cluster {
   /** Asks that this version be made soon. */
   void want(long version);
 
-  /** Whether some owner's disk is nearly full. */
-  boolean isShortOfDisk();
+  /** Whether any owner is short of this. */
+  boolean isShortOf(Shortage shortage);
 
   /** Whether the last cut has long failed to become safe. */
   boolean isBehindWithCheckpoints();

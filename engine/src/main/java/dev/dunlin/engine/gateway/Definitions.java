@@ -12,6 +12,7 @@ import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.expr.Casts;
@@ -75,6 +76,14 @@ final class Definitions {
       Definition definition,
       Bytes command,
       CompletableFuture<Database.Defined> result) {
+    Cluster cluster = desk.cluster();
+    boolean builds =
+        definition instanceof Definition.Replace
+            || definition instanceof Definition.Create(Relation.View _, boolean _);
+    if (builds && cluster != null && cluster.isShortOf(Shortage.STATE)) {
+      result.completeExceptionally(Desk.outOfMemory("the view was not built"));
+      return;
+    }
     String name =
         switch (definition) {
           case Definition.Create create -> create.relation().name();

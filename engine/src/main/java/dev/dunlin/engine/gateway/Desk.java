@@ -5,6 +5,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Ring;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,6 +26,7 @@ final class Desk {
 
   final Loop hub;
   final Executor queries;
+  final Memory memory;
 
   /** Starts at random, so that an answer meant for an earlier process matches nothing. */
   private final AtomicLong tickets;
@@ -36,6 +38,7 @@ final class Desk {
   Desk(Environment environment) {
     hub = environment.hub();
     queries = environment.queries();
+    memory = environment.memory();
     tickets = new AtomicLong(environment.random().nextLong() >>> 2);
   }
 
@@ -88,6 +91,12 @@ final class Desk {
         result.completeExceptionally(SqlException.of(failure));
       }
     });
+  }
+
+  static SqlException outOfMemory(String consequence) {
+    return new SqlException(
+            SqlState.OUT_OF_MEMORY, "a node's memory is nearly full, and " + consequence)
+        .withDetail("Delete rows, drop tables or views, or add nodes.");
   }
 
   static SqlException unavailable() {

@@ -100,6 +100,7 @@ final class Feeds {
   }
 
   void tick() {
+    Backlogs.trim(feeds.values(), desk.memory);
     feeds.entrySet().removeIf(entry -> closes(entry.getKey(), entry.getValue()));
     Cluster cluster = desk.cluster();
     if (cluster != null) {

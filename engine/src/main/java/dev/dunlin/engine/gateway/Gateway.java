@@ -105,7 +105,8 @@ public final class Gateway implements Database {
         return;
       }
       WriteId id = write.id().orElseGet(() -> name(rows));
-      PendingWrite pending = new PendingWrite(SplitWrite.of(write, id, desk), result);
+      PendingWrite pending =
+          new PendingWrite(SplitWrite.of(write, id, desk), write.mutation().onlyDeletes(), result);
       desk.hub.execute(() -> writes.start(pending));
     });
   }
@@ -231,10 +232,14 @@ public final class Gateway implements Database {
     }
 
     public void reply(Message.Reply reply) {
+      boolean hadRoom = gathers.hasRoom();
       switch (reply) {
         case Message.Written written -> writes.written(written);
         case Message.Answered answered -> gathers.answered(answered);
         case Message.Failed failed -> gathers.failed(failed.ticket(), failed.error());
+      }
+      if (!hadRoom && gathers.hasRoom()) {
+        reads.advance();
       }
     }
 

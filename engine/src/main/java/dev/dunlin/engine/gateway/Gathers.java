@@ -2,6 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
@@ -10,7 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every shard one question about one version, and collects the answers. */
 final class Gathers {
@@ -23,14 +27,16 @@ final class Gathers {
     private final Consumer<List<Tagged>> done;
     private final Consumer<SqlException> failed;
     private final Map<ShardId, List<Tagged>> answers = new TreeMap<>();
-    private final Allowance allowance = new Allowance();
+    private final Allowance allowance;
 
     private Gather(
         long version,
         Question question,
         long askedAtMillis,
         Consumer<List<Tagged>> done,
-        Consumer<SqlException> failed) {
+        Consumer<SqlException> failed,
+        Allowance allowance) {
+      this.allowance = allowance;
       this.version = version;
       this.question = question;
       this.askedAtMillis = askedAtMillis;
@@ -39,18 +45,35 @@ final class Gathers {
     }
   }
 
+  /** So many questions of reads and subscribers may be under way. The rest wait. */
+  private static final int OPEN_MAX = 128;
+
   private final Desk desk;
   private final Map<Long, Gather> open = new LinkedHashMap<>();
 
+  /** The answers that have come and are not done with. Queries give theirs back on any thread. */
+  private final AtomicLong heldBytes = new AtomicLong();
+
   Gathers(Desk desk) {
     this.desk = desk;
+  }
+
+  boolean hasRoom() {
+    return open.size() < OPEN_MAX;
+  }
+
+  /** Goes on counting an answer against the node's memory, until {@code used} completes. */
+  void hold(List<Tagged> answer, CompletableFuture<?> used) {
+    long bytes = answer.stream().mapToLong(Tagged::heapBytes).sum();
+    heldBytes.addAndGet(bytes);
+    var _ = used.whenComplete((_, _) -> heldBytes.addAndGet(-bytes));
   }
 
   /** Calls one of the two, once, unless the returned ticket is cancelled first. */
   long ask(
       long version, Question question, Consumer<List<Tagged>> done, Consumer<SqlException> failed) {
     long ticket = desk.newTicket();
-    Gather gather = new Gather(version, question, desk.nowMillis(), done, failed);
+    Gather gather = new Gather(version, question, desk.nowMillis(), done, failed, newAllowance());
     open.put(ticket, gather);
     send(ticket, gather);
     return ticket;
@@ -58,7 +81,7 @@ final class Gathers {
 
   /** Forgets a question, and says whether it was still open. */
   boolean cancel(long ticket) {
-    return open.remove(ticket) != null;
+    return close(ticket) != null;
   }
 
   /** A version is the same under every roster, so the answers that have come still count. */
@@ -72,19 +95,22 @@ final class Gathers {
       return;
     }
     try {
-      answer.rows().forEach(gather.allowance::take);
+      for (Tagged rows : answer.rows()) {
+        heldBytes.addAndGet(rows.heapBytes());
+        gather.allowance.take(rows);
+      }
     } catch (SqlException error) {
       failed(answer.ticket(), error);
       return;
     }
     if (gather.answers.size() == desk.place().ring().roster().shards().size()) {
-      open.remove(answer.ticket());
+      close(answer.ticket());
       gather.done.accept(gather.answers.values().stream().flatMap(List::stream).toList());
     }
   }
 
   void failed(long ticket, SqlException error) {
-    Gather gather = open.remove(ticket);
+    Gather gather = close(ticket);
     if (gather != null) {
       gather.failed.accept(error);
     }
@@ -96,6 +122,21 @@ final class Gathers {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(ticket -> failed(ticket, Desk.unavailable()));
+  }
+
+  private Allowance newAllowance() {
+    Memory memory = desk.memory;
+    return new Allowance(
+        memory.answerBytesMax(),
+        _ -> heldBytes.get() <= memory.answerBytesMax() && !memory.isNearlyFull().getAsBoolean());
+  }
+
+  private @Nullable Gather close(long ticket) {
+    Gather gather = open.remove(ticket);
+    if (gather != null) {
+      heldBytes.addAndGet(-gather.allowance.takenBytes());
+    }
+    return gather;
   }
 
   private void send(long ticket, Gather gather) {

@@ -35,6 +35,11 @@ final class Outlet implements Subscription {
   private @Nullable SqlException end;
   private long bytes;
 
+  /** What was fetched from the shards, for the versions up to {@link #fetchedThrough}. */
+  private long fetchedBytes;
+
+  private long fetchedThrough;
+
   Outlet(Relation relation, Desk desk) {
     this.relation = relation;
     this.desk = desk;
@@ -59,6 +64,16 @@ final class Outlet implements Subscription {
 
   synchronized long waitingBytes() {
     return bytes;
+  }
+
+  synchronized long fetchedBytes() {
+    return fetchedBytes;
+  }
+
+  /** Counts as held until that version has been read. */
+  synchronized void fetched(long through, long heapBytes) {
+    fetchedThrough = through;
+    fetchedBytes += heapBytes;
   }
 
   synchronized void add(
@@ -86,7 +101,15 @@ final class Outlet implements Subscription {
   /** Fails the subscriber after the version that it is reading. */
   synchronized void cutOff(SqlException reason) {
     versions.clear();
+    bytes = 0;
     end(reason);
+  }
+
+  /** Fails the subscriber even in the middle of a version. */
+  synchronized void drop(SqlException reason) {
+    begun = null;
+    fetchedBytes = 0;
+    cutOff(reason);
   }
 
   private void serve() {
@@ -118,6 +141,9 @@ final class Outlet implements Subscription {
   private synchronized Changes nextPart(ChangePairing pairing) {
     Changes part = pairing.next();
     begun = part.complete() ? null : pairing;
+    if (part.complete() && part.version() >= fetchedThrough) {
+      fetchedBytes = 0;
+    }
     return part;
   }
 }

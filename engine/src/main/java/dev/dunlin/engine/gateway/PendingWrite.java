@@ -26,6 +26,7 @@ final class PendingWrite {
   final CompletableFuture<Database.Saved> result;
   final long bytes;
   final int pieceCount;
+  final boolean onlyDeletes;
   Phase phase = Phase.QUEUED;
 
   /** When it arrived, or a piece of it was last answered. */
@@ -42,7 +43,8 @@ final class PendingWrite {
   private long rowCount;
   private long version;
 
-  PendingWrite(SplitWrite split, CompletableFuture<Database.Saved> result) {
+  PendingWrite(SplitWrite split, boolean onlyDeletes, CompletableFuture<Database.Saved> result) {
+    this.onlyDeletes = onlyDeletes;
     this.split = split;
     this.result = result;
     positions = new long[split.rowCount()];

@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Question;
@@ -150,6 +151,7 @@ final class Reads {
     long version = cluster.finished();
     boolean stale = version < read.versionWanted;
     if (version < read.versionMin
+        || !gathers.hasRoom()
         || (stale && desk.nowMillis() - read.wantedAtMillis < FRESH_WAIT_MILLIS)) {
       return false;
     }
@@ -159,11 +161,23 @@ final class Reads {
         gathers.ask(
             version,
             new Question.Rows(split.fragments()),
-            parts ->
-                desk.compute(
-                    read.result, () -> new Database.Answer(version, stale, finish(split, parts))),
-            read.result::completeExceptionally));
+            parts -> {
+              gathers.hold(parts, read.result);
+              desk.compute(
+                  read.result, () -> new Database.Answer(version, stale, finish(split, parts)));
+            },
+            error -> failed(read, error)));
     return true;
+  }
+
+  /** A shard that is short of memory keeps versions only briefly. A newer one will do as well. */
+  private void failed(Read read, SqlException error) {
+    if (error.state().equals(SqlState.VERSION_TOO_OLD)) {
+      asked.remove(read);
+      waiting.add(read);
+    } else {
+      read.result.completeExceptionally(error);
+    }
   }
 
   static SplitQuery split(Query query, long version, Function<RelationId, Relation> relations) {

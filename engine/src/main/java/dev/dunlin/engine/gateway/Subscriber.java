@@ -68,7 +68,7 @@ final class Subscriber {
    * The feed will give every version after {@code feedVersion}. Call it until it has taken effect.
    */
   void attach(long feedVersion, QueryVersions versions, Cluster cluster) {
-    if (base != Long.MAX_VALUE) {
+    if (base != Long.MAX_VALUE || !gathers.hasRoom()) {
       return;
     }
     label(versions);
@@ -142,8 +142,17 @@ final class Subscriber {
     }
   }
 
+  long behindBytes() {
+    return outlet.waitingBytes() + heldBytes;
+  }
+
+  void drop(SqlException reason) {
+    detach();
+    outlet.drop(reason);
+  }
+
   private void cutOffIfBehind() {
-    if (outlet.waitingBytes() + heldBytes > BEHIND_BYTES_MAX) {
+    if (behindBytes() > BEHIND_BYTES_MAX) {
       outlet.cutOff(
           new SqlException(
               SqlState.OVERLOADED,
@@ -202,6 +211,8 @@ final class Subscriber {
   }
 
   private void caughtUp(Map<Long, List<Tagged>> versions) {
+    outlet.fetched(
+        base, versions.values().stream().flatMap(List::stream).mapToLong(Tagged::heapBytes).sum());
     fetch = OptionalLong.empty();
     versions.forEach(
         (version, parts) -> give(version, () -> parts.stream().map(Tagged::rows).toList(), 0));

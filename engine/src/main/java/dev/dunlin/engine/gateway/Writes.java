@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.message.Shortage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -22,7 +23,6 @@ final class Writes {
   private static final long ROOM_WAIT_MILLIS = 1_000;
 
   private static final long ANSWER_WAIT_MILLIS = 60_000;
-  private static final long HELD_BYTES_MAX = 128L << 20;
 
   /** {@code queue} holds the piece and those that follow it on its shard. */
   private record Sent(
@@ -34,7 +34,7 @@ final class Writes {
   private record Paused(PendingWrite write, Deque<SplitWrite.Piece> queue) {}
 
   private final Desk desk;
-  private final Budget budget = new Budget();
+  private final Budget budget;
   private final Set<PendingWrite> pending = new LinkedHashSet<>();
   private final Deque<PendingWrite> queued = new ArrayDeque<>();
   private final Deque<Paused> paused = new ArrayDeque<>();
@@ -43,17 +43,17 @@ final class Writes {
 
   Writes(Desk desk) {
     this.desk = desk;
+    budget = new Budget(desk.memory.unfinishedWriteBytesMax());
   }
 
   void start(PendingWrite write) {
     Cluster cluster = desk.cluster();
-    if (cluster != null && cluster.isShortOfDisk()) {
-      write.result.completeExceptionally(
-          new SqlException(
-              SqlState.DISK_FULL, "a node's disk is nearly full, and the write was not saved"));
+    if (cluster != null && isBarred(write, cluster)) {
+      write.result.completeExceptionally(barred(cluster));
       return;
     }
-    if (heldBytes > HELD_BYTES_MAX || (cluster != null && cluster.isBehindWithCheckpoints())) {
+    if (heldBytes > desk.memory.heldWriteBytesMax()
+        || (cluster != null && cluster.isBehindWithCheckpoints())) {
       write.result.completeExceptionally(cluster == null ? Desk.unavailable() : overloaded());
       return;
     }
@@ -137,14 +137,24 @@ final class Writes {
 
   /** Large writes that have begun take turns with new ones, so that neither starves. */
   private void admit() {
-    while (desk.cluster() != null && budget.hasRoom() && !(paused.isEmpty() && queued.isEmpty())) {
+    Cluster cluster = desk.cluster();
+    if (cluster == null || cluster.isShortOf(Shortage.RECENT)) {
+      return;
+    }
+    while (budget.hasRoom() && !(paused.isEmpty() && queued.isEmpty())) {
       if (!paused.isEmpty()) {
         Paused next = paused.removeFirst();
-        send(next.write(), next.queue().getFirst(), next.queue());
+        if (outgrowsMemory(next.write(), cluster)) {
+          fail(next.write(), unknown("the cluster ran out of memory for it"));
+        } else {
+          send(next.write(), next.queue().getFirst(), next.queue());
+        }
       }
       if (!queued.isEmpty()) {
         PendingWrite write = queued.removeFirst();
-        if (write.split.needsTrial()) {
+        if (isBarred(write, cluster)) {
+          fail(write, barred(cluster));
+        } else if (write.split.needsTrial()) {
           beginTrial(write);
         } else {
           beginSaving(write);
@@ -210,7 +220,7 @@ final class Writes {
   private void applied(Sent answered, Outcome.Applied applied) {
     PendingWrite write = answered.write();
     sent.remove(answered.piece().ticket);
-    budget.saved(answered.piece().rows.length, applied.position(), answered.sentAtMillis());
+    budget.saved(answered.piece(), applied.position(), answered.sentAtMillis());
     write.applied(answered.queue().removeFirst(), applied);
     if (!answered.queue().isEmpty()) {
       paused.add(new Paused(write, answered.queue()));
@@ -226,7 +236,7 @@ final class Writes {
     Sent entry = new Sent(write, piece, queue, desk.nowMillis());
     sent.put(piece.ticket, entry);
     if (write.phase == PendingWrite.Phase.SAVING) {
-      budget.take(piece.rows.length);
+      budget.take(piece);
     }
     transmit(entry);
   }
@@ -247,7 +257,7 @@ final class Writes {
   private void withdraw(PendingWrite write) {
     for (SplitWrite.Piece piece : write.pieces()) {
       if (sent.remove(piece.ticket) != null && write.phase == PendingWrite.Phase.SAVING) {
-        budget.giveBack(piece.rows.length);
+        budget.abandon(piece);
       }
     }
   }
@@ -271,6 +281,22 @@ final class Writes {
   private static SqlException inPart(PendingWrite write, SqlException cause) {
     boolean whole = write.pieceCount == 1 || isDropped(cause);
     return whole ? cause : unknown(cause.getMessage()).withDetail(cause.detail());
+  }
+
+  private static boolean isBarred(PendingWrite write, Cluster cluster) {
+    return cluster.isShortOf(Shortage.DISK) || outgrowsMemory(write, cluster);
+  }
+
+  /** Only a shard knows whether a row is new, so any write that is no delete may grow the state. */
+  private static boolean outgrowsMemory(PendingWrite write, Cluster cluster) {
+    return cluster.isShortOf(Shortage.STATE) && !write.onlyDeletes;
+  }
+
+  private static SqlException barred(Cluster cluster) {
+    return cluster.isShortOf(Shortage.DISK)
+        ? new SqlException(
+            SqlState.DISK_FULL, "a node's disk is nearly full, and the write was not saved")
+        : Desk.outOfMemory("the write was not saved");
   }
 
   private static boolean isDropped(SqlException error) {

@@ -22,6 +22,12 @@ public record Tagged(long tag, Bytes encodedRows) {
     return encodedRows.array().length;
   }
 
+  /** About how much memory it takes together with its decoded rows. */
+  public long heapBytes() {
+    return BatchCodec.cellCount(new WireReader(encodedRows.array())) * Long.BYTES
+        + 2L * sizeBytes();
+  }
+
   void write(WireWriter out) {
     out.writeLong(tag).writeBytes(encodedRows.array());
   }

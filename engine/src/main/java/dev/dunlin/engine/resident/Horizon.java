@@ -8,6 +8,7 @@ import java.util.TreeMap;
 final class Horizon {
   private static final long STEP_MILLIS = 250;
   private static final long READABLE_MILLIS = 5_000;
+  private static final long TIGHT_READABLE_MILLIS = 500;
   private static final long RESUMABLE_MILLIS = 6 * 60_000;
 
   /** However slow epochs get, another node may still name a version this far back. */
@@ -17,6 +18,7 @@ final class Horizon {
   private static final long READABLE_EPOCHS_MAX = 1_000;
 
   private final NavigableMap<Long, Long> finishedByMillis = new TreeMap<>();
+  private long readableMillis = READABLE_MILLIS;
 
   /** Notes the last finished epoch, and says whether it is time to move the horizon. */
   boolean note(long finished, long nowMillis) {
@@ -28,13 +30,18 @@ final class Horizon {
     return true;
   }
 
+  /** With little memory to spare, versions stay readable only briefly. */
+  void setTight(boolean tight) {
+    readableMillis = tight ? TIGHT_READABLE_MILLIS : READABLE_MILLIS;
+  }
+
   /** The oldest version that may still be read. */
   long readable() {
     long finished = finishedByMillis.lastEntry().getValue();
     return Math.max(
         0,
         Math.clamp(
-            finishedAgo(READABLE_MILLIS),
+            finishedAgo(readableMillis),
             finished - READABLE_EPOCHS_MAX,
             finished - READABLE_EPOCHS_MIN));
   }

@@ -6,8 +6,10 @@ import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.shard.Footprint;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
@@ -40,6 +42,7 @@ public final class Residents {
   private final Archive archive;
   private final Loop hub;
   private final List<Executor> threads;
+  private final Memory memory;
   private final Loader loader;
   private final Horizon horizon = new Horizon();
   private final Map<ShardId, Shard> shards = new TreeMap<>();
@@ -49,7 +52,9 @@ public final class Residents {
   private List<ShardWorker> ownedWorkers = List.of();
   private @Nullable Listener listener;
 
-  public Residents(Ledger ledger, Archive archive, Loop hub, List<Executor> threads) {
+  public Residents(
+      Ledger ledger, Archive archive, Loop hub, List<Executor> threads, Memory memory) {
+    this.memory = memory;
     this.ledger = ledger;
     this.archive = archive;
     this.hub = hub;
@@ -68,6 +73,19 @@ public final class Residents {
 
   public List<ShardWorker> ownedWorkers() {
     return ownedWorkers;
+  }
+
+  /** Those of successors too. */
+  List<Footprint> footprints() {
+    return residents.values().stream().map(resident -> resident.worker().footprint()).toList();
+  }
+
+  void setTight(boolean tight) {
+    horizon.setTight(tight);
+  }
+
+  public boolean owns(ShardId shard) {
+    return ownedIds.contains(shard);
   }
 
   public ShardWorker worker(ShardId shard) {
@@ -180,6 +198,10 @@ public final class Residents {
   private void listOwned() {
     owned = ownedIds.stream().map(this::resident).toList();
     residents.values().forEach(resident -> resident.isOwned = owned.contains(resident));
+    residents
+        .values()
+        .forEach(resident ->
+            resident.worker().limitHistory(memory.historyBytesMax() / residents.size()));
     loader.skipAbandoned();
     ownedWorkers = owned.stream().map(Resident::worker).toList();
   }

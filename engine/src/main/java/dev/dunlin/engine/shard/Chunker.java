@@ -20,6 +20,8 @@ final class Chunker {
   /** How many rows of the first waiting batch are encoded. */
   private int done;
 
+  private long bytes;
+
   void add(long store, int sumCount, Batch rows) {
     if (!rows.isEmpty()) {
       waiting.addLast(new Rows(store, sumCount, rows));
@@ -35,12 +37,18 @@ final class Chunker {
     Rows rows = waiting.getFirst();
     Batch slice = rows.batch().slice(done, RowBytes.endOfRun(rows.batch(), done, CHUNK_BYTES_MAX));
     chunks.add(Chunk.of(rows.store(), rows.sumCount(), slice));
+    bytes += chunks.getLast().encodedRows().array().length;
     done += slice.size();
     if (done == rows.batch().size()) {
       waiting.removeFirst();
       done = 0;
     }
     return slice.size();
+  }
+
+  /** Of the chunks. */
+  long bytes() {
+    return bytes;
   }
 
   List<Chunk> chunks() {

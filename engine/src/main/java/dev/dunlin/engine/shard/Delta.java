@@ -38,6 +38,7 @@ final class Delta {
   private final Chunker chunker = new Chunker();
   private final Map<Long, Pile> piles = new LinkedHashMap<>();
   private final List<History.Entry> watched = new ArrayList<>();
+  private long watchedBytes;
   private @Nullable Rules rulesOfCut;
 
   Delta(long after) {
@@ -59,6 +60,7 @@ final class Delta {
 
   void add(History.Entry changes) {
     watched.add(changes);
+    watchedBytes += changes.changes().sizeBytes();
   }
 
   /** The cut's epoch has finished, so nothing more will be added. */
@@ -70,6 +72,10 @@ final class Delta {
     if (!rules.watches().byRelation().isEmpty()) {
       chunker.add(Store.HISTORY.number(through), Section.NO_FOLD, History.rows(after, watched));
     }
+  }
+
+  long bytes() {
+    return chunker.bytes() + watchedBytes;
   }
 
   boolean hasWork() {

@@ -38,6 +38,10 @@ final class Deltas {
     return null;
   }
 
+  long bytes() {
+    return deltas.stream().mapToLong(Delta::bytes).sum();
+  }
+
   void removeOldest() {
     deltas.removeFirst();
   }

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 
 /** The recent changes of one shard's watched relations, kept for subscribers who resume. */
 final class History {
-  private static final long KEPT_BYTES_MAX = 64L << 20;
+
   private static final int ENTRY_OVERHEAD_BYTES = 96;
 
   /** Relation, epoch, and the changes as bytes. */
@@ -31,7 +31,13 @@ final class History {
 
   private final Deque<Entry> kept = new ArrayDeque<>();
   private final NavigableMap<Long, List<Chunk>> loadingByCut = new TreeMap<>();
+  private volatile long keptBytesMax = Long.MAX_VALUE;
   private long keptBytes;
+  private long loadingBytes;
+
+  /** The last cut whose history there was no room to load. */
+  private long skippedCut;
+
   private long loadedThrough;
 
   /** No change of a later version has been thrown away. The hub reads it too. */
@@ -54,10 +60,15 @@ final class History {
     return lostThrough;
   }
 
+  /** Any thread may call. */
+  void limitTo(long bytes) {
+    keptBytesMax = bytes;
+  }
+
   void keep(Entry entry) {
     kept.add(entry);
     keptBytes += entry.changes().sizeBytes() + ENTRY_OVERHEAD_BYTES;
-    while (keptBytes > KEPT_BYTES_MAX) {
+    while (keptBytes > keptBytesMax) {
       dropOldest();
     }
   }
@@ -87,7 +98,16 @@ final class History {
 
   /** Compaction may reorder stores, so the chunks wait until all are here. */
   void load(Chunk chunk) {
-    loadingByCut.computeIfAbsent(Store.idOf(chunk.store()), _ -> new ArrayList<>()).add(chunk);
+    long cut = Store.idOf(chunk.store());
+    if (cut > skippedCut) {
+      loadingByCut.computeIfAbsent(cut, _ -> new ArrayList<>()).add(chunk);
+      loadingBytes += chunk.encodedRows().array().length;
+    }
+    while (loadingBytes > keptBytesMax) {
+      Map.Entry<Long, List<Chunk>> oldest = loadingByCut.pollFirstEntry();
+      skippedCut = oldest.getKey();
+      oldest.getValue().forEach(skipped -> loadingBytes -= skipped.encodedRows().array().length);
+    }
   }
 
   /** Ends a load. Any delta's history may have expired, which loses all before it too. */
@@ -97,6 +117,7 @@ final class History {
       oldest.getValue().forEach(chunk -> keepAll(chunk.rows()));
       loadedThrough = oldest.getKey();
     }
+    loadingBytes = 0;
     skipTo(cut);
   }
 

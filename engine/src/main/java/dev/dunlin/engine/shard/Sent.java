@@ -26,6 +26,7 @@ final class Sent {
     private List<Section> sections;
 
     private Tagged @Nullable [] encodedRows;
+    private long encodedBytes;
 
     Parcel(int route, long epoch, List<Section> sections) {
       this.route = route;
@@ -51,6 +52,7 @@ final class Sent {
       encodedRows = new Tagged[sections.size()];
       for (Section section : sections) {
         encodedRows[headings.size()] = Tagged.of(section.lane(), section.rows());
+        encodedBytes += SECTION_BYTES + encodedRows[headings.size()].sizeBytes();
         headings.add(section.withRows(NO_ROWS));
         rowCount += section.rows().size();
       }
@@ -62,9 +64,13 @@ final class Sent {
   private static final Batch NO_ROWS = Batch.empty(List.of());
   private static final int TURN_ROWS = 16_384;
 
+  /** What a section takes on top of its rows. */
+  private static final int SECTION_BYTES = 96;
+
   private final List<Parcel> parcels = new ArrayList<>();
   private final Deque<Parcel> unencoded = new ArrayDeque<>();
   private long forgottenThrough;
+  private long bytes;
 
   void add(int route, long epoch, List<Section> sections) {
     Parcel parcel = new Parcel(route, epoch, sections);
@@ -72,6 +78,10 @@ final class Sent {
     if (!sections.isEmpty()) {
       unencoded.addLast(parcel);
     }
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   boolean hasWork() {
@@ -82,7 +92,9 @@ final class Sent {
   void advance() {
     long workRows = 0;
     while (workRows < TURN_ROWS && hasWork()) {
-      workRows += unencoded.removeFirst().encode();
+      Parcel parcel = unencoded.removeFirst();
+      workRows += parcel.encode();
+      bytes += parcel.encodedBytes;
     }
   }
 
@@ -99,5 +111,7 @@ final class Sent {
   void forgetThrough(long cut) {
     forgottenThrough = Math.max(forgottenThrough, cut);
     parcels.removeIf(parcel -> parcel.epoch <= cut);
+    unencoded.removeIf(parcel -> parcel.epoch <= cut);
+    bytes = parcels.stream().mapToLong(parcel -> parcel.encodedBytes).sum();
   }
 }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.Intake;
@@ -60,6 +62,9 @@ public final class ShardWorker {
   /** The reducer trees of one roster. A shard sends each route and epoch to it once at most. */
   public interface Trunk {
     void send(ShardId shard, int route, long epoch, List<Section> sections);
+
+    /** Runs a task once little waits for the links, unless the roster ends first. */
+    void whenClear(Runnable task);
   }
 
   private record Waiting(Message.Ask ask, Allowance allowance) {}
@@ -75,6 +80,7 @@ public final class ShardWorker {
   private final Sent sent = new Sent();
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
   private final Outputs outputs = new Outputs(history, flow);
+  private final Footprint footprint = new Footprint(() -> tables.bytes() + flow.bytes());
   private final Answers answers;
   private final Map<Long, Rules> rulesOfOpenEpochs = new HashMap<>();
   private final List<Waiting> waiting = new ArrayList<>();
@@ -133,6 +139,7 @@ public final class ShardWorker {
       finished = through;
       reported = through;
       finishedRules = rules;
+      footprint.weighState();
     });
   }
 
@@ -159,7 +166,9 @@ public final class ShardWorker {
    */
   public void apply(byte[] command, long epoch, Rules rules, boolean replayed) {
     submit(() -> {
-      Command.OfPiece write = (Command.OfPiece) Command.decode(command);
+      if (!(readable(command) instanceof Command.OfPiece write)) {
+        return;
+      }
       Outcome outcome = tables.apply(write, epoch, rules.catalog());
       if (!replayed) {
         reply(write.gateway(), new Message.Written(write.ticket(), outcome));
@@ -169,8 +178,9 @@ public final class ShardWorker {
 
   public void tryOut(byte[] command) {
     submit(() -> {
-      Command.Write write = (Command.Write) Command.decode(command);
-      reply(write.gateway(), new Message.Written(write.ticket(), tables.tryOut(write)));
+      if (readable(command) instanceof Command.Write write) {
+        reply(write.gateway(), new Message.Written(write.ticket(), tables.tryOut(write)));
+      }
     });
   }
 
@@ -184,6 +194,7 @@ public final class ShardWorker {
       }
       Map<RelationId, Batch> changes = tables.close(epoch, deltas.of(epoch));
       changes.forEach((table, rows) -> outputs.add(table, epoch, rows, rules));
+      changes.values().forEach(rows -> footprint.addChanges(epoch, RowBytes.onHeap(rows)));
       feed(Routes.TABLE_STAGE, epoch);
       flow.open(epoch, rules.plan(), rules.watches().views(), changes);
       queueAdvance();
@@ -193,6 +204,7 @@ public final class ShardWorker {
   /** Takes a route's rows. A repeat is ignored, and so is anything for a finished epoch. */
   public void deliver(int route, long epoch, List<Section> sections) {
     submit(() -> {
+      sections.forEach(section -> countInFlow(epoch, section.rows()));
       flow.deliver(route, epoch, sections);
       queueAdvance();
     });
@@ -217,6 +229,7 @@ public final class ShardWorker {
     submit(() -> {
       answers.forgetBefore(readable);
       history.forgetThrough(resumable);
+      footprint.forgetBefore(readable);
     });
   }
 
@@ -225,9 +238,27 @@ public final class ShardWorker {
     return history.lostThrough();
   }
 
+  /** How much it may keep for subscribers who resume. It queues nothing. */
+  public void limitHistory(long bytes) {
+    history.limitTo(bytes);
+  }
+
+  public Footprint footprint() {
+    return footprint;
+  }
+
   /** Skips all work from now on. */
   public void abandon() {
     abandoned = true;
+  }
+
+  /** A piece that cannot be read is skipped, on every replay alike, and so never acknowledged. */
+  private static @Nullable Command readable(byte[] command) {
+    try {
+      return Command.decode(command);
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
   private void submit(Runnable task) {
@@ -291,6 +322,10 @@ public final class ShardWorker {
     });
   }
 
+  private void countInFlow(long epoch, Batch rows) {
+    footprint.addChanges(epoch + ShardFlow.FORGET_DELAY_EPOCHS, RowBytes.onHeap(rows));
+  }
+
   private void report() {
     while (reported < finished) {
       long epoch = reported + 1;
@@ -350,7 +385,7 @@ public final class ShardWorker {
       workRows += PARCEL_COST_ROWS + sections.stream().mapToLong(each -> each.rows().size()).sum();
     }
     if (parcels.hasNext() && to.equals(newest)) {
-      submit(() -> resend(to, parcels));
+      forHub.add(() -> to.trunk.whenClear(() -> submit(() -> resend(to, parcels))));
     }
   }
 
@@ -392,6 +427,7 @@ public final class ShardWorker {
 
     @Override
     public void changed(RelationId view, long epoch, Batch changes) {
+      countInFlow(epoch, changes);
       outputs.add(view, epoch, changes, rulesOf(epoch));
     }
 
@@ -403,6 +439,7 @@ public final class ShardWorker {
     @Override
     public void epochFinished(long epoch) {
       check(epoch == finished + 1, "epoch %d finished after %d", epoch, finished);
+      footprint.publish(sent.bytes() + deltas.bytes());
       finished = epoch;
       Rules rules = requireNonNull(rulesOfOpenEpochs.remove(epoch));
       finishedRules = rules;

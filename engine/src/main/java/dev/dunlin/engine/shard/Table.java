@@ -87,6 +87,10 @@ final class Table {
     }
   }
 
+  long bytes() {
+    return rows.bytes();
+  }
+
   void forgetBefore(long version) {
     while (!closedChanges.isEmpty() && closedChanges.getFirst().epoch() <= version) {
       closedChanges.removeFirst();

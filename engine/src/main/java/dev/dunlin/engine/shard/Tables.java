@@ -94,6 +94,10 @@ final class Tables {
     }
   }
 
+  long bytes() {
+    return tables.values().stream().mapToLong(Table::bytes).sum();
+  }
+
   void removeDropped(CatalogVersion catalog) {
     tables.keySet().removeIf(catalog::isDropped);
   }

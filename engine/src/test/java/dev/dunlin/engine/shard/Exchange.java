@@ -49,6 +49,11 @@ final class Exchange implements ShardWorker.Trunk {
   }
 
   @Override
+  public void whenClear(Runnable task) {
+    task.run();
+  }
+
+  @Override
   public void send(ShardId shard, int route, long epoch, List<Section> sections) {
     if (ended) {
       return;

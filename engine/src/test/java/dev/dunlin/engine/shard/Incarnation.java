@@ -221,7 +221,9 @@ final class Incarnation implements ShardWorker.Hub {
 
   private void ask(long version, Question question, Consumer<Message.Reply> check) {
     asked.put(++lastAsk, check);
-    worker.ask(new Message.Ask(Script.GATEWAY, lastAsk, version, question), new Allowance());
+    worker.ask(
+        new Message.Ask(Script.GATEWAY, lastAsk, version, question),
+        new Allowance(Long.MAX_VALUE, _ -> true));
   }
 
   private static Object sum(Stream<Tagged> parts) {

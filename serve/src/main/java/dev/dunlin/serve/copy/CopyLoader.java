@@ -13,6 +13,7 @@ import dev.dunlin.expr.Projection;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -65,7 +66,7 @@ public final class CopyLoader {
   }
 
   /** Reads to the end of the data. An error says on which line, and in which column, it arose. */
-  public Batch load(CopyInput input, CopyMemory.Share memory, Consumer<SqlException> warnings)
+  public Batch load(CopyInput input, ClientMemory.Share memory, Consumer<SqlException> warnings)
       throws IOException {
     RowReader reader =
         isBinary() ? new TupleReader(input) : new LineReader(input, options, columns.size());

@@ -31,6 +31,8 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.room.Seats;
 import dev.dunlin.serve.session.Catalogs;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -51,6 +53,7 @@ public final class DirectSession {
   private static final int BUDGET_BYTES = 128 << 20;
 
   private static final int REQUEST_COST_BYTES = 4096;
+  private static final long FRAME_COPIES = 4;
   private static final int NAME_LENGTH_MAX = 200;
 
   /** How long a client that broke the protocol has to take the message that says so. */
@@ -58,12 +61,17 @@ public final class DirectSession {
 
   private final Database database;
   private final ClientConnection connection;
+  private final Seats seats;
+  private final ClientMemory.Share reading;
   private final Outbox outbox;
   private final Feeds feeds;
   private final Semaphore budget = new Semaphore(BUDGET_BYTES);
   private volatile boolean ended;
 
-  private DirectSession(Database database, ClientConnection connection) {
+  private DirectSession(
+      Database database, ClientConnection connection, ClientMemory memory, Seats seats) {
+    this.seats = seats;
+    reading = memory.open("this request");
     this.database = database;
     this.connection = connection;
     outbox = new Outbox(connection.output());
@@ -71,8 +79,9 @@ public final class DirectSession {
   }
 
   /** Serves a connection whose 8-byte start has been read, until it ends. */
-  public static void serve(Database database, ClientConnection connection) {
-    new DirectSession(database, connection).run();
+  public static void serve(
+      Database database, ClientConnection connection, ClientMemory memory, Seats seats) {
+    new DirectSession(database, connection, memory, seats).run();
   }
 
   static Response failure(Throwable thrown, String stateIfUnexpected) {
@@ -127,12 +136,18 @@ public final class DirectSession {
     }
   }
 
-  /** Returns only if the client breaks the protocol, with what to tell it. */
+  /**
+   * Returns only if the client breaks the protocol or there is no room for it, with what to tell
+   * it.
+   */
   private SqlException readAll() throws IOException, InterruptedException {
     SlowInput input = new SlowInput(connection.input(), this::speakUp);
-    try {
+    try (Seats.Seat _ = seats.take();
+        reading) {
       for (boolean first = true; ; first = false) {
-        WireReader frame = new WireReader(input.readFrame());
+        reading.close();
+        WireReader frame =
+            new WireReader(input.readFrame(length -> reading.take(FRAME_COPIES * length)));
         long call = frame.readLong();
         Request request = Request.decode(frame);
         if (first != (request instanceof Request.Hello) || first != (call == 0)) {
@@ -150,6 +165,8 @@ public final class DirectSession {
       }
     } catch (MalformedException e) {
       return new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed request: " + e.getMessage());
+    } catch (SqlException noRoom) {
+      return noRoom;
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.function.IntConsumer;
 
 /**
  * Notices a frame that is long in coming. The client's pings wait behind it, so unless the node
@@ -22,9 +23,9 @@ final class SlowInput extends FilterInputStream {
     this.stillComing = stillComing;
   }
 
-  byte[] readFrame() throws IOException {
+  byte[] readFrame(IntConsumer reserve) throws IOException {
     isInFrame = false;
-    return Frames.read(this, Frames.REQUEST_BYTES_MAX);
+    return Frames.read(this, Frames.REQUEST_BYTES_MAX, reserve);
   }
 
   @Override

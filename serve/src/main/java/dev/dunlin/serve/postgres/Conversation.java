@@ -2,6 +2,7 @@ package dev.dunlin.serve.postgres;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Command;
 import dev.dunlin.serve.session.Portal;
 import dev.dunlin.serve.session.Session;
@@ -18,12 +19,20 @@ import java.util.Optional;
 final class Conversation {
   private static final System.Logger LOG = System.getLogger(Conversation.class.getName());
 
+  private static final int TEXT_COPIES = 4;
+  private static final int VALUE_BYTES = 600;
+
+  /** With more, a text has too many tokens, or its commas are inside quotes. */
+  private static final int VALUES_MAX = 500_000;
+
   private final Session session;
   private final Frontend frontend;
   private final Backend backend;
   private final ExtendedQuery extended;
+  private final ClientMemory.Share parsing;
 
-  Conversation(Session session, Frontend frontend, Backend backend) {
+  Conversation(Session session, Frontend frontend, Backend backend, ClientMemory memory) {
+    parsing = memory.open("this statement");
     this.session = session;
     this.frontend = frontend;
     this.backend = backend;
@@ -53,7 +62,10 @@ final class Conversation {
   }
 
   private Optional<SqlException> attempt(Message message) throws IOException {
-    try {
+    try (parsing) {
+      if (message.type() == 'Q' || message.type() == 'P') {
+        parsing.take(parsingBytes(message.body()));
+      }
       answer(message);
       return Optional.empty();
     } catch (SqlException error) {
@@ -64,6 +76,15 @@ final class Conversation {
       LOG.log(Level.ERROR, "a statement failed unexpectedly", bug);
       return Optional.of(new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + bug));
     }
+  }
+
+  /** Long statements are lists of values, and a value's syntax takes far more than its text. */
+  private static long parsingBytes(byte[] text) {
+    int commas = 0;
+    for (byte next : text) {
+      commas += next == ',' ? 1 : 0;
+    }
+    return (long) TEXT_COPIES * text.length + (long) VALUE_BYTES * Math.min(commas, VALUES_MAX);
   }
 
   private void answer(Message message) throws IOException {

@@ -2,7 +2,8 @@ package dev.dunlin.serve.postgres;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.serve.copy.CopyMemory;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.room.Seats;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.FatalException;
@@ -28,11 +29,14 @@ public final class PostgresServer {
   private static final int START_UP_BYTES_MAX = 10_000;
 
   private final Database database;
-  private final CopyMemory copyMemory = new CopyMemory(Runtime.getRuntime().maxMemory() / 3);
+  private final ClientMemory memory;
+  private final Seats seats;
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
 
-  public PostgresServer(Database database) {
+  public PostgresServer(Database database, ClientMemory memory, Seats seats) {
+    this.memory = memory;
+    this.seats = seats;
     this.database = database;
   }
 
@@ -56,7 +60,11 @@ public final class PostgresServer {
       if (code == CANCEL_CODE) {
         cancel(packet);
       } else {
-        converse(readParameters(code, packet, backend), new Frontend(input), backend, started);
+        Map<String, String> parameters = readParameters(code, packet, backend);
+        try (Seats.Seat _ = seats.take();
+            Frontend frontend = new Frontend(input, memory)) {
+          converse(parameters, frontend, backend, started);
+        }
       }
     } catch (SqlException error) {
       backend.fatal(error);
@@ -101,13 +109,13 @@ public final class PostgresServer {
     long key = random.nextLong() & Long.MAX_VALUE;
     backend.authenticationOk();
     int processId = (int) (key >>> Integer.SIZE);
-    try (Session session = new Session(database, copyMemory, frontend, backend, processId)) {
+    try (Session session = new Session(database, memory, frontend, backend, processId)) {
       session.configure(parameters);
       sessionsByKey.put(key, session);
       backend.backendKeyData(key);
       session.ready();
       started.run();
-      new Conversation(session, frontend, backend).run();
+      new Conversation(session, frontend, backend, memory).run();
     } finally {
       sessionsByKey.remove(key);
     }

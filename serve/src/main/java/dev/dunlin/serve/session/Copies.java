@@ -7,8 +7,8 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.CopyLoader;
-import dev.dunlin.serve.copy.CopyMemory;
 import dev.dunlin.serve.copy.CopyWriter;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.FatalException;
 import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Message;
@@ -18,13 +18,13 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** COPY, in both directions. */
-record Copies(Session session, Frontend frontend, CopyMemory memory, Writes writes) {
+record Copies(Session session, Frontend frontend, ClientMemory memory, Writes writes) {
   Result copyIn(Statement.CopyIn copy) throws IOException {
     session.transaction().checkWritable("COPY FROM");
     CopyLoader loader = new CopyLoader(copy, session.zone());
     session.backend().copyInResponse(loader.isBinary(), copy.columns().size());
     session.backend().flush();
-    try (CopyMemory.Share share = memory.open()) {
+    try (ClientMemory.Share share = memory.open("this COPY")) {
       Batch rows = loader.load(new CopyInput(this::nextPiece), share, session::warn);
       Database.Saved saved = writes.save(copy.table(), new Mutation.Insert(rows, false), false);
       return Result.done("COPY " + saved.rowCount());

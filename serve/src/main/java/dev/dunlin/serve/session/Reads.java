@@ -1,31 +1,46 @@
 package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** SELECT, SUBSCRIBE, and cursors over them. */
 record Reads(Session session) {
   Result open(Statement.Source source) throws IOException {
     Rows rows =
         switch (source) {
-          case Statement.Select select -> cancelable(Rows.of(select(select.query())));
+          case Statement.Select select -> held(select(select.query()));
           case Statement.Subscribe subscribe -> new SubscriptionRows(session, subscribe);
         };
     return new Result(rows, "SELECT", true);
   }
 
-  private Rows cancelable(Rows rows) {
-    return countMax -> {
-      session.waiter().checkCanceled();
-      return rows.next(countMax);
+  /** A result counts against the node's memory until it is closed. */
+  private Rows held(Batch all) {
+    ClientMemory.Share share = session.memory().open("this result");
+    share.take(RowBytes.onHeap(all));
+    Rows rows = Rows.of(all);
+    return new Rows() {
+      @Override
+      public @Nullable Batch next(int countMax) throws IOException {
+        session.waiter().checkCanceled();
+        return rows.next(countMax);
+      }
+
+      @Override
+      public void close() {
+        share.close();
+      }
     };
   }
 

@@ -4,7 +4,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
-import dev.dunlin.serve.copy.CopyMemory;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -20,12 +20,12 @@ final class Runner {
   private final Copies copies;
   private final InsertRun inserts;
 
-  Runner(Session session, Frontend frontend, CopyMemory copyMemory) {
+  Runner(Session session, Frontend frontend, ClientMemory memory) {
     this.session = session;
     settings = new SettingStatements(session);
     reads = new Reads(session);
     writes = new Writes(session, reads);
-    copies = new Copies(session, frontend, copyMemory, writes);
+    copies = new Copies(session, frontend, memory, writes);
     inserts = new InsertRun(session, writes);
   }
 

@@ -3,7 +3,7 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.serve.copy.CopyMemory;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.system.Login;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Frontend;
@@ -17,6 +17,7 @@ public final class Session implements AutoCloseable {
   static final String WARNING = "01000";
 
   private final Database database;
+  private final ClientMemory memory;
   private final Backend backend;
   private final int processId;
   private final Waiter waiter;
@@ -32,12 +33,13 @@ public final class Session implements AutoCloseable {
   private Login login = new Login("dunlin", "dunlin");
 
   public Session(
-      Database database, CopyMemory copyMemory, Frontend frontend, Backend backend, int processId) {
+      Database database, ClientMemory memory, Frontend frontend, Backend backend, int processId) {
     this.database = database;
+    this.memory = memory;
     this.backend = backend;
     this.processId = processId;
     waiter = new Waiter(frontend);
-    runner = new Runner(this, frontend, copyMemory);
+    runner = new Runner(this, frontend, memory);
   }
 
   /** Takes the parameters of the start-up packet. */
@@ -136,6 +138,10 @@ public final class Session implements AutoCloseable {
 
   Database database() {
     return database;
+  }
+
+  ClientMemory memory() {
+    return memory;
   }
 
   Backend backend() {

@@ -2,6 +2,7 @@ package dev.dunlin.serve.wire;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.serve.room.ClientMemory;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a client's messages, after start-up. */
-public final class Frontend {
+public final class Frontend implements AutoCloseable {
   public static final int MESSAGE_BYTES_MAX = 64 << 20;
 
   private static final String TYPES = "QPBDECHSXFdcf";
@@ -21,10 +22,17 @@ public final class Frontend {
   private static final int READ_AHEAD_BYTES_MAX = 1 << 20;
 
   private final DataInputStream input;
+
+  /** For the message that was read last. */
+  private final ClientMemory.Share share;
+
+  private boolean isClosed;
+
   private final Deque<Message> ahead = new ArrayDeque<>();
   private @Nullable CompletableFuture<Message> reading;
 
-  public Frontend(InputStream input) {
+  public Frontend(InputStream input, ClientMemory memory) {
+    share = memory.open("this message");
     this.input = new DataInputStream(input);
   }
 
@@ -73,6 +81,7 @@ public final class Frontend {
   }
 
   private Message read() throws IOException {
+    share.close();
     char type = (char) input.readUnsignedByte();
     if (TYPES.indexOf(type) < 0) {
       throw new FatalException(Message.violation("invalid frontend message type " + (int) type));
@@ -87,7 +96,28 @@ public final class Frontend {
               SqlState.LIMIT_EXCEEDED,
               "a message of " + length + " bytes is over the limit of " + MESSAGE_BYTES_MAX));
     }
+    reserve(length);
     return new Message(type, readBody(input, length - Integer.BYTES));
+  }
+
+  /**
+   * Reading gathers the bytes in parts, and then copies them. A read ahead may outlast the session.
+   */
+  private synchronized void reserve(int length) throws IOException {
+    if (isClosed) {
+      throw new EOFException();
+    }
+    try {
+      share.take(2L * length);
+    } catch (SqlException error) {
+      throw new FatalException(error);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    share.close();
   }
 
   /** Takes memory only as the bytes come, so a length alone reserves nothing. */

@@ -11,6 +11,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.Statement.CopyOption;
@@ -99,15 +100,15 @@ class CopyFormatsTest {
   @Test
   void memoryIsLimitedAndGivenBack() throws Exception {
     byte[] data = "a\tb\n".repeat(10_000).getBytes(StandardCharsets.UTF_8);
-    assertThatThrownBy(() -> load(data, List.of(), 100_000)).hasMessageContaining("need more than");
+    assertThatThrownBy(() -> load(data, List.of(), 100_000)).hasMessageContaining("needs more than");
 
-    CopyMemory memory = new CopyMemory(100);
-    try (CopyMemory.Share first = memory.open();
-        CopyMemory.Share second = memory.open()) {
+    ClientMemory memory = new ClientMemory(100);
+    try (ClientMemory.Share first = memory.open("this COPY");
+        ClientMemory.Share second = memory.open("this COPY")) {
       first.take(60);
-      assertThatThrownBy(() -> second.take(60)).hasMessageContaining("other COPY statements");
+      assertThatThrownBy(() -> second.take(60)).hasMessageContaining("others hold the memory");
     }
-    memory.open().take(100);
+    memory.open("this COPY").take(100);
   }
 
   private static String field(Random random) {
@@ -148,7 +149,7 @@ class CopyFormatsTest {
     return new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), options), ZoneOffset.UTC)
         .load(
             new CopyInput(() -> rest.hasRemaining() ? new byte[] {rest.get()} : null),
-            new CopyMemory(bytesMax).open(),
+            new ClientMemory(bytesMax).open("this COPY"),
             _ -> {});
   }
 

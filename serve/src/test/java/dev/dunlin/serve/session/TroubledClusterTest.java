@@ -13,6 +13,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.expr.Expr;
@@ -124,7 +125,7 @@ class TroubledClusterTest {
 
   private void serveOne(ServerSocket listener) {
     try (Socket socket = listener.accept()) {
-      new ClientServer(new Troubled())
+      new ClientServer(new Troubled(), new Memory(2L << 30, () -> false))
           .serve(new Streams(socket.getInputStream(), socket.getOutputStream()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -22,6 +22,7 @@ public final class Machine {
 
   private @Nullable NodeProcess process;
 
+  private long heapBytes = 2L << 30;
   private boolean isNearlyFull;
   private boolean wasEverNearlyFull;
   private boolean isSilent;
@@ -59,6 +60,15 @@ public final class Machine {
   public void setNearlyFull(boolean nearlyFull) {
     isNearlyFull = nearlyFull;
     wasEverNearlyFull |= nearlyFull;
+  }
+
+  /** Applies from its next start. */
+  public void setHeapBytes(long bytes) {
+    heapBytes = bytes;
+  }
+
+  long heapBytes() {
+    return heapBytes;
   }
 
   /** Whether it has left the cluster or been destroyed. It never starts again. */

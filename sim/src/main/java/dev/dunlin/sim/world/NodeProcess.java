@@ -1,12 +1,14 @@
 package dev.dunlin.sim.world;
 
 import dev.dunlin.core.Loop;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.log.UnusableLogException;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
@@ -69,6 +71,7 @@ public final class NodeProcess {
   private long clockOffsetMillis;
   private long disturbedMicros;
   private long rosterNumber;
+  private long linkBacklogBytes;
   private boolean isAlive = true;
 
   NodeProcess(Machine machine, Origin origin, Cluster cluster, SplittableRandom random) {
@@ -95,9 +98,10 @@ public final class NodeProcess {
             keeper,
             workers,
             task -> after(layout.task().draw(random), task),
-            (to, message) -> cluster.network().send(this, to, message),
+            new Wires(),
             new Environment.Disks(
                 machine.roster(), machine.log(), machine.checkpoints(), machine::isNearlyFull),
+            new Memory(machine.heapBytes(), () -> false),
             random.split(),
             new Observer());
     engine = new Engine(origin, environment, layout.settings());
@@ -155,6 +159,11 @@ public final class NodeProcess {
   public void stallOneThread(long micros) {
     Lane lane = background.get(random.nextInt(background.size()));
     lane.lastMicros = Math.max(lane.lastMicros, scheduler.nowMicros() + micros);
+  }
+
+  /** What the engine is told waits for its links. They deliver as fast as before. */
+  public void setLinkBacklog(long bytes) {
+    linkBacklogBytes = bytes;
   }
 
   public void moveClock(long millis) {
@@ -238,6 +247,23 @@ public final class NodeProcess {
     if (roster.number() != rosterNumber) {
       rosterNumber = roster.number();
       cluster.rosters().adopted(machine, roster);
+    }
+  }
+
+  private final class Wires implements Environment.Network {
+    @Override
+    public void send(String address, byte[] message) {
+      cluster.network().send(NodeProcess.this, address, message);
+    }
+
+    @Override
+    public void hangUp(String address, MalformedException why) {
+      throw new AssertionError("no message is ever damaged here", why);
+    }
+
+    @Override
+    public long waitingBytes() {
+      return linkBacklogBytes;
     }
   }
 

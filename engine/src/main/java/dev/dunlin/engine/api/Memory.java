@@ -1,0 +1,70 @@
+package dev.dunlin.engine.api;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * A node's heap, and the share of it that each use may take. The shares add up to more than the
+ * whole, since they seldom peak together. {@code isNearlyFull} is for when they do.
+ *
+ * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
+ */
+public record Memory(long heapBytes, BooleanSupplier isNearlyFull) {
+  /** Tables and operators, with those that the node would take over from a failed mate. */
+  public long stateBytesMax() {
+    return heapBytes / 20 * 11;
+  }
+
+  /** The changes kept for reads of recent versions, for the next checkpoint, and to send again. */
+  public long recentBytesMax() {
+    return heapBytes / 8;
+  }
+
+  /** The changes kept for subscribers who resume. */
+  public long historyBytesMax() {
+    return heapBytes / 16;
+  }
+
+  /** The encoded writes that have no answer yet. */
+  public long heldWriteBytesMax() {
+    return Math.min(128L << 20, heapBytes / 16);
+  }
+
+  /** The encoded writes that have been sent to their shards, and whose results are not out yet. */
+  public long unfinishedWriteBytesMax() {
+    return heapBytes / 128;
+  }
+
+  /** What shards have answered to reads and snapshots, as it will be once decoded. */
+  public long answerBytesMax() {
+    return heapBytes / 6;
+  }
+
+  /** The changes that subscribers have not read. */
+  public long backlogBytesMax() {
+    return heapBytes / 8;
+  }
+
+  /** What clients' sessions hold: statements, the rows of a COPY, and results. */
+  public long clientBytesMax() {
+    return heapBytes / 3;
+  }
+
+  public int clientsMax() {
+    return Math.clamp(heapBytes >> 20, 1, 10_000);
+  }
+
+  /** Messages of a roster that the node has yet to learn. */
+  public long earlyBytesMax() {
+    return Math.min(64L << 20, heapBytes / 16);
+  }
+
+  /** Messages that wait for any peer. */
+  public long linkBytesMax() {
+    return heapBytes / 4;
+  }
+
+  /** With more than this waiting for peers, what can wait is not sent. */
+  public long congestedBytes() {
+    return linkBytesMax() / 4;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Memory;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Bounds what all of a node's subscribers have yet to read. */
+final class Backlogs {
+  private Backlogs() {}
+
+  /**
+   * Cuts off those that are furthest behind, until the rest fit. The last is left to its own limit.
+   */
+  static void trim(Collection<Feed> feeds, Memory memory) {
+    while (weigh(feeds, memory) > memory.backlogBytesMax()) {
+      List<Subscriber> behind =
+          feeds.stream()
+              .flatMap(feed -> feed.subscribers.stream())
+              .filter(subscriber -> bytesOf(subscriber) > 0)
+              .toList();
+      if (behind.size() < 2) {
+        return;
+      }
+      Collections.max(behind, Comparator.comparingLong(Backlogs::bytesOf))
+          .drop(
+              new SqlException(
+                  SqlState.OVERLOADED,
+                  "this node's subscribers fell more than %d MB behind, and the slowest was cut off"
+                      .formatted(memory.backlogBytesMax() >> 20)));
+    }
+  }
+
+  /**
+   * A feed's subscribers share its changes, but each has its own snapshot, which may be as large as
+   * any answer.
+   */
+  private static long weigh(Collection<Feed> feeds, Memory memory) {
+    long changeBytes = 0;
+    long fetchedBytes = 0;
+    for (Feed feed : feeds) {
+      changeBytes += feed.subscribers.stream().mapToLong(Subscriber::behindBytes).max().orElse(0);
+      fetchedBytes += feed.subscribers.stream().mapToLong(each -> each.outlet.fetchedBytes()).sum();
+    }
+    return changeBytes + Math.max(0, fetchedBytes - memory.answerBytesMax());
+  }
+
+  private static long bytesOf(Subscriber subscriber) {
+    return subscriber.behindBytes() + subscriber.outlet.fetchedBytes();
+  }
+}

@@ -1,0 +1,18 @@
+package dev.dunlin.engine.message;
+
+/** What an owner may be short of. Each word says so, and then every gateway holds writes back. */
+public enum Shortage {
+  /** Room on its disk. */
+  DISK,
+
+  /** Memory for more state. Only deletes give any back. */
+  STATE,
+
+  /** Memory for more recent changes. That comes back by itself, as cuts become safe. */
+  RECENT;
+
+  /** This shortage in a set of them, as a word carries it. */
+  public long bit() {
+    return 1L << ordinal();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.dunlin.engine.resident;
+
+import dev.dunlin.core.NodeId;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.shard.Footprint;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Says what this node is short of, so that the cluster stops taking input in time. Used on the hub.
+ */
+public final class Headroom {
+  private final Environment environment;
+  private final Residents residents;
+
+  /** How many times as many shards it would own if its closest mate failed. */
+  private double takeOverFactor = 1;
+
+  private boolean isFull;
+  private boolean isTight;
+  private long shortages;
+
+  public Headroom(Environment environment, Residents residents) {
+    this.environment = environment;
+    this.residents = residents;
+  }
+
+  /** Each of a failed node's shards goes to one of its two other replicas. */
+  public void adopt(Ring ring, NodeId self) {
+    Map<NodeId, Integer> keptFor = new HashMap<>();
+    for (Shard shard : ring.keptBy(self)) {
+      keptFor.merge(shard.owner(), 1, Integer::sum);
+    }
+    int owned = Math.max(1, keptFor.getOrDefault(self, 0));
+    keptFor.remove(self);
+    int most = keptFor.values().stream().reduce(0, Math::max);
+    takeOverFactor = 1 + (double) Math.ceilDiv(most, 2) / owned;
+    review();
+  }
+
+  /** The {@link Shortage#bit bits} of the last review. */
+  public long shortages() {
+    return shortages;
+  }
+
+  /** Whether it should let go of recent changes as early as it can. */
+  public boolean isTight() {
+    return isTight;
+  }
+
+  /** Called once an epoch. */
+  public void review() {
+    Memory memory = environment.memory();
+    long stateBytes = 0;
+    long recentBytes = 0;
+    for (Footprint footprint : residents.footprints()) {
+      stateBytes += footprint.stateBytes();
+      recentBytes += footprint.recentBytes();
+    }
+    reviewState(stateBytes, (long) (memory.stateBytesMax() / takeOverFactor));
+    isTight = recentBytes > memory.recentBytesMax() / 2;
+    residents.setTight(isTight);
+    shortages =
+        (environment.disks().isNearlyFull().getAsBoolean() ? Shortage.DISK.bit() : 0)
+            | (isFull || memory.isNearlyFull().getAsBoolean() ? Shortage.STATE.bit() : 0)
+            | (recentBytes > memory.recentBytesMax() ? Shortage.RECENT.bit() : 0);
+  }
+
+  private void reviewState(long bytes, long bytesMax) {
+    // It takes a little less to start again than to stop, so that it does not flap.
+    if (isFull != bytes > bytesMax - (isFull ? bytesMax / 32 : 0)) {
+      isFull = !isFull;
+      environment
+          .observer()
+          .log(
+              "its tables and views take %d MB of memory, and may take %d MB: %s"
+                  .formatted(
+                      bytes >> 20,
+                      bytesMax >> 20,
+                      isFull
+                          ? "the cluster refuses all writes but deletes"
+                          : "there is room for writes again"));
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.dunlin.node;
+
+import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The last defence against running out of memory, for whatever the engine's own counts miss. Only a
+ * full collection tells live objects from garbage, and it stops the node. So one is asked for only
+ * when the collector is about to need it anyway.
+ */
+final class HeapWatch implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(HeapWatch.class.getName());
+  private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration REST_MIN = Duration.ofSeconds(1);
+
+  /** It rests this many times as long as a collection took. */
+  private static final int REST_FACTOR = 20;
+
+  private static final double SUSPECT_SHARE = 0.9;
+  private static final double FULL_SHARE = 0.75;
+
+  /** Those where objects end up, as opposed to the nurseries. */
+  private final List<MemoryPoolMXBean> pools =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .toList();
+
+  private final Thread watcher;
+  private volatile boolean isNearlyFull;
+
+  HeapWatch(Guard guard) {
+    watcher = Thread.ofPlatform().daemon().name("heap-watch").start(() -> guard.run(this::watch));
+  }
+
+  boolean isNearlyFull() {
+    return isNearlyFull;
+  }
+
+  @Override
+  public void close() {
+    watcher.interrupt();
+  }
+
+  private void watch() {
+    try {
+      while (true) {
+        Thread.sleep(isNearlyFull || usedShare() > SUSPECT_SHARE ? collect() : PAUSE);
+      }
+    } catch (InterruptedException _) {
+      // The node has stopped.
+    }
+  }
+
+  /** Returns how long to rest. */
+  private Duration collect() {
+    long startNanos = System.nanoTime();
+    System.gc();
+    double used = usedShare();
+    if (isNearlyFull != used > FULL_SHARE) {
+      isNearlyFull = !isNearlyFull;
+      LOG.log(
+          isNearlyFull ? Level.WARNING : Level.INFO,
+          "%.0f%% of the heap is in use after a full collection: %s"
+              .formatted(
+                  100 * used,
+                  isNearlyFull
+                      ? "the cluster refuses all writes but deletes, and this node large reads"
+                      : "there is room again"));
+    }
+    return Duration.ofNanos(
+        Math.max(REST_MIN.toNanos(), REST_FACTOR * (System.nanoTime() - startNanos)));
+  }
+
+  private double usedShare() {
+    double share = 0;
+    for (MemoryPoolMXBean pool : pools) {
+      MemoryUsage usage = pool.getUsage();
+      share = Math.max(share, (double) usage.getUsed() / usage.getMax());
+    }
+    return share;
+  }
+}
