@@ -3,6 +3,7 @@ package dev.dunlin.sql;
 import dev.dunlin.core.Field;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.sql.inspect.SystemCatalog;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -49,6 +50,11 @@ public interface BindContext {
    * may be an {@link Expr.Parameter}. A view or a column default cannot make such a call.
    */
   default Optional<Expr> sessionFunction(String name, List<Expr> arguments) {
+    return Optional.empty();
+  }
+
+  /** What answers a SELECT that needs more of PostgreSQL's catalog than the virtual relations. */
+  default Optional<SystemCatalog> systemCatalog() {
     return Optional.empty();
   }
 

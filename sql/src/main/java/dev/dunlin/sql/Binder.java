@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.SessionZone;
@@ -18,6 +19,7 @@ import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.grammar.SqlParser.SubscribeContext;
 import dev.dunlin.sql.grammar.SqlParser.WriteContext;
+import dev.dunlin.sql.inspect.Inspection;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Parameters;
 import dev.dunlin.sql.relational.PlanText;
@@ -57,7 +59,18 @@ public final class Binder {
   private static Statement bind(
       ParsedStatement statement, BindContext context, Parameters parameters) {
     return SessionZone.within(
-        context.zone(), () -> bind(statement.tree(), new Binding(context, parameters)));
+        context.zone(),
+        () -> {
+          try {
+            return bind(statement.tree(), new Binding(context, parameters));
+          } catch (SqlException error) {
+            return statement
+                .query()
+                .filter(_ -> Inspection.mayHelpWith(error))
+                .flatMap(query -> Inspection.bind(query, context, parameters))
+                .orElseThrow(() -> error);
+          }
+        });
   }
 
   private static Statement bind(StatementContext node, Binding binding) {

@@ -2,6 +2,7 @@ package dev.dunlin.sql;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.sql.grammar.SqlLexer;
+import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.StatementParser;
@@ -70,6 +71,10 @@ public final class ParsedStatement {
   /** The highest n of any {@code $n} in it, or 0. */
   public int parameterCount() {
     return parameterCount;
+  }
+
+  Optional<QueryContext> query() {
+    return Optional.ofNullable(tree().query());
   }
 
   StatementContext tree() {

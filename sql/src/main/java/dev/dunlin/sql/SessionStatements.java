@@ -9,6 +9,7 @@ import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.grammar.SqlParser.FetchContext;
 import dev.dunlin.sql.grammar.SqlParser.PrepareContext;
 import dev.dunlin.sql.grammar.SqlParser.ReleaseContext;
+import dev.dunlin.sql.grammar.SqlParser.SavepointContext;
 import dev.dunlin.sql.grammar.SqlParser.SessionContext;
 import dev.dunlin.sql.grammar.SqlParser.SetContext;
 import dev.dunlin.sql.grammar.SqlParser.SetTransactionContext;
@@ -47,6 +48,10 @@ final class SessionStatements {
       case BeginContext begin ->
           new Statement.Begin(modes(begin.transactionModes()), begin.START() != null);
       case EndContext end -> end(end);
+      case SavepointContext point ->
+          point.RELEASE() == null
+              ? new Statement.Savepoint(Names.of(point.identifier()))
+              : new Statement.Release(Names.of(point.identifier()));
       case FetchContext fetch ->
           new Statement.Fetch(Names.of(fetch.cursor), count(fetch), fetch.MOVE() != null);
       case ReleaseContext release -> {
@@ -132,7 +137,12 @@ final class SessionStatements {
   }
 
   private static Statement end(EndContext node) {
-    Errors.refuse(node.TO(), "ROLLBACK TO SAVEPOINT");
+    if (node.TO() != null) {
+      if (node.ROLLBACK() == null) {
+        throw Errors.unexpected(node.TO().getSymbol());
+      }
+      return new Statement.RollbackTo(Names.of(node.identifier()));
+    }
     if (node.NO() == null) {
       Errors.refuse(node.CHAIN(), "AND CHAIN");
     }

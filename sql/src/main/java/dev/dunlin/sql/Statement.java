@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -7,10 +8,12 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.inspect.SystemCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** A checked statement, ready to run. */
 public sealed interface Statement {
@@ -33,6 +36,17 @@ public sealed interface Statement {
     @Override
     public Optional<List<Field>> fields() {
       return Optional.of(query.fields());
+    }
+  }
+
+  /** A SELECT of PostgreSQL's catalog, which the node answers by itself. */
+  record Inspect(List<SystemCatalog.Column> columns, Supplier<Batch> rows) implements Statement {
+    @Override
+    public Optional<List<Field>> fields() {
+      return Optional.of(
+          columns.stream()
+              .map(column -> new Field(column.name(), column.sort().outside(), true))
+              .toList());
     }
   }
 
@@ -126,6 +140,15 @@ public sealed interface Statement {
 
   /** ROLLBACK or ABORT. */
   record Rollback() implements Statement {}
+
+  /** SAVEPOINT. */
+  record Savepoint(String name) implements Statement {}
+
+  /** RELEASE SAVEPOINT. */
+  record Release(String name) implements Statement {}
+
+  /** ROLLBACK TO SAVEPOINT. */
+  record RollbackTo(String name) implements Statement {}
 
   /** DECLARE CURSOR. Cursors only go forward. */
   record Declare(String cursor, Source source, boolean hold) implements Statement {}

@@ -188,3 +188,4 @@ SELECT id, (x, y) IN (SELECT least(b.x, b.x), b.y FROM b WHERE b.id = a.id OR b.
 SELECT id, (x + 1, x) NOT IN (SELECT greatest(c.x, 0), c.y FROM c WHERE c.x IS NOT NULL) FROM a
 SELECT id, (SELECT count(*) IN (SELECT 0) FROM b WHERE b.x = a.x) FROM a
 SELECT 16777217 UNION ALL SELECT 1::real UNION ALL SELECT 1::float8
+SELECT id, x = ANY ('{1, 2,NULL}'), x <> ALL ('{}'), x = ANY (NULL), x <> ALL ('{"3"}'::bigint[]) FROM a

@@ -49,7 +49,7 @@ public enum Comparison {
   }
 
   /** Whether it holds, given what a comparator said. */
-  boolean holds(int order) {
+  public boolean holds(int order) {
     return order == 0 ? same : order < 0 ? below : above;
   }
 

@@ -175,7 +175,7 @@ class JdbcTest {
       run(db, "CREATE MATERIALIZED VIEW meta_v AS SELECT a, count(*) FROM meta_t GROUP BY a");
       DatabaseMetaData meta = db.getMetaData();
       assertThat(pick(meta.getTables(null, "public", "meta%", null), "TABLE_NAME", "TABLE_TYPE"))
-          .containsExactly("meta_v MATERIALIZED VIEW", "meta_t TABLE");
+          .containsExactly("meta_t_pkey INDEX", "meta_v MATERIALIZED VIEW", "meta_t TABLE");
       assertThat(pick(meta.getTables(null, null, "meta%", new String[] {"TABLE"}), "TABLE_NAME"))
           .containsExactly("meta_t");
       assertThat(
@@ -194,7 +194,8 @@ class JdbcTest {
       assertThat(pick(meta.getPrimaryKeys(null, "public", "meta_t"), "COLUMN_NAME", "KEY_SEQ"))
           .containsExactly("a 1", "b 2");
       assertThat(rows(meta.getImportedKeys(null, "public", "meta_t"))).isEmpty();
-      assertThat(pick(meta.getSchemas(), "TABLE_SCHEM")).containsExactly("public");
+      assertThat(pick(meta.getSchemas(), "TABLE_SCHEM"))
+          .containsExactly("information_schema", "pg_catalog", "public");
       assertThat(rows(meta.getCatalogs())).containsExactly("shop");
       assertThat(db.getSchema()).isEqualTo("public");
       assertThat(db.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);

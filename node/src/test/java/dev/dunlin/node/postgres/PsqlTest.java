@@ -42,6 +42,28 @@ class PsqlTest {
   }
 
   @Test
+  void describesPlainViewsAndListsWhatThereIsNoneOf() throws Exception {
+    psql(
+        "CREATE VIEW \"Odd one\" AS SELECT 1 AS one",
+        "CREATE MATERIALIZED VIEW kept AS TABLE \"Odd one\"");
+    assertThat(psql("\\dv")).contains("Odd one | view").doesNotContain("kept");
+    assertThat(psql("\\dm+")).contains("kept | materialized view").doesNotContain("Odd one");
+    assertThat(psql("\\d+ \"Odd one\""))
+        .contains("View \"public.Odd one\"", "one | integer", "SELECT 1 AS one;");
+    assertThat(psql("\\sv \"Odd one\""))
+        .isEqualTo("CREATE OR REPLACE VIEW public.\"Odd one\" AS SELECT 1 AS one");
+    for (String list : List.of("df", "df+", "ds", "dT", "dx", "dD", "do", "dRp", "dP", "dX")) {
+      assertThat(psql("\\" + list)).as(list).containsAnyOf("(0 rows)", "Did not find any");
+    }
+    for (String list : List.of("d+", "di+", "dn+", "du", "dp", "db+", "l+", "dconfig *mode")) {
+      assertThat(psql("\\" + list))
+          .as(list)
+          .containsAnyOf("List of", "Access privileges", "Did not find any")
+          .doesNotContain("ERROR");
+    }
+  }
+
+  @Test
   void copiesFilesBothWays(@TempDir Path folder) throws Exception {
     Path in = Files.writeString(folder.resolve("in.csv"), "id,name\n2,\"b,c\"\n1,\n");
     Path out = folder.resolve("out.csv");
@@ -87,15 +109,10 @@ class PsqlTest {
   }
 
   private static Process start(String... commands) throws IOException {
-    List<String> line =
-        new ArrayList<>(
-            List.of("psql", "-X", "-h", "127.0.0.1", "-p", "" + CLUSTER.port(0), "shop", "ann"));
+    List<String> line = new ArrayList<>(List.of("psql", "-X"));
     for (String command : commands) {
       line.addAll(List.of("-c", command));
     }
-    ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
-    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
-    builder.environment().put("LC_ALL", "C");
-    return builder.start();
+    return CLUSTER.client(line.toArray(String[]::new)).start();
   }
 }

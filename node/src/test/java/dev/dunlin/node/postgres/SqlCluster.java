@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.util.Files;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -54,6 +55,26 @@ final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
             + port(node)
             + "/shop?user=ann&socketTimeout=60"
             + parameters);
+  }
+
+  /** A program that finds the first node by PostgreSQL's usual variables. */
+  ProcessBuilder client(String... command) {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    Map<String, String> variables = builder.environment();
+    variables.keySet().removeIf(name -> name.startsWith("PG"));
+    variables.putAll(
+        Map.of(
+            "LC_ALL",
+            "C",
+            "PGHOST",
+            "127.0.0.1",
+            "PGPORT",
+            "" + port(0),
+            "PGDATABASE",
+            "shop",
+            "PGUSER",
+            "ann"));
+    return builder;
   }
 
   /** Returns the update count. */

@@ -4,9 +4,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
-import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.TextFormat;
 import dev.dunlin.serve.session.Command;
 import dev.dunlin.serve.session.Portal;
 import dev.dunlin.serve.session.Prepared;
@@ -15,7 +13,7 @@ import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Message;
 import dev.dunlin.serve.wire.PgType;
-import dev.dunlin.serve.wire.Utf8;
+import dev.dunlin.serve.wire.WireValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,11 +33,12 @@ final class ExtendedQuery {
   void parse(Message message) {
     String name = message.readString();
     String text = message.readString();
-    List<Type> declared = new ArrayList<>();
+    List<Integer> oids = new ArrayList<>();
     for (int left = message.readShort(); left > 0; left--) {
-      declared.add(PgType.declared(message.readInt()));
+      oids.add(message.readInt());
     }
     message.end();
+    List<Type> declared = oids.stream().map(PgType::declared).toList();
     if (!name.isEmpty()) {
       session.saveHeld();
     }
@@ -50,14 +49,14 @@ final class ExtendedQuery {
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     Command command = commands.isEmpty() ? new Command.Empty() : commands.getFirst();
-    session.statements().put(name, command.prepare(session, declared));
+    session.statements().put(name, command.prepare(session, declared).declaredAs(oids));
     backend.signal(Backend.Signal.PARSE_COMPLETE);
   }
 
   void bind(Message message) {
     String portalName = message.readString();
     Prepared prepared = session.statements().get(message.readString());
-    List<Expr.Literal> values = readParameters(message, prepared.parameters());
+    List<Expr.Literal> values = readParameters(message, prepared);
     Formats formats = Formats.read(message);
     message.end();
     session.portals().makeRoomFor(portalName);
@@ -75,8 +74,8 @@ final class ExtendedQuery {
     if (statement) {
       Prepared prepared = session.statements().get(name);
       Optional<List<Field>> fields = prepared.fields().get();
-      backend.parameterDescription(prepared.parameters());
-      describeRows(fields, Formats.TEXT);
+      backend.parameterDescription(prepared.oids());
+      describeRows(fields, prepared.formats());
     } else {
       Portal portal = session.portals().get(name);
       describeRows(portal.fields(), portal.formats());
@@ -113,7 +112,8 @@ final class ExtendedQuery {
     return kind == 'S';
   }
 
-  private List<Expr.Literal> readParameters(Message message, List<Type> types) {
+  private List<Expr.Literal> readParameters(Message message, Prepared prepared) {
+    List<Type> types = prepared.parameters();
     Formats formats = Formats.read(message);
     int count = message.readShort();
     formats.checkCount(count, "parameters");
@@ -127,18 +127,20 @@ final class ExtendedQuery {
       Type type = types.get(place);
       byte[] value = message.readValue();
       try {
-        Object cell = value == null ? null : parse(type, value, formats.isBinary(place));
+        Object cell =
+            value == null
+                ? null
+                : WireValues.parse(
+                    prepared.oids().get(place),
+                    type,
+                    value,
+                    formats.isBinary(place),
+                    session.zone());
         values.add(new Expr.Literal(type, cell));
       } catch (SqlException error) {
         throw error.withContext("parameter $" + (place + 1));
       }
     }
     return values;
-  }
-
-  private Object parse(Type type, byte[] value, boolean binary) {
-    return binary
-        ? BinaryFormat.parse(type, value)
-        : TextFormat.parse(type, Utf8.decode(value, 0, value.length), session.zone());
   }
 }

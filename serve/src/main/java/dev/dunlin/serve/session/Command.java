@@ -1,11 +1,9 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.serve.system.ToolQuery;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
@@ -13,7 +11,6 @@ import dev.dunlin.sql.ParsedStatement;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -22,9 +19,7 @@ import java.util.function.Supplier;
 /** One statement of a client's text, whose names have not been looked up yet. */
 public sealed interface Command {
   static List<Command> parse(String text) {
-    return ToolQuery.recognize(text)
-        .map(query -> List.<Command>of(new Tool(query)))
-        .orElseGet(() -> Sql.parse(text).stream().<Command>map(Parsed::new).toList());
+    return Sql.parse(text).stream().<Command>map(Parsed::new).toList();
   }
 
   /** {@code declared} has the types of the first parameters, with UNKNOWN for those to infer. */
@@ -39,7 +34,11 @@ public sealed interface Command {
       Binder.Description description =
           checked(session, List.of(), context -> Binder.describe(parsed, context, declared));
       Statement statement = description.statement();
-      return new Prepared(this, description.parameters(), () -> session.runner().fields(statement));
+      return new Prepared(
+          this,
+          description.parameters(),
+          () -> session.runner().fields(statement),
+          Formats.TEXT.of(statement));
     }
 
     @Override
@@ -50,7 +49,7 @@ public sealed interface Command {
       return new Portal(
           session,
           session.runner().fields(statement),
-          formats,
+          formats.of(statement),
           () -> run(session, statement, binding));
     }
 
@@ -89,43 +88,18 @@ public sealed interface Command {
     }
   }
 
-  /** A catalog query of a tool that we know. */
-  record Tool(ToolQuery query) implements Command {
-    @Override
-    public Prepared prepare(Session session, List<Type> declared) {
-      List<Type> types = new ArrayList<>(declared);
-      while (types.size() < query.parameterCount()) {
-        types.add(Type.UNKNOWN);
-      }
-      return new Prepared(this, asText(types), () -> Optional.of(query.fields()));
-    }
-
-    @Override
-    public Portal bind(Session session, List<Expr.Literal> values, Formats formats) {
-      session.transaction().checkNotFailed();
-      Batch rows = query.answer(Catalogs.confirmed(session.database()), session.login(), values);
-      return new Portal(
-          session,
-          Optional.of(query.fields()),
-          formats,
-          () -> new Result(Rows.of(rows), "SELECT", true));
-    }
-  }
-
   /** A text with no statement in it. */
   record Empty() implements Command {
     @Override
     public Prepared prepare(Session session, List<Type> declared) {
-      return new Prepared(this, asText(declared), Optional::empty);
+      List<Type> types =
+          declared.stream().map(type -> type.equals(Type.UNKNOWN) ? Type.TEXT : type).toList();
+      return new Prepared(this, types, Optional::empty, Formats.TEXT);
     }
 
     @Override
     public Portal bind(Session session, List<Expr.Literal> values, Formats formats) {
       return new Portal(session, Optional.empty(), formats, () -> Result.done(""));
     }
-  }
-
-  private static List<Type> asText(List<Type> declared) {
-    return declared.stream().map(type -> type.equals(Type.UNKNOWN) ? Type.TEXT : type).toList();
   }
 }

@@ -11,6 +11,7 @@ import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,17 +20,46 @@ import java.util.stream.IntStream;
 /**
  * A prepared statement. It is bound afresh for each run, so it follows changes to the catalog.
  *
+ * @param oids its parameters' types as the client knows them
  * @param fields its columns, which for a FETCH are those of the cursor that has the name now
  */
 public record Prepared(
-    Command command, List<Type> parameters, Supplier<Optional<List<Field>>> fields) {
+    Command command,
+    List<Type> parameters,
+    List<Integer> oids,
+    Supplier<Optional<List<Field>>> fields,
+    Formats formats) {
+  Prepared(
+      Command command,
+      List<Type> parameters,
+      Supplier<Optional<List<Field>>> fields,
+      Formats formats) {
+    this(
+        command,
+        parameters,
+        parameters.stream().map(type -> PgType.of(type).oid()).toList(),
+        fields,
+        formats);
+  }
+
+  /** A client expects to hear the types that it declared, even those that we hold as others. */
+  public Prepared declaredAs(List<Integer> declared) {
+    List<Integer> known = new ArrayList<>(oids);
+    for (int place = 0; place < declared.size(); place++) {
+      if (!PgType.declared(declared.get(place)).equals(Type.UNKNOWN)) {
+        known.set(place, declared.get(place));
+      }
+    }
+    return new Prepared(command, parameters, known, fields, formats);
+  }
+
   /** A client decodes rows by the description that it was given once. */
   public void checkStillDescribes(Portal portal) {
     checkSameTypes(fields.get(), portal.fields());
   }
 
   static void checkSameTypes(Optional<List<Field>> described, Optional<List<Field>> given) {
-    if (!oids(described).equals(oids(given))) {
+    if (!types(described).equals(types(given))) {
       throw new SqlException(SqlState.NOT_SUPPORTED, "cached plan must not change result type");
     }
   }
@@ -58,7 +88,7 @@ public record Prepared(
     return portal.result();
   }
 
-  private static List<PgType> oids(Optional<List<Field>> fields) {
+  private static List<PgType> types(Optional<List<Field>> fields) {
     return fields.orElse(List.of()).stream().map(field -> PgType.of(field.type())).toList();
   }
 }

@@ -80,8 +80,8 @@ record Reads(Session session) {
   }
 
   Result declare(Statement.Declare declare) throws IOException {
-    if (!declare.hold() && !session.transaction().inBlock()) {
-      throw new SqlException("25P01", "DECLARE CURSOR can only be used in transaction blocks");
+    if (!declare.hold()) {
+      session.transaction().requireBlock("DECLARE CURSOR");
     }
     Portal cursor =
         new Portal(session, declare.source().fields(), Formats.TEXT, () -> open(declare.source()));

@@ -45,7 +45,9 @@ final class Runner {
   }
 
   Result run(Statement statement) throws IOException {
-    if (!(statement instanceof Statement.Commit || statement instanceof Statement.Rollback)) {
+    if (!(statement instanceof Statement.Commit
+        || statement instanceof Statement.Rollback
+        || statement instanceof Statement.RollbackTo)) {
       session.transaction().checkNotFailed();
     }
     Optional<Result> held = inserts.hold(statement);
@@ -56,6 +58,7 @@ final class Runner {
       case Statement.Define define -> writes.define(define.definition());
       case Statement.Write write -> writes.write(write);
       case Statement.Source source -> reads.open(source);
+      case Statement.Inspect inspect -> new Result(Rows.of(inspect.rows().get()), "SELECT", true);
       case Statement.CopyIn copy -> copies.copyIn(copy);
       case Statement.CopyOut copy -> copies.copyOut(copy, reads);
       case Statement.Declare declare -> reads.declare(declare);
@@ -91,6 +94,18 @@ final class Runner {
       case Statement.Begin begin -> begin(begin);
       case Statement.Commit _ -> end(!session.transaction().hasFailed());
       case Statement.Rollback _ -> end(false);
+      case Statement.Savepoint point -> {
+        session.transaction().save(point.name());
+        yield Result.done("SAVEPOINT");
+      }
+      case Statement.Release point -> {
+        session.transaction().release(point.name());
+        yield Result.done("RELEASE");
+      }
+      case Statement.RollbackTo point -> {
+        session.transaction().rollBackTo(point.name());
+        yield Result.done("ROLLBACK");
+      }
     };
   }
 
@@ -154,10 +169,7 @@ final class Runner {
     boolean wrote = session.transaction().hasWritten();
     session.endTransaction(commit);
     if (wrote && !commit) {
-      throw SqlException.notSupported("rolling back a saved write")
-          .withDetail(
-              "Each statement is saved as it runs. The transaction has ended, and its writes stay."
-                  + " Correct them with UPDATE or DELETE.");
+      throw Transaction.cannotUndo("The transaction has ended, and its writes stay.");
     }
     return Result.done(commit ? "COMMIT" : "ROLLBACK");
   }

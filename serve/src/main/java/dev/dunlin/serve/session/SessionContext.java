@@ -9,8 +9,10 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.system.PostgresCatalog;
 import dev.dunlin.serve.system.SystemTables;
 import dev.dunlin.sql.BindContext;
+import dev.dunlin.sql.inspect.SystemCatalog;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -76,8 +78,21 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public Optional<VirtualRelation> virtualRelation(String schema, String name) {
-    return new SystemTables(this::catalog, session.database().status(), session.login())
-        .find(schema, name);
+    return new SystemTables(this::catalog, session.database().status())
+        .find(schema, name)
+        .or(() -> postgresCatalog().virtualRelation(schema, name));
+  }
+
+  @Override
+  public Optional<SystemCatalog> systemCatalog() {
+    return Optional.of(postgresCatalog());
+  }
+
+  private PostgresCatalog postgresCatalog() {
+    return new PostgresCatalog(
+        () -> Catalogs.confirmed(session.database()),
+        session.login(),
+        new SettingStatements(session)::all);
   }
 
   @Override

@@ -43,6 +43,7 @@ enum Setting {
   INTEGER_DATETIMES("integer_datetimes", "on"),
   IN_HOT_STANDBY("in_hot_standby", "off"),
   IDENTIFIER_LENGTH_MAX("max_identifier_length", "63"),
+  INDEX_KEYS_MAX("max_index_keys", "32"),
   COLLATION("lc_collate", "C");
 
   /** Those whose values a client is told, at start-up and after each change. */

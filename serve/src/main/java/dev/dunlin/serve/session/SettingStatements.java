@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -76,6 +77,13 @@ record SettingStatements(Session session) {
     };
   }
 
+  Map<String, String> all() {
+    Map<String, String> all = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    Stream.concat(OWN_NAMES.stream(), Stream.of(Setting.values()).map(Setting::label))
+        .forEach(name -> all.put(name, value(name)));
+    return all;
+  }
+
   static List<Field> fields(Statement.Show show) {
     return show
         .name()
@@ -91,10 +99,7 @@ record SettingStatements(Session session) {
     show.name()
         .ifPresentOrElse(
             name -> rows.add(1, value(name)),
-            () ->
-                Stream.concat(OWN_NAMES.stream(), Stream.of(Setting.values()).map(Setting::label))
-                    .sorted(String.CASE_INSENSITIVE_ORDER)
-                    .forEach(name -> rows.add(1, name, value(name))));
+            () -> all().forEach((name, value) -> rows.add(1, name, value)));
     return new Result(Rows.of(rows.build()), "SHOW", false);
   }
 }

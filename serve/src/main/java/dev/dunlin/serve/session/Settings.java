@@ -23,6 +23,9 @@ final class Settings {
   private String zoneName = Setting.TIME_ZONE.initial();
   private ZoneId zone = ZoneOffset.UTC;
 
+  /** The values at a savepoint. */
+  record Saved(Map<Setting, String> values, Map<Setting, String> locals) {}
+
   Settings() {
     for (Setting setting : Setting.values()) {
       defaults.put(setting, setting.initial());
@@ -65,6 +68,16 @@ final class Settings {
   void resetAll() {
     values.putAll(defaults);
     locals.clear();
+  }
+
+  Saved save() {
+    return new Saved(new EnumMap<>(values), new EnumMap<>(locals));
+  }
+
+  void restore(Saved saved) {
+    values.putAll(saved.values());
+    locals.clear();
+    locals.putAll(saved.locals());
   }
 
   void beginTransaction() {

@@ -2,7 +2,10 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.sql.Statement;
+import dev.dunlin.sql.syntax.Limits;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +20,16 @@ final class Transaction {
     FAILED
   }
 
+  private static final int SAVEPOINTS_MAX = 10_000;
+
+  private record Savepoint(
+      String name, long writes, Optional<Boolean> readOnly, Settings.Saved settings) {}
+
   private final Settings settings;
+  private final List<Savepoint> savepoints = new ArrayList<>();
   private State state = State.IDLE;
   private Optional<Boolean> readOnly = Optional.empty();
-  private boolean wrote;
+  private long writes;
   private @Nullable Instant start;
 
   Transaction(Settings settings) {
@@ -91,11 +100,56 @@ final class Transaction {
 
   /** Notes a write that is saved, or may be. */
   void noteWrite() {
-    wrote = true;
+    writes++;
   }
 
   boolean hasWritten() {
-    return wrote;
+    return writes > 0;
+  }
+
+  void save(String name) {
+    requireBlock("SAVEPOINT");
+    Limits.checkSize(savepoints.size() + 1L, SAVEPOINTS_MAX, "the transaction", "savepoints");
+    savepoints.add(new Savepoint(name, writes, readOnly, settings.save()));
+  }
+
+  void release(String name) {
+    savepoints.subList(find(name, "RELEASE SAVEPOINT"), savepoints.size()).clear();
+  }
+
+  void rollBackTo(String name) {
+    int place = find(name, "ROLLBACK TO SAVEPOINT");
+    Savepoint point = savepoints.get(place);
+    if (writes > point.writes()) {
+      throw cannotUndo("The writes since the savepoint stay.");
+    }
+    savepoints.subList(place + 1, savepoints.size()).clear();
+    settings.restore(point.settings());
+    readOnly = point.readOnly();
+    state = State.OPEN;
+  }
+
+  static SqlException cannotUndo(String outcome) {
+    return SqlException.notSupported("rolling back a saved write")
+        .withDetail(
+            "Each statement is saved as it runs. "
+                + outcome
+                + " Correct them with UPDATE or DELETE.");
+  }
+
+  private int find(String name, String command) {
+    requireBlock(command);
+    int place = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+    if (place < 0) {
+      throw new SqlException("3B001", "savepoint \"" + name + "\" does not exist");
+    }
+    return place;
+  }
+
+  void requireBlock(String command) {
+    if (!inBlock()) {
+      throw new SqlException("25P01", command + " can only be used in transaction blocks");
+    }
   }
 
   void fail() {
@@ -107,7 +161,8 @@ final class Transaction {
     settings.endTransaction(committed);
     state = State.IDLE;
     readOnly = Optional.empty();
-    wrote = false;
+    writes = 0;
+    savepoints.clear();
     start = null;
   }
 }

@@ -1,10 +1,13 @@
 package dev.dunlin.serve.system;
 
-import dev.dunlin.core.Type;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprText;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.syntax.Names;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** How PostgreSQL's catalog would describe our relations. */
@@ -14,27 +17,43 @@ final class Describing {
   /** Relations have no owner, but tools show one. */
   static final String OWNER = "dunlin";
 
+  static final int OWNER_OID = 10;
+  static final int CATALOG_SCHEMA_OID = 11;
+  static final int SCHEMA_OID = 2200;
+
+  /**
+   * Each relation takes three OIDs from here on: its own, its key's index's and its key's
+   * constraint's.
+   */
   private static final int FIRST_OID = 16384;
+
+  private static final int OIDS_EACH = 3;
 
   private Describing() {}
 
-  static int oid(Relation relation) {
-    return FIRST_OID + relation.id().number();
+  static long oid(Relation relation) {
+    return FIRST_OID + (long) OIDS_EACH * relation.id().number();
   }
 
-  static String relkind(Relation relation) {
-    return switch (relation.kind()) {
-      case TABLE -> "r";
-      case MATERIALIZED_VIEW -> "m";
-      case VIEW -> "v";
-    };
+  static long indexOid(Relation table) {
+    return oid(table) + 1;
   }
 
-  static String kindName(Relation relation) {
-    return relation.kind().words();
+  static long constraintOid(Relation table) {
+    return oid(table) + 2;
   }
 
-  static String keyName(Relation.Table table) {
+  static Optional<RelationId> id(long oid) {
+    return oid < FIRST_OID || oid > Integer.MAX_VALUE
+        ? Optional.empty()
+        : Optional.of(new RelationId((int) (oid - FIRST_OID) / OIDS_EACH));
+  }
+
+  static boolean hasPrimaryKey(Relation relation) {
+    return relation.kind() == Relation.Kind.TABLE && relation.key().isPresent();
+  }
+
+  static String keyName(Relation table) {
     return table.name() + "_pkey";
   }
 
@@ -44,12 +63,27 @@ final class Describing {
         .toList();
   }
 
-  static String typeName(Type type) {
-    if (type.precision() == Type.ANY) {
-      return type.sqlName();
-    }
-    String scale = type.kind() == Type.Kind.NUMERIC ? "," + type.scale() : "";
-    return type.sqlName() + "(" + type.precision() + scale + ")";
+  static String keyList(Relation table) {
+    return keyColumns(table).stream()
+        .map(Names::quoteIfNeeded)
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  static String indexDefinition(Relation table) {
+    return "CREATE UNIQUE INDEX %s ON %s.%s USING hash %s"
+        .formatted(
+            Names.quoteIfNeeded(keyName(table)),
+            SCHEMA,
+            Names.quoteIfNeeded(table.name()),
+            keyList(table));
+  }
+
+  static @Nullable String definition(Relation relation) {
+    return switch (relation) {
+      case Relation.Table _ -> null;
+      case Relation.View view -> " " + view.sql() + ";";
+      case Relation.PlainView view -> " " + view.sql() + ";";
+    };
   }
 
   static @Nullable String defaultText(Relation relation, int column) {

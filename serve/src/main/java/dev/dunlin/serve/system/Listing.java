@@ -1,7 +1,5 @@
 package dev.dunlin.serve.system;
 
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.sql.BindContext;
@@ -10,7 +8,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the constant rows of a system table or of an answer to a tool. */
+/** Builds the constant rows of a system table . */
 final class Listing {
   private final List<Field> fields;
   private final List<List<@Nullable Object>> rows = new ArrayList<>();
@@ -24,7 +22,7 @@ final class Listing {
   }
 
   /** Reads {@code "name, count:INTEGER"}. A column is TEXT unless it names another kind. */
-  static List<Field> fields(String columns) {
+  private static List<Field> fields(String columns) {
     return Pattern.compile(",\\s*")
         .splitAsStream(columns)
         .map(column -> column.split(":", 2))
@@ -53,11 +51,5 @@ final class Listing {
 
   BindContext.VirtualRelation toRelation() {
     return new BindContext.VirtualRelation(fields, rows);
-  }
-
-  Batch toBatch() {
-    BatchBuilder batch = new BatchBuilder(Field.types(fields), rows.size());
-    rows.forEach(row -> batch.add(1, row.toArray()));
-    return batch.build();
   }
 }

@@ -1,12 +1,8 @@
 package dev.dunlin.serve.system;
 
-import static dev.dunlin.serve.system.Describing.OWNER;
-import static dev.dunlin.serve.system.Describing.SCHEMA;
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.core.Field;
 import dev.dunlin.core.NodeId;
-import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
@@ -15,7 +11,6 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
-import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.BindContext;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +19,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of the schemas {@code dunlin}, {@code information_schema} and {@code pg_catalog}. */
-public record SystemTables(Supplier<Catalog> catalog, NodeStatus status, Login login) {
+/** The tables of the schema {@code dunlin}. */
+public record SystemTables(Supplier<Catalog> catalog, NodeStatus status) {
   public Optional<BindContext.VirtualRelation> find(String schema, String name) {
     Listing listing =
         switch (schema + "." + name) {
@@ -33,11 +28,6 @@ public record SystemTables(Supplier<Catalog> catalog, NodeStatus status, Login l
           case "dunlin.shards" -> shards();
           case "dunlin.queries" -> queries();
           case "dunlin.query_versions" -> queryVersions();
-          case "information_schema.schemata" -> schemata();
-          case "information_schema.tables" -> tables();
-          case "information_schema.columns" -> columns();
-          case "pg_catalog.pg_tables" -> pgTables();
-          case "pg_catalog.pg_matviews" -> pgViews();
           default -> null;
         };
     return Optional.ofNullable(listing).map(Listing::toRelation);
@@ -134,98 +124,5 @@ public record SystemTables(Supplier<Catalog> catalog, NodeStatus status, Login l
       }
     }
     return rows;
-  }
-
-  private Listing schemata() {
-    Listing rows = new Listing("catalog_name, schema_name, schema_owner");
-    rows.add(login.database(), SCHEMA, OWNER);
-    return rows;
-  }
-
-  /** PostgreSQL leaves materialized views out, but they are what a dashboard comes here for. */
-  private Listing tables() {
-    Listing rows =
-        new Listing("table_catalog, table_schema, table_name, table_type, is_insertable_into");
-    for (Relation relation : catalog.get().relations()) {
-      boolean table = relation instanceof Relation.Table;
-      rows.add(
-          login.database(), SCHEMA, relation.name(), table ? "BASE TABLE" : "VIEW", yesOrNo(table));
-    }
-    return rows;
-  }
-
-  private Listing columns() {
-    Listing rows =
-        new Listing(
-            "table_catalog, table_schema, table_name, column_name, ordinal_position:INTEGER,"
-                + " column_default, is_nullable, data_type, character_maximum_length:INTEGER,"
-                + " numeric_precision:INTEGER, numeric_scale:INTEGER, udt_name");
-    for (Relation relation : catalog.get().relations()) {
-      for (int c = 0; c < relation.fields().size(); c++) {
-        Field field = relation.fields().get(c);
-        Type type = field.type();
-        rows.add(
-            login.database(),
-            SCHEMA,
-            relation.name(),
-            field.name(),
-            c + 1,
-            Describing.defaultText(relation, c),
-            yesOrNo(field.nullable()),
-            type.sqlName(),
-            type.kind() == Type.Kind.VARCHAR ? unlessAny(type.precision()) : null,
-            precision(type),
-            scale(type),
-            PgType.of(type).catalogName());
-      }
-    }
-    return rows;
-  }
-
-  private Listing pgTables() {
-    Listing rows = new Listing("schemaname, tablename, tableowner");
-    for (Relation relation : catalog.get().relations()) {
-      if (relation instanceof Relation.Table) {
-        rows.add(SCHEMA, relation.name(), OWNER);
-      }
-    }
-    return rows;
-  }
-
-  private Listing pgViews() {
-    Listing rows = new Listing("schemaname, matviewname, matviewowner, definition");
-    for (Relation relation : catalog.get().relations()) {
-      if (relation instanceof Relation.View view) {
-        rows.add(SCHEMA, view.name(), OWNER, view.sql());
-      }
-    }
-    return rows;
-  }
-
-  /** In bits, but for NUMERIC. */
-  private static @Nullable Integer precision(Type type) {
-    return switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT -> Byte.SIZE * PgType.of(type).length();
-      case REAL -> Float.PRECISION;
-      case DOUBLE -> Double.PRECISION;
-      case NUMERIC -> unlessAny(type.precision());
-      default -> null;
-    };
-  }
-
-  private static @Nullable Integer scale(Type type) {
-    return switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT -> 0;
-      case NUMERIC -> type.precision() == Type.ANY ? null : type.scale();
-      default -> null;
-    };
-  }
-
-  private static @Nullable Integer unlessAny(int number) {
-    return number == Type.ANY ? null : number;
-  }
-
-  private static String yesOrNo(boolean flag) {
-    return flag ? "YES" : "NO";
   }
 }

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes messages to a client. They gather here until a flush, and can be taken back till then. */
 public final class Backend {
@@ -80,9 +81,9 @@ public final class Backend {
     begin('C').putString(tag).end();
   }
 
-  public void parameterDescription(List<Type> types) {
-    begin('t').putShort(types.size());
-    types.forEach(type -> putInt(PgType.of(type).oid()));
+  public void parameterDescription(List<Integer> oids) {
+    begin('t').putShort(oids.size());
+    oids.forEach(this::putInt);
     end();
   }
 
@@ -93,7 +94,10 @@ public final class Backend {
       PgType type = PgType.of(field.type());
       // With no table and column numbers, drivers ask the catalog nothing more.
       putString(field.name()).putInt(0).putShort(0);
-      putInt(type.oid()).putShort(type.length()).putInt(PgType.modifier(field.type()));
+      Type element = formats.arrays().get(c);
+      putInt(element == null ? type.oid() : PgType.of(element).arrayOid())
+          .putShort(type.length())
+          .putInt(PgType.modifier(field.type()));
       putShort(formats.isBinary(c) ? 1 : 0);
     }
     end();
@@ -175,11 +179,17 @@ public final class Backend {
       Type cellType = fields.get(c).type();
       byte[] value =
           formats.isBinary(c)
-              ? BinaryFormat.format(cellType, cell)
+              ? binary(cellType, formats.arrays().get(c), cell)
               : TextFormat.format(cellType, cell, zone).getBytes(StandardCharsets.UTF_8);
       putInt(value.length).putBytes(value);
     }
     return this;
+  }
+
+  private static byte[] binary(Type type, @Nullable Type element, Object cell) {
+    return element == null
+        ? BinaryFormat.format(type, cell)
+        : WireValues.binaryArray(element, (String) cell);
   }
 
   private void copyResponse(char type, boolean binary, int width) {

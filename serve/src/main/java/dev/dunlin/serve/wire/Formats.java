@@ -2,13 +2,23 @@ package dev.dunlin.serve.wire;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.sql.Statement;
+import dev.dunlin.sql.inspect.Sort;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Which of a row's values are in binary, not text. One code stands for all, and none for text. */
-public record Formats(List<Boolean> codes) {
-  public static final Formats TEXT = new Formats(List.of());
-  public static final Formats BINARY = new Formats(List.of(true));
+/**
+ * How a row's values are written.
+ *
+ * @param codes which are in binary, not text. One code stands for all, and none for text
+ * @param arrays the element type of each column that is an array, by its place
+ */
+public record Formats(List<Boolean> codes, Map<Integer, Type> arrays) {
+  public static final Formats TEXT = new Formats(List.of(), Map.of());
+  public static final Formats BINARY = new Formats(List.of(true), Map.of());
 
   public static Formats read(Message message) {
     List<Boolean> codes = new ArrayList<>();
@@ -19,7 +29,21 @@ public record Formats(List<Boolean> codes) {
       }
       codes.add(code == 1);
     }
-    return new Formats(codes);
+    return new Formats(codes, Map.of());
+  }
+
+  /** These formats for a statement's rows. Only a query of the catalog gives arrays. */
+  public Formats of(Statement statement) {
+    Map<Integer, Type> elements = new HashMap<>();
+    if (statement instanceof Statement.Inspect inspect) {
+      for (int c = 0; c < inspect.columns().size(); c++) {
+        Sort sort = inspect.columns().get(c).sort();
+        if (sort.isArray()) {
+          elements.put(c, sort.type());
+        }
+      }
+    }
+    return new Formats(codes, elements);
   }
 
   public boolean isBinary(int place) {

@@ -2,65 +2,79 @@ package dev.dunlin.serve.wire;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Types;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 
 /** How PostgreSQL's catalog knows each of our types. */
 public enum PgType {
-  BOOL(16, Type.Kind.BOOLEAN, 1),
-  INT2(21, Type.Kind.SMALLINT, 2),
-  INT4(23, Type.Kind.INTEGER, 4),
-  INT8(20, Type.Kind.BIGINT, 8),
-  NUMERIC(1700, Type.Kind.NUMERIC, -1),
-  FLOAT4(700, Type.Kind.REAL, 4),
-  FLOAT8(701, Type.Kind.DOUBLE, 8),
-  TEXT(25, Type.Kind.TEXT, -1),
-  VARCHAR(1043, Type.Kind.VARCHAR, -1),
-  UUID(2950, Type.Kind.UUID, 16),
-  DATE(1082, Type.Kind.DATE, 4),
-  TIMESTAMP(1114, Type.Kind.TIMESTAMP, 8),
-  TIMESTAMPTZ(1184, Type.Kind.TIMESTAMPTZ, 8),
-  INTERVAL(1186, Type.Kind.INTERVAL, 16),
-  JSONB(3802, Type.Kind.JSONB, -1);
+  BOOL(16, 1000, Type.Kind.BOOLEAN, 1),
+  INT2(21, 1005, Type.Kind.SMALLINT, 2),
+  INT4(23, 1007, Type.Kind.INTEGER, 4),
+  INT8(20, 1016, Type.Kind.BIGINT, 8),
+  NUMERIC(1700, 1231, Type.Kind.NUMERIC, -1),
+  FLOAT4(700, 1021, Type.Kind.REAL, 4),
+  FLOAT8(701, 1022, Type.Kind.DOUBLE, 8),
+  TEXT(25, 1009, Type.Kind.TEXT, -1),
+  VARCHAR(1043, 1015, Type.Kind.VARCHAR, -1),
+  UUID(2950, 2951, Type.Kind.UUID, 16),
+  DATE(1082, 1182, Type.Kind.DATE, 4),
+  TIMESTAMP(1114, 1115, Type.Kind.TIMESTAMP, 8),
+  TIMESTAMPTZ(1184, 1185, Type.Kind.TIMESTAMPTZ, 8),
+  INTERVAL(1186, 1187, Type.Kind.INTERVAL, 16),
+  JSONB(3802, 3807, Type.Kind.JSONB, -1),
+  /** The catalog's type for names. We hold it as text. */
+  NAME(19, 1003, Type.Kind.TEXT, 64);
 
   private static final int UNSPECIFIED_OID = 0;
-  private static final int NAME_OID = 19;
+  static final int JSON_OID = 114;
+  private static final int BPCHAR_OID = 1042;
   private static final int UNKNOWN_OID = 705;
   private static final int MODIFIER_OFFSET = 4;
 
   private final int oid;
+  private final int arrayOid;
   private final Type.Kind kind;
   private final int length;
 
-  PgType(int oid, Type.Kind kind, int length) {
+  PgType(int oid, int arrayOid, Type.Kind kind, int length) {
     this.oid = oid;
+    this.arrayOid = arrayOid;
     this.kind = kind;
     this.length = length;
   }
 
   /** A value that never got a type is text. */
   public static PgType of(Type type) {
-    return Arrays.stream(values()).filter(it -> it.kind == type.kind()).findAny().orElse(TEXT);
+    return Arrays.stream(values()).filter(it -> it.kind == type.kind()).findFirst().orElse(TEXT);
   }
 
   public static Optional<PgType> find(int oid) {
     return Arrays.stream(values()).filter(it -> it.oid == oid).findAny();
   }
 
-  /** The type that a client declared for a parameter, which is UNKNOWN if it left that to us. */
+  /** The type of the elements, if the OID is that of an array. */
+  public static Optional<PgType> elementOf(int oid) {
+    return Arrays.stream(values()).filter(it -> it.arrayOid == oid).findAny();
+  }
+
+  /**
+   * The type that a client declared for a parameter, which is UNKNOWN if it left that to us. An
+   * array is held as its text.
+   */
   public static Type declared(int oid) {
     return switch (oid) {
       case UNSPECIFIED_OID, UNKNOWN_OID -> Type.UNKNOWN;
-      case NAME_OID -> Type.TEXT;
+      case BPCHAR_OID -> Type.TEXT;
+      case JSON_OID -> Type.JSONB;
       default ->
-          Type.of(
-              find(oid)
-                  .orElseThrow(() ->
-                      SqlException.notSupported("a parameter of the type with OID " + oid)
-                          .withDetail(
-                              "Dunlin has no arrays, and only the types that a table may have."))
-                  .kind);
+          find(oid)
+              .or(() -> elementOf(oid).map(_ -> TEXT))
+              .map(PgType::type)
+              .orElseThrow(() ->
+                  SqlException.notSupported("a parameter of the type with OID " + oid)
+                      .withDetail("Use a type that a table may have, or an array of one."));
     };
   }
 
@@ -73,6 +87,40 @@ public enum PgType {
       case NUMERIC -> ((type.precision() << 16) | type.scale()) + MODIFIER_OFFSET;
       case VARCHAR -> type.precision() + MODIFIER_OFFSET;
       default -> -1;
+    };
+  }
+
+  /** The opposite of {@link #modifier}. */
+  public Type modified(int modifier) {
+    int packed = modifier - MODIFIER_OFFSET;
+    return switch (packed < 0 ? TEXT : this) {
+      case NUMERIC -> Type.numeric(packed >> 16, packed & 0xFFFF);
+      case VARCHAR -> Type.varchar(packed);
+      default -> type();
+    };
+  }
+
+  public Type type() {
+    return Type.of(kind);
+  }
+
+  public int arrayOid() {
+    return arrayOid;
+  }
+
+  public String sqlName() {
+    return this == NAME ? catalogName() : type().sqlName();
+  }
+
+  /** The letter by which {@code pg_type} groups it. */
+  public String category() {
+    return switch (Types.preferred(type())) {
+      case BOOLEAN -> "B";
+      case DOUBLE -> "N";
+      case TEXT -> "S";
+      case TIMESTAMPTZ -> "D";
+      case INTERVAL -> "T";
+      default -> "U";
     };
   }
 

@@ -117,6 +117,7 @@ session
     (AND NO? CHAIN | TO SAVEPOINT? identifier)?                                   # end
   | (FETCH | MOVE) (NEXT | direction=identifier)? (ALL | minus='-'? INTEGER)?
     (FROM | IN)? cursor=identifier                                                # fetch
+  | (SAVEPOINT | RELEASE SAVEPOINT?) identifier                                   # savepoint
   | (CLOSE | DEALLOCATE PREPARE?) (ALL | identifier)                              # release
   | DISCARD (ALL | identifier)                                                    # discard
   ;
@@ -192,7 +193,8 @@ tableLeaf
   : ONLY? name alias? (TABLESAMPLE identifier parenthesized)?   # namedTable
   | LATERAL? QUERY_OPEN query ')' alias?                        # derivedTable
   | '(' table ')' alias?                                        # nestedTable
-  | LATERAL? name parenthesized (WITH IDENTIFIER)? alias?       # unsupportedTableFunction
+  | LATERAL? name '(' (expression (',' expression)*)? ')'
+    (WITH IDENTIFIER)? alias?                                   # tableFunction
   ;
 
 alias : AS? identifier names? ;
@@ -249,6 +251,7 @@ operand
   | identifier '=>' operand                                                    # namedArgument
   | name                                                                       # column
   | QUERY_OPEN query ')'                                                       # scalarQuery
+  | row '.' label                                                              # field
   | row                                                                        # nested
   | operand cast='::' type                                                     # postfixCast
   | operand '[' expression (':' expression)? ']'                               # subscript
@@ -304,7 +307,7 @@ identifier
   | HEADER | HOLD | HOUR | IF | INHERITS | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL
   | MATERIALIZED | MINUTE | MONTH | MOVE | NAMES | NEXT | NO | NOTHING | NULLS | OPERATOR | OVER
   | PARTITION | POSITION | PRECISION | PREPARE | PROGRAM | QUOTE | RANGE | READ | RECURSIVE
-  | REPEATABLE | REPLACE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
+  | RELEASE | REPEATABLE | REPLACE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
   | SERIALIZABLE | SESSION | SET | SETS | SHOW | SNAPSHOT | START | STDIN | STDOUT | SUBSCRIBE
   | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | UNCOMMITTED
   | UNKNOWN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
@@ -362,7 +365,7 @@ PARTITION : 'partition' ;  POSITION : 'position' ;  PRECISION : 'precision' ;  P
 PRIMARY : 'primary' ;  PROGRAM : 'program' ;
 QUOTE : 'quote' ;
 RANGE : 'range' ;  READ : 'read' ;  RECURSIVE : 'recursive' ;  REFERENCES : 'references' ;
-REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
+RELEASE : 'release' ;  REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
 RIGHT : 'right' ;  ROLLBACK : 'rollback' ;  ROW : 'row' ;  ROWS : 'rows' ;
 SAVEPOINT : 'savepoint' ;  SCHEMA : 'schema' ;  SECOND : 'second' ;  SELECT : 'select' ;
 SERIALIZABLE : 'serializable' ;  SESSION : 'session' ;  SESSION_USER : 'session_user' ;

@@ -147,7 +147,7 @@ public final class Binding {
         parts.size() == 1 ? Names.CATALOG_SCHEMA : parts.getFirst(), parts.getLast());
   }
 
-  static SqlException undefined(NameContext name) {
+  public static SqlException undefined(NameContext name) {
     return Errors.at(
         name,
         SqlState.UNDEFINED_TABLE,

@@ -25,7 +25,7 @@ import java.util.Set;
 import org.antlr.v4.runtime.Token;
 
 /** Binds calls of functions, also of those that have a syntax of their own. */
-final class Calls {
+public final class Calls {
   /**
    * Functions whose value depends on more than their arguments, whether or not a session has them.
    */
@@ -95,7 +95,7 @@ final class Calls {
     return Functions.call(function, List.of(arguments));
   }
 
-  static String trimName(TrimContext trim) {
+  public static String trimName(TrimContext trim) {
     if (trim.LEADING() != null) {
       return "ltrim";
     }

@@ -17,6 +17,7 @@ import dev.dunlin.sql.grammar.SqlParser.CollateContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.ExistsContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
+import dev.dunlin.sql.grammar.SqlParser.FieldContext;
 import dev.dunlin.sql.grammar.SqlParser.IntervalInUnitsContext;
 import dev.dunlin.sql.grammar.SqlParser.KeywordValueContext;
 import dev.dunlin.sql.grammar.SqlParser.NestedContext;
@@ -212,6 +213,7 @@ public final class ExpressionBinder {
         }
         yield bind(collate.operand());
       }
+      case FieldContext _ -> throw Errors.unsupported(node, "a field of a row");
       case ArrayContext _, SubscriptContext _ -> throw Errors.unsupported(node, "an array");
       default -> new Calls(this).bind(node);
     };
@@ -231,7 +233,7 @@ public final class ExpressionBinder {
     return operator(node.operator);
   }
 
-  static String operator(Token token) {
+  public static String operator(Token token) {
     return token.getText().equals("!=") ? Ops.NOT_EQUAL : token.getText();
   }
 

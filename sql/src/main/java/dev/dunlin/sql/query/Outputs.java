@@ -5,6 +5,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.sql.grammar.SqlParser.ArrayContext;
 import dev.dunlin.sql.grammar.SqlParser.AtTimeZoneContext;
 import dev.dunlin.sql.grammar.SqlParser.BodyContext;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
@@ -100,7 +101,7 @@ public final class Outputs {
     return columns;
   }
 
-  private static String label(ItemContext item) {
+  public static String label(ItemContext item) {
     if (item.label() != null || item.identifier() != null) {
       return Names.of(item.getStop());
     }
@@ -115,6 +116,7 @@ public final class Outputs {
       case TypedLiteralContext literal -> TypeNames.internalName(literal.scalarType());
       case IntervalInUnitsContext _ -> "interval";
       case CaseContext _ -> "case";
+      case ArrayContext _ -> "array";
       case null, default -> NO_LABEL;
     };
   }
@@ -148,7 +150,8 @@ public final class Outputs {
       body = operation.body(0);
     }
     return switch (body) {
-      case SelectContext select when select.items().item(0).expression() != null ->
+      case SelectContext select
+          when select.items() != null && select.items().item(0).expression() != null ->
           label(select.items().item(0));
       case NestedQueryContext nested ->
           firstLabel(QueryBinder.inside(nested.subquery()).ordered().body());

@@ -44,7 +44,7 @@ public final class Parameters {
     return unknown;
   }
 
-  Expr get(Token token) {
+  public Expr get(Token token) {
     int number = Tokens.parameterNumber(token);
     if (number > values.size()) {
       throw Errors.at(token, Errors.UNDEFINED_PARAMETER, "there is no parameter $" + number);

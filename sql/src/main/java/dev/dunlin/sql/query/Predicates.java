@@ -1,9 +1,9 @@
 package dev.dunlin.sql.query;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.sql.grammar.SqlParser.ArrayContext;
 import dev.dunlin.sql.grammar.SqlParser.BetweenContext;
 import dev.dunlin.sql.grammar.SqlParser.ComparisonContext;
 import dev.dunlin.sql.grammar.SqlParser.DistinctFromContext;
@@ -173,9 +173,13 @@ final class Predicates {
     if (query == null) {
       if (operator.equals(node.ALL() == null ? Ops.EQUAL : Ops.NOT_EQUAL)
           && node.row().expression(1) == null
-          && ExpressionBinder.bare(node.row().expression(0)) instanceof ArrayContext array
-          && array.expression(0) != null) {
-        return negated(node.ALL(), anyOf(token, value, array.expression()));
+          && value.size() == 1) {
+        List<Expr> elements = new ArrayElements(binder).bind(node.row().expression(0));
+        return negated(
+            node.ALL(),
+            elements.isEmpty()
+                ? Ops.FALSE
+                : binder.call(token, Ops.IN, Lists.concat(value, elements)));
       }
       throw Errors.unsupported(node.row(), "an array");
     }

@@ -24,7 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ORDER BY, and the references to a query's own columns that it shares with GROUP BY. */
-final class Sorting {
+public final class Sorting {
   private Sorting() {}
 
   /** The keys that can tell rows apart, which constants cannot. */
@@ -71,7 +71,7 @@ final class Sorting {
   }
 
   /** The name that an expression is, if it is one with no table. */
-  static Optional<String> bareName(ExpressionContext node) {
+  public static Optional<String> bareName(ExpressionContext node) {
     return ExpressionBinder.bare(node) instanceof ColumnContext column
             && column.name().label(0) == null
         ? Optional.of(Names.of(column))

@@ -1,5 +1,6 @@
 package dev.dunlin.sql.syntax;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.FunctionNameContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 
@@ -15,6 +17,8 @@ import org.antlr.v4.runtime.Token;
 public final class Names {
   public static final String PUBLIC_SCHEMA = "public";
   public static final String CATALOG_SCHEMA = "pg_catalog";
+
+  public static final List<String> RESERVED = StatementParser.reservedWords();
 
   private Names() {}
 
@@ -102,5 +106,23 @@ public final class Names {
       }
     }
     return new String(letters);
+  }
+
+  /** A name as SQL must have it. */
+  public static String quoteIfNeeded(String name) {
+    return name.matches("[a-z_][a-z0-9_]*") && !RESERVED.contains(name)
+        ? name
+        : Errors.quote(name.replace("\"", "\"\""));
+  }
+
+  /** The parts of a name with dots that is given as text. */
+  public static List<String> split(String text) {
+    List<Token> tokens = Tokens.of(text);
+    if (tokens.size() % 2 != 0) {
+      throw new SqlException("42602", "invalid name syntax");
+    }
+    return IntStream.range(0, tokens.size() / 2)
+        .mapToObj(part -> of(tokens.get(2 * part)))
+        .toList();
   }
 }

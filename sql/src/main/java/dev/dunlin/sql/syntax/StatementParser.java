@@ -3,6 +3,7 @@ package dev.dunlin.sql.syntax;
 import dev.dunlin.sql.grammar.SqlParser;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import java.util.List;
+import java.util.Locale;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
@@ -34,6 +35,13 @@ public final class StatementParser extends SqlParser {
               ? cause.getOffendingToken()
               : parser.getCurrentToken());
     }
+  }
+
+  /** In lower case. */
+  static List<String> reservedWords() {
+    return _ATN.nextTokens(_ATN.ruleToStartState[RULE_reserved]).toList().stream()
+        .map(type -> VOCABULARY.getSymbolicName(type).toLowerCase(Locale.ROOT))
+        .toList();
   }
 
   @Override

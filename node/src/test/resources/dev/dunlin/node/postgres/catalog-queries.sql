@@ -1,0 +1,16 @@
+SELECT c.relname, NULL::pg_catalog.text FROM pg_catalog.pg_class c WHERE c.relkind IN ('r', 'v', 'm') AND (c.relname) LIKE 'c%' AND pg_catalog.pg_table_is_visible(c.oid) AND c.relnamespace <> (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'pg_catalog') UNION ALL SELECT NULL::pg_catalog.text, n.nspname FROM pg_catalog.pg_namespace n WHERE n.nspname LIKE 'pu%' ORDER BY 1 LIMIT 1000
+SELECT relkind, count(*), min(relname), string_agg(relname, '+' ORDER BY relname DESC) FROM pg_class WHERE relnamespace = 'public'::regnamespace GROUP BY 1 HAVING count(*) > 0 ORDER BY 1
+SELECT attname, format_type(atttypid, atttypmod), atttypid::regtype, attnotnull, col_description(attrelid, attnum) FROM pg_attribute WHERE attrelid = 'public.cards'::regclass AND attnum > 0 ORDER BY attnum
+SELECT i.indrelid::regclass::text, array_agg(a.attname ORDER BY k.place) FROM pg_index i, unnest(i.indkey) WITH ORDINALITY k (attnum, place) JOIN pg_attribute a USING (attnum) WHERE a.attrelid = i.indrelid AND i.indrelid = 'pairs'::regclass GROUP BY 1
+SELECT conname, pg_get_constraintdef(oid), conkey, conkey[1], cardinality(conkey), 2 = ANY (conkey) FROM pg_constraint WHERE connamespace = 2200 ORDER BY 1
+WITH mine (id, name) AS (SELECT oid, relname FROM pg_class WHERE relnamespace = 2200 AND relkind <> 'i') SELECT name, ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum DESC), EXISTS (SELECT 1 FROM pg_index WHERE indrelid = id) FROM mine ORDER BY name
+SELECT DISTINCT ON (relkind) relkind, relname, row_number() OVER (PARTITION BY relkind ORDER BY relname) FROM pg_class WHERE relnamespace = 2200 ORDER BY relkind, relname DESC
+SELECT c.relname, x.conname FROM pg_class c LEFT JOIN (pg_constraint x JOIN pg_namespace n ON n.oid = x.connamespace) ON x.conrelid = c.oid WHERE c.relnamespace = 2200 AND c.relkind NOT IN ('i') ORDER BY 2 NULLS FIRST, 1 OFFSET 1
+SELECT relname FROM pg_class WHERE relnamespace = 2200 EXCEPT SELECT tablename FROM pg_tables EXCEPT SELECT indexname FROM pg_indexes ORDER BY 1
+SELECT count(*), bool_or(tgisinternal), max(pg_get_triggerdef(oid)) FROM pg_trigger WHERE tgrelid = to_regclass('cards')
+SELECT to_regclass('absent'), to_regtype('int4'), current_schemas(true), quote_ident('order'), quote_ident('Owner'), quote_ident('fee')
+SELECT typname, oid, typarray, typlen, typcategory FROM pg_type WHERE typname IN ('int4', 'jsonb', 'timestamptz', '_text') ORDER BY 1
+SELECT CASE relkind WHEN 'r' THEN upper(relname) || '!' END, relnatts * 2 BETWEEN 3 AND 4, NULL::int IS DISTINCT FROM relnatts, relnatts NOT IN (1, NULL) FROM pg_class WHERE relname ~ '^(cards|fees|cheap)$' ORDER BY relname
+SELECT table_name, column_name, is_nullable, data_type, udt_name, character_maximum_length, numeric_precision, numeric_scale, datetime_precision, column_default FROM information_schema.columns WHERE table_schema = 'public' AND table_name <> 'fees' ORDER BY 1, ordinal_position
+SELECT k.table_name, k.column_name FROM information_schema.table_constraints t JOIN information_schema.key_column_usage k USING (constraint_name) WHERE t.constraint_type = 'PRIMARY KEY' AND t.table_schema = ANY (current_schemas(false)) ORDER BY 1, k.ordinal_position
+SELECT viewname FROM pg_views WHERE schemaname = current_schema() UNION SELECT matviewname FROM pg_matviews ORDER BY 1

@@ -1,0 +1,107 @@
+package dev.dunlin.serve.system;
+
+import static dev.dunlin.sql.inspect.SystemCatalog.Routine.strict;
+
+import dev.dunlin.expr.value.Types;
+import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.sql.inspect.Cells;
+import dev.dunlin.sql.inspect.Sort;
+import dev.dunlin.sql.inspect.SystemCatalog.Routine;
+import dev.dunlin.sql.syntax.Names;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The functions with which tools read {@code pg_catalog}. */
+record PgFunctions(PostgresCatalog of) {
+  Optional<Routine> find(String name) {
+    // There is one schema to search, and there are no privileges.
+    if (name.matches("pg_\\w+_is_visible|has_\\w+_privilege|pg_has_role")) {
+      return Optional.of(strict(Sort.BOOLEAN, _ -> true));
+    }
+    // Nothing has a comment or a sequence, and no node knows the size of a whole relation.
+    if (name.matches(
+        "\\w+_description|pg_get_serial_sequence|pg_tablespace_location|pg_size_pretty")) {
+      return Optional.of(strict(Sort.TEXT, _ -> null));
+    }
+    if (name.matches("pg_(table|relation|total_relation|indexes|database|tablespace)_size")) {
+      return Optional.of(strict(Sort.BIGINT, _ -> null));
+    }
+    if (name.startsWith("to_reg")) {
+      return new References(of)
+          .finder(name.substring("to_".length()))
+          .map(find -> unary(Sort.REFERENCE, given -> find.apply(given).orElse(null)));
+    }
+    return Optional.ofNullable(
+        switch (name) {
+          case "format_type" -> new Routine(Sort.TEXT, PgFunctions::formatType);
+          case "pg_get_expr" -> unary(Sort.TEXT, Cells::text);
+          case "pg_get_userbyid" -> unary(Sort.TEXT, _ -> Describing.OWNER);
+          case "pg_encoding_to_char" -> unary(Sort.TEXT, _ -> "UTF8");
+          case "pg_get_viewdef" ->
+              unary(
+                  Sort.TEXT,
+                  view ->
+                      of.owner(new References(of).cast("regclass").orElseThrow().apply(view))
+                          .map(Describing::definition)
+                          .orElse(null));
+          case "pg_get_constraintdef" ->
+              unary(
+                  Sort.TEXT,
+                  oid ->
+                      of.owner(oid)
+                          .map(table -> "PRIMARY KEY " + Describing.keyList(table))
+                          .orElse(null));
+          case "pg_get_indexdef" -> strict(Sort.TEXT, this::indexDefinition);
+          case "pg_relation_is_publishable" -> unary(Sort.BOOLEAN, _ -> false);
+          case "current_schemas" ->
+              unary(
+                  Sort.TEXT.array(),
+                  all ->
+                      all.equals(true)
+                          ? List.of(Names.CATALOG_SCHEMA, Describing.SCHEMA)
+                          : List.of(Describing.SCHEMA));
+          case "current_setting" ->
+              unary(Sort.TEXT, setting -> of.settings().get(Cells.text(setting)));
+          case "quote_ident" -> unary(Sort.TEXT, text -> Names.quoteIfNeeded(Cells.text(text)));
+          default -> null;
+        });
+  }
+
+  /** A function of its first argument. Any others only say how to lay the text out. */
+  private static Routine unary(Sort result, Function<Object, @Nullable Object> body) {
+    return strict(
+        result, arguments -> arguments.isEmpty() ? null : body.apply(arguments.getFirst()));
+  }
+
+  private static @Nullable String formatType(List<@Nullable Object> arguments) {
+    Object oid = arguments.size() == 2 ? arguments.getFirst() : null;
+    if (oid == null) {
+      return null;
+    }
+    int modifier = (int) Cells.number(Objects.requireNonNullElse(arguments.getLast(), -1L));
+    return PgType.find((int) Cells.number(oid))
+        .map(type -> Types.fullName(type.modified(modifier)))
+        .or(() -> PgType.elementOf((int) Cells.number(oid)).map(type -> type.sqlName() + "[]"))
+        .orElse("-");
+  }
+
+  /** With a column's number, just that column. */
+  private @Nullable String indexDefinition(List<Object> arguments) {
+    long column = arguments.size() > 1 ? Cells.number(arguments.get(1)) : 0;
+    return arguments.stream()
+        .findFirst()
+        .flatMap(of::owner)
+        .map(table ->
+            column <= 0
+                ? Describing.indexDefinition(table)
+                : Describing.keyColumns(table).stream()
+                    .skip(column - 1)
+                    .findFirst()
+                    .map(Names::quoteIfNeeded)
+                    .orElse(""))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,228 @@
+package dev.dunlin.serve.system;
+
+import static dev.dunlin.serve.system.Describing.CATALOG_SCHEMA_OID;
+import static dev.dunlin.serve.system.Describing.OWNER;
+import static dev.dunlin.serve.system.Describing.OWNER_OID;
+import static dev.dunlin.serve.system.Describing.SCHEMA;
+import static dev.dunlin.serve.system.Describing.SCHEMA_OID;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.sql.syntax.Names;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+
+/** The rows of {@code pg_catalog}. Its other relations list things that we have none of. */
+record PgTables(PostgresCatalog of, CatalogRows rows) {
+  private static final int HASH_METHOD_OID = 405;
+  private static final int DATABASE_OID = 5;
+  private static final int TABLESPACE_OID = 1663;
+  private static final int UTF8_ENCODING = 6;
+
+  void fill(String name) {
+    switch (name) {
+      case "pg_namespace" ->
+          References.SCHEMAS.forEach(schema ->
+              rows.add()
+                  .set("oid", schema.oid())
+                  .set("nspname", schema.name())
+                  .set("nspowner", OWNER_OID));
+      case "pg_class" -> classes();
+      case "pg_attribute" -> attributes();
+      case "pg_attrdef" -> of.relations(Relation.Kind.TABLE).forEach(this::defaults);
+      case "pg_index" -> of.keyed().forEach(this::index);
+      case "pg_constraint" -> of.keyed().forEach(this::constraint);
+      case "pg_type" -> Arrays.stream(PgType.values()).forEach(this::type);
+      case "pg_am" ->
+          rows.add().set("oid", HASH_METHOD_OID).set("amname", "hash").set("amtype", "i");
+      case "pg_database" ->
+          rows.add()
+              .set("oid", DATABASE_OID)
+              .set("datname", of.login().database())
+              .set("datdba", OWNER_OID)
+              .set("encoding", UTF8_ENCODING)
+              .set("datlocprovider", "c")
+              .set("datcollate", "C")
+              .set("datctype", "C")
+              .set("datconnlimit", -1)
+              .set("dattablespace", TABLESPACE_OID)
+              .flag("datallowconn");
+      case "pg_tablespace" ->
+          rows.add()
+              .set("oid", TABLESPACE_OID)
+              .set("spcname", "pg_default")
+              .set("spcowner", OWNER_OID);
+      case "pg_get_keywords" ->
+          Names.RESERVED.forEach(word -> rows.add().set("word", word).set("catcode", "R"));
+      case "pg_roles" ->
+          rows.add()
+              .set("oid", OWNER_OID)
+              .set("rolname", OWNER)
+              .set("rolconnlimit", -1)
+              .flag("rolcanlogin", "rolinherit");
+      case "pg_user" -> rows.add().set("usesysid", OWNER_OID).set("usename", OWNER);
+      case "pg_settings" ->
+          of.settings()
+              .forEach((setting, value) ->
+                  rows.add().set("name", setting).set("setting", value).set("context", "user"));
+      case "pg_timezone_names" ->
+          ZoneId.getAvailableZoneIds().stream()
+              .sorted()
+              .forEach(zone -> rows.add().set("name", zone));
+      case "pg_tables" ->
+          of.relations(Relation.Kind.TABLE)
+              .forEach(table ->
+                  listed("table", table).set("hasindexes", Describing.hasPrimaryKey(table)));
+      case "pg_views" ->
+          of.relations(Relation.Kind.VIEW)
+              .forEach(view -> listed("view", view).set("definition", Describing.definition(view)));
+      case "pg_matviews" ->
+          of.relations(Relation.Kind.MATERIALIZED_VIEW)
+              .forEach(view ->
+                  listed("matview", view)
+                      .set("definition", Describing.definition(view))
+                      .flag("ispopulated"));
+      case "pg_indexes" ->
+          of.keyed()
+              .forEach(table ->
+                  rows.add()
+                      .set("schemaname", SCHEMA)
+                      .set("tablename", table.name())
+                      .set("indexname", Describing.keyName(table))
+                      .set("indexdef", Describing.indexDefinition(table)));
+      default -> {}
+    }
+  }
+
+  private CatalogRows listed(String kind, Relation relation) {
+    return rows.add()
+        .set("schemaname", SCHEMA)
+        .set(kind + "name", relation.name())
+        .set(kind + "owner", OWNER);
+  }
+
+  private void classes() {
+    for (Relation relation : of.catalog().relations()) {
+      String kind =
+          switch (relation.kind()) {
+            case TABLE -> "r";
+            case MATERIALIZED_VIEW -> "m";
+            case VIEW -> "v";
+          };
+      addClass(Describing.oid(relation), relation.name(), kind, relation.fields().size())
+          .set("relhasindex", Describing.hasPrimaryKey(relation));
+    }
+    for (Relation table : of.keyed()) {
+      addClass(Describing.indexOid(table), Describing.keyName(table), "i", keyNumbers(table).size())
+          .set("relam", HASH_METHOD_OID);
+    }
+  }
+
+  /** A count of -1 rows means that it is not known. */
+  private CatalogRows addClass(long oid, String name, String kind, int width) {
+    return rows.add()
+        .set("oid", oid)
+        .set("relname", name)
+        .set("relnamespace", SCHEMA_OID)
+        .set("relowner", OWNER_OID)
+        .set("relkind", kind)
+        .set("relnatts", width)
+        .set("relpersistence", "p")
+        .set("relreplident", "d")
+        .set("reltuples", "-1")
+        .flag("relispopulated");
+  }
+
+  private void attributes() {
+    for (Relation relation : of.catalog().relations()) {
+      for (int c = 0; c < relation.fields().size(); c++) {
+        Field field = relation.fields().get(c);
+        attribute(Describing.oid(relation), c, field)
+            .set("attnotnull", !field.nullable())
+            .set("atthasdef", Describing.defaultText(relation, c) != null);
+      }
+    }
+    for (Relation table : of.keyed()) {
+      List<Integer> key = table.key().orElseThrow();
+      for (int c = 0; c < key.size(); c++) {
+        attribute(Describing.indexOid(table), c, table.fields().get(key.get(c)));
+      }
+    }
+  }
+
+  private CatalogRows attribute(long relation, int place, Field field) {
+    PgType type = PgType.of(field.type());
+    return rows.add()
+        .set("attrelid", relation)
+        .set("attname", field.name())
+        .set("attnum", place + 1)
+        .set("atttypid", type.oid())
+        .set("attlen", type.length())
+        .set("atttypmod", PgType.modifier(field.type()))
+        .set("attstorage", "p")
+        .set("attstattarget", -1)
+        .flag("attislocal");
+  }
+
+  private void defaults(Relation table) {
+    for (int c = 0; c < table.fields().size(); c++) {
+      String text = Describing.defaultText(table, c);
+      if (text != null) {
+        rows.add().set("adrelid", Describing.oid(table)).set("adnum", c + 1).set("adbin", text);
+      }
+    }
+  }
+
+  private void index(Relation table) {
+    List<Long> key = keyNumbers(table);
+    rows.add()
+        .set("indexrelid", Describing.indexOid(table))
+        .set("indrelid", Describing.oid(table))
+        .set("indnatts", key.size())
+        .set("indnkeyatts", key.size())
+        .set("indkey", key)
+        .flag(
+            "indisunique", "indisprimary", "indimmediate", "indisvalid", "indisready", "indislive");
+  }
+
+  private void constraint(Relation table) {
+    rows.add()
+        .set("oid", Describing.constraintOid(table))
+        .set("conname", Describing.keyName(table))
+        .set("connamespace", SCHEMA_OID)
+        .set("contype", "p")
+        .set("conrelid", Describing.oid(table))
+        .set("conindid", Describing.indexOid(table))
+        .set("conkey", keyNumbers(table))
+        .flag("convalidated", "conislocal");
+  }
+
+  private void type(PgType type) {
+    addType(type.oid(), type.catalogName(), type.length(), type.category())
+        .set("typarray", type.arrayOid())
+        .set("typinput", type.catalogName() + "in");
+    addType(type.arrayOid(), "_" + type.catalogName(), -1, "A")
+        .set("typelem", type.oid())
+        .set("typinput", "array_in");
+  }
+
+  private CatalogRows addType(int oid, String name, int length, String category) {
+    return rows.add()
+        .set("oid", oid)
+        .set("typname", name)
+        .set("typnamespace", CATALOG_SCHEMA_OID)
+        .set("typowner", OWNER_OID)
+        .set("typlen", length)
+        .set("typtype", "b")
+        .set("typcategory", category)
+        .set("typdelim", ",")
+        .set("typtypmod", -1)
+        .flag("typisdefined");
+  }
+
+  private static List<Long> keyNumbers(Relation table) {
+    return table.key().orElseThrow().stream().map(column -> column + 1L).toList();
+  }
+}

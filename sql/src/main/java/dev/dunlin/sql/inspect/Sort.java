@@ -1,0 +1,51 @@
+package dev.dunlin.sql.inspect;
+
+import dev.dunlin.core.Type;
+import java.util.List;
+
+/** A type in a catalog query, which may be one that tables cannot have. */
+public record Sort(Type type, Form form) {
+  public static final Sort BOOLEAN = of(Type.BOOLEAN);
+  public static final Sort INTEGER = of(Type.INTEGER);
+  public static final Sort BIGINT = of(Type.BIGINT);
+  public static final Sort TEXT = of(Type.TEXT);
+  public static final Sort REFERENCE = new Sort(Type.TEXT, Form.REFERENCE);
+  static final Sort UNKNOWN = of(Type.UNKNOWN);
+
+  /** For an array, the type is that of its elements. */
+  public enum Form {
+    SCALAR,
+    ARRAY,
+    REFERENCE
+  }
+
+  public static Sort of(Type type) {
+    return new Sort(type, Form.SCALAR);
+  }
+
+  public Sort array() {
+    return new Sort(type.equals(Type.UNKNOWN) ? Type.TEXT : type, Form.ARRAY);
+  }
+
+  public boolean isArray() {
+    return form == Form.ARRAY;
+  }
+
+  /** The type in which a value leaves the query. An array leaves as its text. */
+  public Type outside() {
+    return form == Form.SCALAR && !type.equals(Type.UNKNOWN) ? type : Type.TEXT;
+  }
+
+  Sort element() {
+    return isArray() ? of(type) : TEXT;
+  }
+
+  /** The first that is known, as for the results of a CASE. */
+  static Sort common(List<Value> values) {
+    return values.stream()
+        .map(Value::sort)
+        .filter(sort -> !sort.equals(UNKNOWN))
+        .findFirst()
+        .orElse(TEXT);
+  }
+}

@@ -1,0 +1,2 @@
+/** Interprets the queries that tools send to PostgreSQL's catalog. */
+package dev.dunlin.sql.inspect;

@@ -1,0 +1,74 @@
+package dev.dunlin.sql.query;
+
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.ArrayText;
+import dev.dunlin.expr.Casts;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.sql.grammar.SqlParser.ArrayContext;
+import dev.dunlin.sql.grammar.SqlParser.CastContext;
+import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
+import dev.dunlin.sql.grammar.SqlParser.KeywordValueContext;
+import dev.dunlin.sql.grammar.SqlParser.OperandContext;
+import dev.dunlin.sql.grammar.SqlParser.ParameterContext;
+import dev.dunlin.sql.grammar.SqlParser.PostfixCastContext;
+import dev.dunlin.sql.grammar.SqlParser.QuotedContext;
+import dev.dunlin.sql.grammar.SqlParser.TypeContext;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Limits;
+import dev.dunlin.sql.syntax.TypeNames;
+import java.util.List;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the array in {@code = ANY (...)} as a list of values, since no value of ours is an array.
+ */
+record ArrayElements(ExpressionBinder binder) {
+  private static final Expr NULL = new Expr.Literal(Type.UNKNOWN, null);
+
+  List<Expr> bind(ExpressionContext node) {
+    return bind(ExpressionBinder.bare(node), node);
+  }
+
+  private List<Expr> bind(@Nullable OperandContext array, ParserRuleContext node) {
+    if (array == null) {
+      throw Errors.unsupported(node, "an array");
+    }
+    return binder.binding.nested(() ->
+        switch (array) {
+          case ArrayContext listed when listed.subquery() == null ->
+              listed.expression().stream().map(binder::bind).toList();
+          case CastContext cast when cast.type().array != null ->
+              cast(bind(cast.expression()), cast.type());
+          case PostfixCastContext cast when cast.type().array != null ->
+              cast(bind(cast.operand(), node), cast.type());
+          case QuotedContext _, ParameterContext _, KeywordValueContext _ ->
+              parse(
+                  binder.binding.made(node, () -> Casts.implicit(binder.bind(array), Type.TEXT)),
+                  node);
+          default -> throw Errors.unsupported(node, "an array");
+        });
+  }
+
+  /** NULL, and a parameter that has no value yet, give the same result as a list of one NULL. */
+  private static List<Expr> parse(Expr text, ParserRuleContext node) {
+    if (!(text instanceof Expr.Literal(Type _, String written))) {
+      return List.of(NULL);
+    }
+    Limits.checkSize(
+        written.chars().filter(letter -> letter == ',').count(),
+        Limits.EXPRESSION_SIZE_MAX,
+        "an array",
+        "elements");
+    return Errors.located(node, () -> ArrayText.parse(written)).stream()
+        .<Expr>map(element -> new Expr.Literal(Type.UNKNOWN, element))
+        .toList();
+  }
+
+  private List<Expr> cast(List<Expr> elements, TypeContext node) {
+    Type type = TypeNames.of(node.scalarType());
+    return elements.stream()
+        .map(element -> binder.binding.made(node, () -> Casts.explicit(element, type)))
+        .toList();
+  }
+}
