@@ -62,9 +62,12 @@ final class Producer {
   CompletableFuture<Saved> write(RelationInfo table, Batch rows, int times) {
     checkIsTable(table);
     CellCheck.checkWrite(table.fields(), rows);
+    if (rows.hasDeletes()) {
+      requireKey(table);
+    }
     checkNotNull(table, rows);
     Bytes encoded = encode(rows);
-    long[] keyHashes = hashKeys(table, rows);
+    long[] keyHashes = table.key().isPresent() ? hashKeys(table, rows) : new long[0];
     int bytes = encoded.array().length + OVERHEAD_BYTES;
     awaitRoom(bytes);
     WriteOrder.Entry entry = order.enter(keyHashes);
@@ -100,6 +103,15 @@ final class Producer {
         SqlState.NOT_NULL_VIOLATION,
         "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
             .formatted(field.name(), table.name()));
+  }
+
+  static List<Integer> requireKey(RelationInfo table) {
+    return table
+        .key()
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.INVALID_PARAMETER,
+                "\"" + table.name() + "\" has no primary key to delete by"));
   }
 
   static void checkIsTable(RelationInfo relation) {
@@ -189,7 +201,7 @@ final class Producer {
       if (marks == null || field.nullable()) {
         continue;
       }
-      boolean isKey = table.key().orElseThrow().contains(c);
+      boolean isKey = table.key().orElse(List.of()).contains(c);
       for (int row = 0; row < marks.length; row++) {
         if (marks[row] == Marks.NULL && (isKey || rows.weights()[row] > 0)) {
           throw notNullViolation(table, field);

@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class TableWriter {
   private static final int ROWS_MAX = 2048;
   private static final int CHARACTERS_MAX = 1 << 20;
+  private static final long NEAR_EXPIRY_MILLIS = 60_000;
 
   private final Producer producer;
   private final RelationInfo table;
-  private final List<Integer> key;
+
   private final Executor afterLinger;
   private BatchBuilder gathered;
   private long characters;
@@ -32,14 +33,17 @@ public final class TableWriter {
     Producer.checkIsTable(table);
     this.producer = producer;
     this.table = table;
-    key = table.key().orElseThrow();
+
     afterLinger =
         CompletableFuture.delayedExecutor(
             linger.toNanos(), TimeUnit.NANOSECONDS, Producer.VIRTUAL_THREADS);
     gathered = new BatchBuilder(table.types(), 0);
   }
 
-  /** Inserts a row, or replaces the one with its key. The future gives a version that holds it. */
+  /**
+   * Inserts a row, or replaces the one with its key if the table has a key. The future gives a
+   * version that holds it.
+   */
   public CompletableFuture<Long> upsert(@Nullable Object... values) {
     checkCount(values.length, table.fields().size(), "row");
     @Nullable Object[] cells = new Object[values.length];
@@ -49,14 +53,35 @@ public final class TableWriter {
     return add(1, cells);
   }
 
-  /** Deletes the row with this primary key, if there is one. */
+  /**
+   * Deletes the row with this primary key, if there is one. In a table with a revision column, the
+   * delete has the revision of that row.
+   */
   public CompletableFuture<Long> delete(Object... keyValues) {
+    return add(-1, keyOnly(keyValues));
+  }
+
+  /** Deletes a key's revisions up to this one, whether they have arrived yet or not. */
+  public CompletableFuture<Long> deleteAt(Object revision, Object... keyValues) {
+    int place =
+        table
+            .revision()
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.INVALID_PARAMETER, "\"" + table.name() + "\" has no revision column"));
+    @Nullable Object[] cells = keyOnly(keyValues);
+    cells[place] = cell(place, revision);
+    return add(-1, cells);
+  }
+
+  private @Nullable Object[] keyOnly(Object[] keyValues) {
+    List<Integer> key = Producer.requireKey(table);
     checkCount(keyValues.length, key.size(), "primary key");
     @Nullable Object[] cells = new Object[table.fields().size()];
     for (int k = 0; k < keyValues.length; k++) {
       cells[key.get(k)] = cell(key.get(k), keyValues[k]);
     }
-    return add(-1, cells);
+    return cells;
   }
 
   /** Sends the rows that have gathered, without waiting for the answer. */
@@ -90,18 +115,32 @@ public final class TableWriter {
     for (Object cell : cells) {
       length += cell instanceof String text ? text.length() : 0;
     }
-    if (characters + length > CHARACTERS_MAX) {
+    boolean goesAlone = weight > 0 && mayBeTooOld(cells);
+    if (goesAlone || characters + length > CHARACTERS_MAX) {
       send();
     }
     gathered.add(weight, cells);
     characters += length;
     CompletableFuture<Long> result = version;
-    if (gathered.size() == ROWS_MAX || characters > CHARACTERS_MAX) {
+    if (goesAlone || gathered.size() == ROWS_MAX || characters > CHARACTERS_MAX) {
       send();
     } else if (gathered.size() == 1) {
       afterLinger.execute(this::send);
     }
     return result;
+  }
+
+  /** The cluster refuses a whole write for one row that is past its table's retention. */
+  private boolean mayBeTooOld(@Nullable Object[] cells) {
+    RelationInfo.Retention retention = table.retention().orElse(null);
+    if (retention == null || !(cells[retention.column()] instanceof Long micros)) {
+      return false;
+    }
+    long lengthMillis = retention.length().toMillis();
+    return micros / 1000
+        < System.currentTimeMillis()
+            - lengthMillis
+            + Math.min(NEAR_EXPIRY_MILLIS, lengthMillis / 4);
   }
 
   private @Nullable Object cell(int place, @Nullable Object value) {

@@ -11,5 +11,12 @@ public enum ChangeOp {
    */
   ERROR,
   /** An {@link #ERROR} row that stood alone goes. */
-  CLEAR
+  CLEAR,
+  /** As a {@link #DELETE}, but the row left because of a table's retention. */
+  EXPIRE;
+
+  /** Whether the row goes. */
+  public boolean removes() {
+    return this == DELETE || this == EXPIRE || this == CLEAR;
+  }
 }

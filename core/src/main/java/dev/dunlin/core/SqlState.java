@@ -24,6 +24,7 @@ public final class SqlState {
   public static final String UNTRANSLATABLE_CHARACTER = "22P05";
   public static final String NOT_NULL_VIOLATION = "23502";
   public static final String UNIQUE_VIOLATION = "23505";
+  public static final String CHECK_VIOLATION = "23514";
   public static final String DEPENDENTS_EXIST = "2BP01";
 
   /** Another definition came first, or is under way. Nothing was done: bind the statement again. */
@@ -33,6 +34,7 @@ public final class SqlState {
   public static final String OUTCOME_UNKNOWN = "40003";
 
   public static final String SYNTAX_ERROR = "42601";
+  public static final String DUPLICATE_COLUMN = "42701";
   public static final String UNDEFINED_COLUMN = "42703";
   public static final String DATATYPE_MISMATCH = "42804";
   public static final String WRONG_OBJECT_TYPE = "42809";
@@ -48,6 +50,7 @@ public final class SqlState {
   public static final String TOO_MANY_CONNECTIONS = "53300";
   public static final String LIMIT_EXCEEDED = "54000";
 
+  public static final String TOO_MANY_COLUMNS = "54011";
   public static final String CANCELED = "57014";
 
   /** Refused because the cluster cannot be reached. None of the write is saved. */

@@ -78,6 +78,22 @@ public record Type(Kind kind, int precision, int scale) {
     };
   }
 
+  /** Whether a value of the other type has the same cell in this one, if it fits here. */
+  public boolean hasCellsOf(Type other) {
+    if (kind == Kind.NUMERIC && other.kind == Kind.NUMERIC) {
+      return scale == other.scale && heldAsLong() == other.heldAsLong();
+    }
+    return family() == other.family();
+  }
+
+  private Kind family() {
+    return switch (kind) {
+      case SMALLINT, INTEGER -> Kind.BIGINT;
+      case VARCHAR -> Kind.TEXT;
+      default -> kind;
+    };
+  }
+
   /** The name that PostgreSQL gives this type in messages, without precision or scale. */
   public String sqlName() {
     return switch (kind) {

@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 final class Graph implements Normaliser.Operators {
   private final Map<Step, Integer> numbers = new HashMap<>();
   private final Map<List<Arm>, List<Integer>> aggregatesByInput = new HashMap<>();
+  private final Map<RelationId, Step.Table> tables = new HashMap<>();
   private final Stages stages = new Stages();
   private final Inlets inlets = new Inlets();
   private final Terms terms = new Terms();
@@ -50,7 +51,12 @@ final class Graph implements Normaliser.Operators {
   @Override
   public List<Arm> read(Rel.Scan scan) {
     ViewPlan view = views.find(scan.relation().number());
-    return view == null ? List.of(share(new Step.Table(scan))) : view.arms();
+    if (view != null) {
+      return view.arms();
+    }
+    // A table may have gained columns. Its one operator gives all that it has by then.
+    Step.Table first = tables.computeIfAbsent(scan.relation(), _ -> new Step.Table(scan));
+    return List.of(Arm.of(share(first).source(), Ops.identity(scan.types())));
   }
 
   @Override
@@ -194,6 +200,9 @@ final class Graph implements Normaliser.Operators {
           });
     } else {
       numbers.remove(operator.step());
+    }
+    if (operator.step() instanceof Step.Table table) {
+      tables.remove(table.scan().relation());
     }
     operator.inlets().forEach(inlets::release);
     Set<Integer> upstream = upstream(operator.step());

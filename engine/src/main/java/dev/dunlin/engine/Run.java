@@ -38,6 +38,9 @@ import java.util.function.Consumer;
 final class Run implements Cluster, Residents.Listener {
   private static final long CONGESTED_WAIT_MILLIS = 5;
 
+  /** A trial judges the age of rows as it will be a little later, when they are applied. */
+  private static final long TRIAL_LEAD_MICROS = 1_000_000;
+
   private final Seat seat;
   private final Grid grid;
   private final Loop hub;
@@ -78,6 +81,7 @@ final class Run implements Cluster, Residents.Listener {
             log,
             new Trunk(),
             new Pace(settings.epochMillis(), cutMillis(seat.roster, settings), hub),
+            environment.calendar(),
             headroom);
   }
 
@@ -147,6 +151,11 @@ final class Run implements Cluster, Residents.Listener {
   @Override
   public boolean isBehindWithCheckpoints() {
     return epochs.isBehindWithCheckpoints();
+  }
+
+  @Override
+  public long clockMicros() {
+    return epochs.clockMicros();
   }
 
   @Override
@@ -235,7 +244,10 @@ final class Run implements Cluster, Residents.Listener {
         epochs.append(append.shard(), append.command().array());
         queueTurn();
       }
-      case Message.Try trial -> residents.worker(trial.shard()).tryOut(trial.command().array());
+      case Message.Try trial ->
+          residents
+              .worker(trial.shard())
+              .tryOut(trial.command().array(), epochs.clockMicros() + TRIAL_LEAD_MICROS);
       case Message.Ask ask -> {
         Allowance allowance =
             new Allowance(

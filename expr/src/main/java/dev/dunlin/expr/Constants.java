@@ -6,13 +6,13 @@ import dev.dunlin.core.Marks;
 import java.util.List;
 
 /** Computes calls of constants while a statement is checked. */
-final class Constants {
+public final class Constants {
   private static final Batch ONE_ROW = Batch.inserts(List.of(), 1);
 
   private Constants() {}
 
   /** A call that fails stays a call, since it may sit in a branch that no row takes. */
-  static Expr fold(Expr.Call call) {
+  public static Expr fold(Expr.Call call) {
     if (!call.arguments().stream().allMatch(Expr.Literal.class::isInstance)) {
       return call;
     }

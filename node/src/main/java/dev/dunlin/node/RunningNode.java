@@ -10,6 +10,7 @@ import dev.dunlin.serve.ClientServer;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -208,6 +209,7 @@ public final class RunningNode implements AutoCloseable {
             disks,
             memory,
             new SecureRandom(),
+            InstantSource.system(),
             new ToOperator(folder, hub, commentary));
     hub.execute(() -> {
       Engine made = new Engine(origin, environment, options.settings());

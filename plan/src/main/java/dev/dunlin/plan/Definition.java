@@ -17,6 +17,9 @@ public sealed interface Definition {
   /** CREATE OR REPLACE VIEW. */
   record ReplacePlain(Relation.PlainView view) implements Definition {}
 
+  /** ALTER TABLE: all of the actions, or none. */
+  record Alter(String table, boolean ifExists, List<Alteration> actions) implements Definition {}
+
   /** Drops all of the relations, or none. */
   record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)
       implements Definition {}

@@ -15,6 +15,7 @@ public final class DefinitionCodec {
   private static final byte CREATE_TABLE = 1;
   private static final byte CREATE_VIEW = 2;
   private static final byte DROP = 3;
+  private static final byte ALTER = 20;
   private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
@@ -29,6 +30,7 @@ public final class DefinitionCodec {
             .writeList(table.fields(), Field::write)
             .writeInts(table.primaryKey());
         RelCodec.writeExpressions(table.defaults(), out);
+        table.options().write(out);
         out.writeBoolean(ifNotExists);
       }
       case Definition.Create(Relation.View view, boolean ifNotExists) -> {
@@ -41,6 +43,11 @@ public final class DefinitionCodec {
           writePlain(view, out.writeByte(CREATE_PLAIN));
       case Definition.ReplacePlain(Relation.PlainView view) ->
           writePlain(view, out.writeByte(REPLACE_PLAIN));
+      case Definition.Alter alter ->
+          out.writeByte(ALTER)
+              .writeString(alter.table())
+              .writeBoolean(alter.ifExists())
+              .writeList(alter.actions(), Alteration::write);
       case Definition.Drop drop ->
           out.writeByte(DROP)
               .writeList(drop.names(), (name, to) -> to.writeString(name))
@@ -58,6 +65,8 @@ public final class DefinitionCodec {
       case REPLACE -> new Definition.Replace(in.readList(DefinitionCodec::readView));
       case CREATE_PLAIN -> new Definition.Create(readPlain(in), false);
       case REPLACE_PLAIN -> new Definition.ReplacePlain(readPlain(in));
+      case ALTER ->
+          new Definition.Alter(in.readString(), in.readBoolean(), in.readList(Alteration::read));
       case DROP ->
           new Definition.Drop(
               in.readList(WireReader::readString),
@@ -74,7 +83,8 @@ public final class DefinitionCodec {
         in.readString(),
         in.readList(Field::read),
         in.readInts(),
-        RelCodec.readExpressions(in));
+        RelCodec.readExpressions(in),
+        TableOptions.read(in));
   }
 
   private static void writeView(Relation.View view, WireWriter out) {

@@ -1,6 +1,7 @@
 package dev.dunlin.plan;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
 import dev.dunlin.expr.Expr;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +31,8 @@ public sealed interface Mutation {
 
   /**
    * Each stored row with one of these keys for which {@code condition} is true becomes {@code
-   * newRow}.
+   * newRow}. After the table's columns, {@code rows} may have values that were read from elsewhere
+   * for each key. {@code newRow} is over the stored row's columns followed by those.
    */
   record Update(Batch rows, Expr condition, List<Expr> newRow) implements Mutation {}
 
@@ -40,6 +42,16 @@ public sealed interface Mutation {
   default boolean onlyDeletes() {
     return this instanceof Delete
         || (this instanceof Put && Arrays.stream(rows().weights()).allMatch(weight -> weight < 0));
+  }
+
+  /** How many columns its table had when it was made. */
+  default int width() {
+    return this instanceof Update update ? update.newRow().size() : rows().width();
+  }
+
+  /** The values that each row of an {@link Update} brings. */
+  default List<Column> arguments() {
+    return rows().columns().subList(width(), rows().width());
   }
 
   default Mutation withRows(Batch others) {

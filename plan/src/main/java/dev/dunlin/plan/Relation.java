@@ -63,13 +63,41 @@ public sealed interface Relation {
     }
   }
 
-  /** {@code defaults} has an expression with no inputs for each column. */
+  /**
+   * A table.
+   *
+   * @param primaryKey empty if it has none: see {@link RowIds}
+   * @param defaults an expression with no inputs for each column. It may call for the time, or for
+   *     a new UUID, which the session that writes a row works out
+   */
   record Table(
-      RelationId id, String name, List<Field> fields, List<Integer> primaryKey, List<Expr> defaults)
+      RelationId id,
+      String name,
+      List<Field> fields,
+      List<Integer> primaryKey,
+      List<Expr> defaults,
+      TableOptions options)
       implements Relation {
+    public Table(
+        RelationId id,
+        String name,
+        List<Field> fields,
+        List<Integer> primaryKey,
+        List<Expr> defaults) {
+      this(id, name, fields, primaryKey, defaults, TableOptions.NONE);
+    }
+
+    public Table withId(RelationId number) {
+      return new Table(number, name, fields, primaryKey, defaults, options);
+    }
+
+    public Table with(TableOptions others) {
+      return new Table(id, name, fields, primaryKey, defaults, others);
+    }
+
     @Override
     public Optional<List<Integer>> key() {
-      return Optional.of(primaryKey);
+      return primaryKey.isEmpty() ? Optional.empty() : Optional.of(primaryKey);
     }
 
     @Override

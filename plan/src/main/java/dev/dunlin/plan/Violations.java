@@ -2,9 +2,11 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.TextFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -16,11 +18,11 @@ public final class Violations {
   private Violations() {}
 
   /**
-   * Throws unless every cell is free of errors and obeys NOT NULL. Only the key counts in a row of
-   * negative weight, or in any row if {@code keysOnly}.
+   * Throws unless every cell is free of errors, and obeys NOT NULL and each CHECK. Only the key
+   * counts in a row of negative weight, or in any row if {@code keysOnly}.
    */
   public static void checkCells(Relation.Table table, Batch rows, boolean keysOnly) {
-    for (int c = 0; c < rows.width(); c++) {
+    for (int c = 0; c < table.fields().size(); c++) {
       byte[] marks = rows.column(c).marks();
       boolean inKey = table.primaryKey().contains(c);
       if (marks == null || (keysOnly && !inKey)) {
@@ -32,18 +34,36 @@ public final class Violations {
           throw Marks.exception(marks[row]);
         }
         if (marks[row] == Marks.NULL && (inKey || (!field.nullable() && rows.weights()[row] > 0))) {
-          throw notNull(table, field)
-              .withDetail(
-                  "Failing row contains (%s)."
-                      .formatted(
-                          cells(
-                              table,
-                              rows,
-                              row,
-                              IntStream.range(0, rows.width()).boxed().toList())));
+          throw notNull(table, field).withDetail(failingRow(table, rows, row));
         }
       }
     }
+    if (!keysOnly) {
+      table.options().checks().forEach(constraint -> checkRows(table, constraint, rows));
+    }
+  }
+
+  /** Throws if a row that is to be stored is older than its table's retention at this time. */
+  public static void checkAge(Relation.Table table, Batch rows, long clockMicros) {
+    table
+        .options()
+        .retention()
+        .ifPresent(retention -> {
+          int row = retention.firstTooOld(rows, clockMicros);
+          if (row >= 0) {
+            Field time = table.fields().get(retention.column());
+            throw new SqlException(
+                    SqlState.CHECK_VIOLATION,
+                    "new row for relation \"%s\" is older than its retention"
+                        .formatted(table.name()))
+                .withDetail(
+                    "%s The table keeps rows whose %s is %s or later."
+                        .formatted(
+                            failingRow(table, rows, row),
+                            time.name(),
+                            TextFormat.format(time.type(), retention.horizon(clockMicros))));
+          }
+        });
   }
 
   public static SqlException notNull(Relation.Table table, Field field) {
@@ -90,6 +110,30 @@ public final class Violations {
   public static SqlException notKept(long version) {
     return new SqlException(
         SqlState.VERSION_TOO_OLD, "version %d is no longer kept".formatted(version));
+  }
+
+  private static void checkRows(Relation.Table table, TableOptions.Check constraint, Batch rows) {
+    LongColumn verdicts = (LongColumn) Evaluator.compile(constraint.condition()).evaluate(rows);
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.weights()[row] < 0 || verdicts.mark(row) == Marks.NULL) {
+        continue;
+      }
+      if (Marks.isError(verdicts.mark(row))) {
+        throw Marks.exception(verdicts.mark(row));
+      }
+      if (verdicts.values()[row] == 0) {
+        throw new SqlException(
+                SqlState.CHECK_VIOLATION,
+                "new row for relation \"%s\" violates check constraint \"%s\""
+                    .formatted(table.name(), constraint.name()))
+            .withDetail(failingRow(table, rows, row));
+      }
+    }
+  }
+
+  private static String failingRow(Relation.Table table, Batch rows, int row) {
+    List<Integer> shown = IntStream.range(RowIds.widthIn(table), rows.width()).boxed().toList();
+    return "Failing row contains (%s).".formatted(cells(table, rows, row, shown));
   }
 
   private static String cells(Relation.Table table, Batch rows, int row, List<Integer> columns) {

@@ -8,6 +8,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.CopyContext;
+import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateViewContext;
 import dev.dunlin.sql.grammar.SqlParser.DeclareContext;
 import dev.dunlin.sql.grammar.SqlParser.DefinitionContext;
@@ -77,6 +78,8 @@ public final class Binder {
     return switch (node.getChild(0)) {
       case QueryContext query -> Sources.select(query, binding);
       case SubscribeContext subscribe -> Sources.subscribe(subscribe, binding);
+      case CreateTableContext table when table.query() != null ->
+          new TableBinder(table, binding).bindAs();
       case DefinitionContext definition ->
           new Statement.Define(Definitions.bind(definition, binding));
       case WriteContext write -> new WriteBinder(write, binding).bind();

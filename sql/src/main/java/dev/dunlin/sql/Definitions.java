@@ -1,11 +1,13 @@
 package dev.dunlin.sql;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreatePlainViewContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateViewContext;
@@ -32,7 +34,7 @@ import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** Binds CREATE and DROP. */
+/** Binds CREATE, ALTER and DROP. */
 final class Definitions {
   private Definitions() {}
 
@@ -53,6 +55,7 @@ final class Definitions {
           view.REPLACE() != null
               ? new Definition.ReplacePlain(plainView(view, binding))
               : new Definition.Create(plainView(view, binding), false);
+      case AlterTableContext alter -> AlterBinder.bind(alter, binding);
       case DropContext drop ->
           new Definition.Drop(
               drop.name().stream().map(Names::inPublicSchema).distinct().toList(),
@@ -114,8 +117,7 @@ final class Definitions {
         binding.plainViews().inputs());
   }
 
-  private static List<String> columnNames(
-      Block block, NameContext view, @Nullable NamesContext given) {
+  static List<String> columnNames(Block block, NameContext view, @Nullable NamesContext given) {
     if (given != null && given.identifier().size() > block.outputs().size()) {
       throw Errors.syntax(given, "too many column names were specified");
     }
@@ -140,7 +142,7 @@ final class Definitions {
     if (Range.isHidden(name)) {
       throw Errors.at(
           node,
-          Errors.DUPLICATE_COLUMN,
+          SqlState.DUPLICATE_COLUMN,
           "column name " + Errors.quote(name) + " conflicts with a system column name");
     }
     if (!taken.add(name)) {

@@ -28,6 +28,9 @@ public sealed interface Statement {
   /** CREATE or DROP. Whether the name is taken, or missing, is checked when it is applied. */
   record Define(Definition definition) implements Statement {}
 
+  /** CREATE TABLE AS. */
+  record CreateAs(Definition.Create create, Query rows) implements Statement {}
+
   /** A statement whose rows a COPY or a cursor can carry. */
   sealed interface Source extends Statement {}
 
@@ -68,14 +71,15 @@ public sealed interface Statement {
   enum Verb {
     INSERT,
     UPDATE,
-    DELETE
+    DELETE,
+    TRUNCATE
   }
 
   /**
    * INSERT, UPDATE or DELETE. Without {@code rows}, {@code mutation} is complete, though it may
    * have no rows. With it, read that query first, and write {@code mutation.withRows(answer)}: the
-   * answer has all the table's columns. Values have their columns' types, but are not yet checked
-   * against NOT NULL.
+   * answer has all the table's columns, after the rows' ids if it finds rows of a table with no
+   * key. Values have their columns' types, but are not yet checked against NOT NULL.
    */
   record Write(
       Verb verb,

@@ -4,31 +4,43 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.sql.grammar.SqlParser.CheckContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnConstraintContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnDefinitionContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
-import dev.dunlin.sql.grammar.SqlParser.OperandContext;
 import dev.dunlin.sql.grammar.SqlParser.TableConstraintContext;
 import dev.dunlin.sql.grammar.SqlParser.TableElementContext;
-import dev.dunlin.sql.grammar.SqlParser.UnsupportedConstraintContext;
 import dev.dunlin.sql.grammar.SqlParser.UnsupportedTableOptionContext;
 import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.Block;
 import dev.dunlin.sql.query.ExpressionBinder;
+import dev.dunlin.sql.query.Named;
+import dev.dunlin.sql.query.QueryBinder;
+import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.relational.Equality;
+import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Names;
-import dev.dunlin.sql.syntax.TypeNames;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.jspecify.annotations.Nullable;
 
 /** Binds one CREATE TABLE. */
 final class TableBinder {
@@ -38,6 +50,7 @@ final class TableBinder {
   private final Set<String> names = new HashSet<>();
   private final List<Field> fields = new ArrayList<>();
   private final List<Expr> defaults = new ArrayList<>();
+  private final Map<CheckContext, Optional<IdentifierContext>> checks = new LinkedHashMap<>();
   private List<IdentifierContext> keyNames = List.of();
   private ParserRuleContext keyClause;
 
@@ -49,63 +62,100 @@ final class TableBinder {
   }
 
   Relation.Table bind() {
-    Errors.refuse(node.AS(), "CREATE TABLE AS");
     UnsupportedTableOptionContext option = node.unsupportedTableOption();
     if (option != null) {
       throw Errors.unsupported(option, "CREATE TABLE ... " + Names.keyword(option.getStart()));
     }
-    binding.storeIn("a column default");
     for (TableElementContext element : node.tableElement()) {
       if (element instanceof ColumnDefinitionContext column) {
         addColumn(column);
       } else if (element instanceof TableConstraintContext constraint) {
-        refuse(constraint.unsupportedConstraint());
-        setKey(constraint.names().identifier(), constraint);
+        ColumnBinder.refuse(constraint.unsupportedConstraint());
+        if (constraint.check() != null) {
+          checks.put(constraint.check(), Optional.ofNullable(constraint.identifier()));
+        } else {
+          setKey(constraint.names().identifier(), constraint);
+        }
       }
+    }
+    if (fields.isEmpty()) {
+      throw Errors.unsupported(node.name(), "a table with no columns");
     }
     List<Integer> key = key();
     key.forEach(place ->
         fields.set(place, new Field(fields.get(place).name(), fields.get(place).type(), false)));
-    return new Relation.Table(
-        Relation.UNASSIGNED, name, List.copyOf(fields), key, List.copyOf(defaults));
+    Relation.Table table =
+        withChecks(
+            new Relation.Table(
+                Relation.UNASSIGNED, name, List.copyOf(fields), key, List.copyOf(defaults)));
+    return node.tableOptions() == null
+        ? table
+        : TableSettings.of(node.tableOptions()).applyTo(table);
+  }
+
+  /** CREATE TABLE AS, which makes a table with no key. */
+  Statement bindAs() {
+    Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
+    Query rows = block.query(binding);
+    List<String> columns = Definitions.columnNames(block, node.name(), node.names());
+    for (int place = 0; place < columns.size(); place++) {
+      Type type = rows.fields().get(place).type();
+      fields.add(new Field(columns.get(place), type, true));
+      defaults.add(new Expr.Literal(type, null));
+    }
+    Relation.Table table =
+        new Relation.Table(
+            Relation.UNASSIGNED, name, List.copyOf(fields), List.of(), List.copyOf(defaults));
+    Definition.Create create = new Definition.Create(table, node.ifNotExists() != null);
+    return node.NO() != null ? new Statement.Define(create) : new Statement.CreateAs(create, rows);
   }
 
   private void addColumn(ColumnDefinitionContext column) {
-    String columnName = Names.of(column.identifier());
-    Definitions.claimColumnName(columnName, names, column);
+    Definitions.claimColumnName(Names.of(column.identifier()), names, column);
     Limits.checkColumns(names.size(), "a table");
-    Type type = TypeNames.of(column.type());
-    Set<Boolean> nullable = new HashSet<>();
-    OperandContext initial = null;
-    String where = " for column " + Errors.quote(columnName) + " of table " + Errors.quote(name);
+    ColumnBinder bound = ColumnBinder.bind(column, name, binding);
+    fields.add(bound.field());
+    defaults.add(bound.initial());
     for (ColumnConstraintContext constraint : column.columnConstraint()) {
-      refuse(constraint.unsupportedConstraint());
       if (constraint.PRIMARY() != null) {
         setKey(List.of(column.identifier()), constraint);
-      } else if (constraint.DEFAULT() == null) {
-        nullable.add(constraint.NOT() == null);
-      } else if (initial == null) {
-        initial = constraint.operand();
-      } else {
-        throw Errors.syntax(constraint, "multiple default values specified" + where);
-      }
-      if (nullable.size() > 1) {
-        throw Errors.syntax(constraint, "conflicting NULL/NOT NULL declarations" + where);
+      } else if (constraint.check() != null) {
+        checks.put(constraint.check(), Optional.ofNullable(constraint.identifier()));
       }
     }
-    Field field = new Field(columnName, type, !nullable.contains(false));
-    fields.add(field);
-    defaults.add(initial == null ? new Expr.Literal(type, null) : constant(initial, field));
   }
 
-  private Expr constant(OperandContext initial, Field field) {
-    Expr value = new ExpressionBinder(binding, Scope.EMPTY, "DEFAULT expressions").bind(initial);
-    if (!Symbols.isConstant(value)) {
-      throw Errors.unsupported(initial, "a subquery in a column default");
-    }
-    Expr stored = TableColumns.assign(value, field, initial, binding);
-    return Errors.located(
-        initial, () -> binding.evaluate(stored).map(Expr.class::cast).orElse(stored));
+  private Relation.Table withChecks(Relation.Table table) {
+    binding.storeIn("a check constraint");
+    Symbols symbols = binding.symbols();
+    Range row = Range.of(table, name, Ops.TRUE, symbols).withoutHidden();
+    Flow flow = Flow.of(symbols, table.scan(), Named.values(row.columns()));
+    ExpressionBinder binder =
+        new ExpressionBinder(binding, Scope.EMPTY.with(List.of(row)), "check constraints");
+    Map<String, TableOptions.Check> byName = new TreeMap<>();
+    checks.forEach((check, given) -> {
+      Expr written = binder.condition(check.expression(), "CHECK");
+      if (symbols.hasSubquery(written)) {
+        throw Errors.unsupported(check, "a subquery in a check constraint");
+      }
+      Expr condition = flow.lower(written);
+      BitSet read = condition.inputs();
+      String stem =
+          given
+              .map(Names::of)
+              .orElse(
+                  name
+                      + (read.cardinality() == 1 ? "_" + fields.get(read.length() - 1).name() : "")
+                      + "_check");
+      String free = stem;
+      for (int number = 1; byName.containsKey(free); number++) {
+        free = stem + number;
+      }
+      byName.put(free, new TableOptions.Check(free, condition));
+    });
+    return table.with(
+        new TableOptions(
+            OptionalInt.empty(), Optional.empty(), List.of(), List.copyOf(byName.values())));
   }
 
   private void setKey(List<IdentifierContext> columns, ParserRuleContext constraint) {
@@ -120,10 +170,6 @@ final class TableBinder {
   }
 
   private List<Integer> key() {
-    if (keyNames.isEmpty()) {
-      throw Errors.unsupported(node.name(), "a table without a primary key")
-          .withDetail("A revision finds its row by the key.");
-    }
     List<Integer> key = new ArrayList<>();
     for (IdentifierContext column : keyNames) {
       String shown = "column " + Errors.quote(Names.of(column));
@@ -134,7 +180,9 @@ final class TableBinder {
       }
       if (key.contains(place)) {
         throw Errors.at(
-            keyClause, Errors.DUPLICATE_COLUMN, shown + " appears twice in primary key constraint");
+            keyClause,
+            SqlState.DUPLICATE_COLUMN,
+            shown + " appears twice in primary key constraint");
       }
       Type type = fields.get(place).type();
       if (!Equality.isCanonical(type)) {
@@ -145,17 +193,5 @@ final class TableBinder {
       key.add(place);
     }
     return List.copyOf(key);
-  }
-
-  private static void refuse(@Nullable UnsupportedConstraintContext constraint) {
-    if (constraint != null) {
-      String feature =
-          switch (Names.keyword(constraint.getStart())) {
-            case "FOREIGN" -> "FOREIGN KEY";
-            case "NOT" -> "NOT DEFERRABLE";
-            case String word -> word;
-          };
-      throw Errors.unsupported(constraint, feature + " in CREATE TABLE");
-    }
   }
 }

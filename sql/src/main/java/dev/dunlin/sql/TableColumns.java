@@ -3,16 +3,20 @@ package dev.dunlin.sql;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.NewUuids;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlLexer;
+import dev.dunlin.sql.grammar.SqlParser.CallContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
 import dev.dunlin.sql.grammar.SqlParser.KeywordValueContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamesContext;
 import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.Defaults;
 import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -30,7 +34,7 @@ final class TableColumns {
   static Relation.Table target(NameContext name, Binding binding) {
     Relation relation = binding.relation(name);
     if (relation instanceof Relation.Table table) {
-      return table;
+      return Defaults.resolve(table, binding);
     }
     throw Errors.at(
         name,
@@ -76,6 +80,11 @@ final class TableColumns {
       int place,
       ExpressionBinder binder,
       Binding binding) {
+    if (table.types().get(place).equals(Type.UUID)
+        && ExpressionBinder.bare(node) instanceof CallContext call
+        && call.getText().equalsIgnoreCase(NewUuids.FUNCTION + "()")) {
+      return NewUuids.STAND_IN;
+    }
     return ExpressionBinder.bare(node) instanceof KeywordValueContext word
             && word.getStart().getType() == SqlLexer.DEFAULT
         ? table.defaults().get(place)
@@ -104,7 +113,7 @@ final class TableColumns {
   static SqlException duplicate(String name, ParserRuleContext node) {
     return Errors.at(
         node,
-        Errors.DUPLICATE_COLUMN,
+        SqlState.DUPLICATE_COLUMN,
         "column " + Errors.quote(name) + " specified more than once");
   }
 }

@@ -6,6 +6,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.NewUuids;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.AssignmentContext;
@@ -19,6 +20,7 @@ import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.Named;
 import dev.dunlin.sql.query.Outputs;
 import dev.dunlin.sql.query.Range;
+import dev.dunlin.sql.query.RowSearch;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
@@ -31,9 +33,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** Binds one INSERT, UPDATE or DELETE. */
+/** Binds one INSERT, UPDATE, DELETE or TRUNCATE. */
 final class WriteBinder {
   private final WriteContext node;
   private final Binding binding;
@@ -53,42 +56,48 @@ final class WriteBinder {
   }
 
   Statement bind() {
-    Errors.refuse(node.from(), "UPDATE ... FROM");
-    Errors.refuse(node.USING(), "DELETE ... USING");
     if (node.INSERT() != null) {
       WrittenRows rows = WrittenRows.inserted(node, table, binding);
       return write(Statement.Verb.INSERT, insert(rows.known()), rows);
     }
-    Scope scope = Scope.EMPTY.with(List.of(stored.withoutHidden()));
-    Flow scan = Flow.of(symbols, table.scan(), Named.values(stored.columns()));
-    List<Expr> where = new ExpressionBinder(binding, scope, "WHERE").conjuncts(node.where());
-    // The owner of a key has only that key's row, so subqueries are left to the search for keys.
-    List<Expr> checked = where.stream().filter(part -> !symbols.hasSubquery(part)).toList();
-    Expr condition = Ops.and(scan.lower(checked));
-    Optional<Batch> keys =
-        checked.size() == where.size() ? PinnedKeys.of(condition, table) : Optional.empty();
-    WrittenRows rows = keys.map(WrittenRows::of).orElseGet(() -> search(scan.filter(where)));
-    if (node.DELETE() != null) {
-      return write(Statement.Verb.DELETE, new Mutation.Delete(rows.known(), condition), rows);
+    if (node.TRUNCATE() != null) {
+      Errors.refuse(node.rest(), "TRUNCATE of several tables");
+      if (table.options().revision().isPresent()) {
+        throw Errors.unsupported(node, "TRUNCATE of a table with a revision column")
+            .withDetail(
+                "DELETE removes its rows and keeps their revisions. DROP TABLE forgets both.");
+      }
+    }
+    RowSearch search = new RowSearch(table, stored.withoutHidden(), node, binding);
+    Optional<Batch> keys = search.pinnedKeys();
+    if (node.UPDATE() == null) {
+      Statement.Verb verb = node.DELETE() != null ? Statement.Verb.DELETE : Statement.Verb.TRUNCATE;
+      Optional<Batch> revised =
+          keys.flatMap(pinned -> RevisedDeletes.of(search.condition(), pinned, table));
+      if (revised.isPresent()) {
+        return write(verb, new Mutation.Put(revised.get()), WrittenRows.of(revised.get()));
+      }
+      WrittenRows rows =
+          keys.map(WrittenRows::of).orElseGet(() -> WrittenRows.of(search.rows(), table));
+      return write(verb, new Mutation.Delete(rows.known(), search.condition()), rows);
     }
     List<Expr> newRow =
-        newRow(node.assignments(), scope, scan, (place, value) -> isPinnedTo(keys, place, value));
-    return write(Statement.Verb.UPDATE, new Mutation.Update(rows.known(), condition, newRow), rows);
+        newRow(
+            node.assignments(),
+            search.scope(),
+            search::lower,
+            Ops.identity(table.types()),
+            (place, value) -> isPinnedTo(keys, place, value));
+    WrittenRows rows =
+        keys.filter(_ -> !search.hasArguments())
+            .map(WrittenRows::of)
+            .orElseGet(() -> WrittenRows.of(search.rows(), table));
+    return write(
+        Statement.Verb.UPDATE, new Mutation.Update(rows.known(), search.condition(), newRow), rows);
   }
 
   private Statement write(Statement.Verb verb, Mutation mutation, WrittenRows rows) {
     return new Statement.Write(verb, table, mutation, rows.query(), returning());
-  }
-
-  private WrittenRows search(Flow matches) {
-    List<Expr> keyOnly =
-        Named.values(stored.columns()).stream()
-            .map(column ->
-                stored.primaryKey().contains(column)
-                    ? column
-                    : new Expr.Literal(column.type(), null))
-            .toList();
-    return WrittenRows.of(matches.project(keyOnly), table);
   }
 
   /** Whether every key has this value already, as in {@code SET id = 7 WHERE id = 7}. */
@@ -117,11 +126,14 @@ final class WriteBinder {
     Scope scope = Scope.EMPTY.with(List.of(stored.withoutHidden(), proposed));
     Flow both = rowOf(Named.values(scope.columns()));
     List<Expr> proposedRow = both.lower(Named.values(proposed.columns()));
+    List<Expr> unassigned = new ArrayList<>(Ops.identity(table.types()));
+    table.options().revision().ifPresent(place -> unassigned.set(place, proposedRow.get(place)));
     List<Expr> newRow =
         newRow(
             conflict.assignments(),
             scope,
-            both,
+            both::lower,
+            unassigned,
             (place, value) -> value.equals(proposedRow.get(place)));
     List<Expr> where = new ExpressionBinder(binding, scope, "WHERE").conjuncts(conflict.where());
     return new Mutation.Upsert(rows, Ops.and(both.lower(where)), newRow);
@@ -139,7 +151,7 @@ final class WriteBinder {
       }
     } else if (conflict.identifier() != null) {
       String key = table.name() + "_pkey";
-      if (!Names.of(conflict.identifier()).equals(key)) {
+      if (table.key().isEmpty() || !Names.of(conflict.identifier()).equals(key)) {
         throw Errors.at(
                 conflict.identifier(),
                 Errors.UNDEFINED_OBJECT,
@@ -158,12 +170,16 @@ final class WriteBinder {
 
   /** The row after a SET. {@code keepsKey} knows other ways to leave a key column as it is. */
   private List<Expr> newRow(
-      AssignmentsContext clause, Scope scope, Flow source, BiPredicate<Integer, Expr> keepsKey) {
+      AssignmentsContext clause,
+      Scope scope,
+      UnaryOperator<Expr> lower,
+      List<Expr> unassigned,
+      BiPredicate<Integer, Expr> keepsKey) {
     ExpressionBinder binder = new ExpressionBinder(binding, scope, "UPDATE");
-    List<Expr> row = new ArrayList<>(Ops.identity(table.types()));
+    List<Expr> row = new ArrayList<>(unassigned);
     Set<Integer> assigned = new HashSet<>();
     for (AssignmentContext assignment : clause.assignment()) {
-      Errors.refuse(assignment.subquery(), "a subquery in SET");
+      Errors.refuse(assignment.subquery(), "a subquery for several columns in SET");
       boolean single = assignment.names() == null;
       List<IdentifierContext> names =
           single ? List.of(assignment.identifier()) : assignment.names().identifier();
@@ -180,7 +196,10 @@ final class WriteBinder {
           throw Errors.syntax(name, "multiple assignments to same column " + shown);
         }
         Expr value =
-            source.lower(TableColumns.value(values.get(given), table, place, binder, binding));
+            lower.apply(TableColumns.value(values.get(given), table, place, binder, binding));
+        if (NewUuids.isStandIn(value)) {
+          throw Errors.unsupported(values.get(given), "gen_random_uuid() in SET");
+        }
         if (!table.primaryKey().contains(place)) {
           row.set(place, value);
         } else if (!value.equals(row.get(place)) && !keepsKey.test(place, value)) {

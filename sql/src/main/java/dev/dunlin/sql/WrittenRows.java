@@ -33,8 +33,7 @@ record WrittenRows(Batch known, Optional<Query> query) {
   }
 
   static WrittenRows of(Rel rows, Relation.Table table) {
-    List<Field> fields =
-        table.fields().stream().map(field -> new Field(field.name(), field.type(), true)).toList();
+    List<Field> fields = rows.types().stream().map(type -> new Field("", type, true)).toList();
     return new WrittenRows(
         Batch.empty(table.types()),
         Optional.of(new Query(rows, fields, List.of(), 0, Long.MAX_VALUE)));

@@ -34,8 +34,7 @@ final class TestCatalog implements Catalog {
     RelationId id = new RelationId(relations.size() + 1);
     Relation relation =
         switch (defined(Binder.bind(statement, BindContext.of(this)))) {
-          case Relation.Table t ->
-              new Relation.Table(id, t.name(), t.fields(), t.primaryKey(), t.defaults());
+          case Relation.Table t -> t.withId(id);
           case Relation.View v -> v.withId(id);
           case Relation.PlainView v -> v.withId(id);
         };

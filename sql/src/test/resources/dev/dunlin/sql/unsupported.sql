@@ -4,29 +4,32 @@ CREATE UNIQUE INDEX ON a (x) -- CREATE UNIQUE INDEX
 CREATE TEMP TABLE d (id INT PRIMARY KEY) -- CREATE TEMP TABLE
 CREATE FUNCTION f() RETURNS int AS $$ SELECT 1; $$ LANGUAGE sql -- CREATE FUNCTION
 DROP INDEX i -- DROP INDEX
-ALTER TABLE a ADD COLUMN z INT -- ALTER TABLE
-TRUNCATE a -- TRUNCATE
+ALTER TABLE a DROP COLUMN x -- ALTER TABLE ... DROP
+ALTER TABLE a RENAME TO z -- ALTER TABLE ... RENAME
+ALTER TABLE a ADD z INT NOT NULL -- with no default
+ALTER TABLE a ADD PRIMARY KEY (x) -- adding a constraint
+ALTER TABLE a SET (revision = 'x') -- changing the revision column
+TRUNCATE a, b -- TRUNCATE of several tables
 REFRESH MATERIALIZED VIEW v -- REFRESH
 COMMIT AND CHAIN -- AND CHAIN
 SET ROLE admin -- SET ROLE
 PREPARE TRANSACTION 'p' -- PREPARE TRANSACTION
-CREATE TABLE d (id INT) -- without a primary key
+CREATE TABLE d () -- a table with no columns
 CREATE TABLE d (id NUMERIC PRIMARY KEY) -- primary key of type numeric with no scale
-CREATE TABLE d (id INT PRIMARY KEY) WITH (retention = '24 hours') -- WITH
+CREATE TABLE d (id INT PRIMARY KEY) WITH (fillfactor = 70) -- fillfactor
 CREATE TABLE d (id INT PRIMARY KEY) PARTITION BY RANGE (id) -- PARTITION
-CREATE TABLE d AS SELECT 1 -- CREATE TABLE AS
 CREATE TABLE d (LIKE a) -- LIKE
 CREATE TABLE d (id SERIAL PRIMARY KEY) -- type serial
 CREATE TABLE d (id INT GENERATED ALWAYS AS IDENTITY PRIMARY KEY) -- GENERATED
 CREATE TABLE d (id INT PRIMARY KEY, x INT UNIQUE) -- UNIQUE
-CREATE TABLE d (id INT PRIMARY KEY, x INT CHECK (x IN (1, 2)) NOT NULL) -- CHECK
+CREATE TABLE d (id INT PRIMARY KEY, x INT CHECK (x IN (SELECT 1)) NOT NULL) -- a subquery in a check constraint
 CREATE TABLE d (id INT PRIMARY KEY REFERENCES a (id) ON DELETE CASCADE) -- REFERENCES
 CREATE TABLE d (id INT PRIMARY KEY, CONSTRAINT k FOREIGN KEY (id) REFERENCES a) -- FOREIGN KEY
 CREATE TABLE d (id INT PRIMARY KEY, x INT[]) -- array
 CREATE TABLE d (id INT PRIMARY KEY, x CHAR(2)) -- type char
 CREATE TABLE d (id INT PRIMARY KEY, x TIME WITH TIME ZONE) -- type timetz
 CREATE TABLE d (id INT PRIMARY KEY, x TIMESTAMP(3)) -- precision
-CREATE TABLE d (id INT PRIMARY KEY, x TIMESTAMP DEFAULT now()) -- now() in a column default
+CREATE TABLE d (id INT PRIMARY KEY, x FLOAT8 DEFAULT random()) -- random() in a column default
 CREATE MATERIALIZED VIEW v AS SELECT 1 WITH NO DATA -- WITH NO DATA
 CREATE MATERIALIZED VIEW v AS SELECT random() -- random() in a materialized view
 CREATE MATERIALIZED VIEW v AS SELECT id FROM a WHERE ts > current_timestamp -- current_timestamp in a materialized view
@@ -37,9 +40,7 @@ UPDATE a SET id = 2 WHERE id = 1 -- primary key column "id"
 UPDATE a SET id = 1 WHERE id IN (1, 2) -- primary key column "id"
 UPDATE a SET id = id + 1 -- primary key column "id"
 INSERT INTO a VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 5 -- primary key column "id"
-UPDATE a SET x = b.x FROM b -- UPDATE ... FROM
-UPDATE a SET x = (SELECT max(x) FROM b) -- a subquery
-DELETE FROM a USING b -- DELETE ... USING
+UPDATE a SET (x) = (SELECT max(x) FROM b) -- a subquery
 WITH s AS (DELETE FROM a RETURNING id) TABLE s -- DELETE together with WITH
 WITH s AS (SELECT 1) INSERT INTO a (id) TABLE s -- INSERT together with WITH
 WITH RECURSIVE s AS (SELECT 1) TABLE s -- WITH RECURSIVE

@@ -1,6 +1,7 @@
 package dev.dunlin.store;
 
 import static dev.dunlin.store.RowStore.NONE;
+import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
@@ -10,13 +11,16 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A table's rows on one shard. It turns writes by key into weighted changes. */
 public final class KeyedRows {
   private final List<Integer> key;
   private final RowStore rows;
   private final RowIndex index;
+  private @Nullable AgeIndex ages;
 
   /** The rows of a batch whose key is stored, ascending, and what is stored for each. */
   @SuppressWarnings("ArrayRecordComponent") // A result to read once, never compared.
@@ -54,9 +58,7 @@ public final class KeyedRows {
         weights.add(-1);
       }
       if (!deletes) {
-        int id = rows.add(columns, row);
-        index.add(hashes[row], id);
-        changed.add(id);
+        changed.add(add(columns, row, hashes[row]));
         weights.add(1);
         insertCount += old == NONE && putWeights[row] == 1 ? 1 : 0;
       }
@@ -79,10 +81,10 @@ public final class KeyedRows {
       index.warmAhead(hashes, row);
       int old = index.find(keys, row, hashes[row]);
       if (old == NONE && weights[row] == 1) {
-        index.add(hashes[row], rows.add(columns, row));
+        add(columns, row, hashes[row]);
       } else if (old != NONE && weights[row] == -1 && rows.sameRow(old, columns, row)) {
         index.remove(hashes[row], old);
-        rows.remove(old);
+        free(old);
       } else {
         left.add(row);
       }
@@ -104,6 +106,46 @@ public final class KeyedRows {
     return new Found(Arrays.copyOf(places, count), read(Arrays.copyOf(ids, count)));
   }
 
+  /** The rows whose keys have these {@link Hashing hashes}, which are distinct. */
+  public Batch withHashes(long[] hashes) {
+    return read(index.withHashes(hashes));
+  }
+
+  /** Gives every row one more column, with this boxed cell in it. */
+  public void addColumn(Type type, @Nullable Object cell) {
+    rows.addCell(type, cell);
+  }
+
+  /** From now on a row's age is in this column, which is held as a long, or in none. */
+  public void ageBy(OptionalInt column) {
+    ages = null;
+    if (column.isPresent()) {
+      AgeIndex made = new AgeIndex(rows, index, column.getAsInt());
+      rows.scan(ids -> Arrays.stream(ids).forEach(made::add));
+      ages = made;
+    }
+  }
+
+  /** A point before which there are about this many rows. It depends on how they were stored. */
+  public Age ageAfter(long rowCount) {
+    return requireNonNull(ages).after(rowCount);
+  }
+
+  /** The earliest time of any row, or the largest long. */
+  public long earliest() {
+    return requireNonNull(ages).earliest();
+  }
+
+  /** Removes the rows that come before a point, and returns them with weight -1. */
+  public Batch removeBefore(Age end) {
+    int[] ids = requireNonNull(ages).takeBefore(end);
+    Batch removed = read(ids).negate();
+    for (int id : ids) {
+      index.delete(id);
+    }
+    return removed;
+  }
+
   public void scan(Consumer<Batch> out) {
     rows.scan(ids -> out.accept(read(ids)));
   }
@@ -114,7 +156,7 @@ public final class KeyedRows {
 
   /** About how much memory the rows hold. */
   public long bytes() {
-    return rows.bytes() + index.bytes();
+    return rows.bytes() + index.bytes() + (ages == null ? 0 : ages.bytes());
   }
 
   /** Old rows are freed only now, so that all the changes can be read by column. */
@@ -122,10 +164,26 @@ public final class KeyedRows {
     Batch changes = new Batch(rows.columns(changed), weights);
     for (int i = 0; i < changed.length; i++) {
       if (weights[i] < 0) {
-        rows.remove(changed[i]);
+        free(changed[i]);
       }
     }
     return changes;
+  }
+
+  private int add(Column[] columns, int row, long hash) {
+    int id = rows.add(columns, row);
+    index.add(hash, id);
+    if (ages != null) {
+      ages.add(id);
+    }
+    return id;
+  }
+
+  private void free(int id) {
+    if (ages != null) {
+      ages.remove(id);
+    }
+    rows.remove(id);
   }
 
   private Batch read(int[] ids) {

@@ -116,6 +116,12 @@ final class Page {
     write(bytes, slot * stride + start, width, value);
   }
 
+  void insertField(int field) {
+    int[] more = Arrays.copyOf(starts, starts.length + 1);
+    System.arraycopy(starts, field, more, field + 1, starts.length - field);
+    starts = more;
+  }
+
   private void widen(int field, int width) {
     int start = starts[field];
     int end = starts[field + 1];

@@ -18,7 +18,7 @@ final class Records {
   private static final int PAGES_MAX = Integer.MAX_VALUE >> Page.SLOT_BITS;
   private static final Page[] NO_PAGES = {};
 
-  private final int fieldCount;
+  private int fieldCount;
 
   /** The numbers of the pages that are not full. New records go to the last. */
   private final IntArrayList open = new IntArrayList(0);
@@ -93,6 +93,18 @@ final class Records {
     } else if (page.size() == 0 && page != latest) {
       // The latest page stays, or a record that comes and goes would cost a page each time.
       pages[number] = null;
+    }
+  }
+
+  /**
+   * Puts a field that is zero in every record at this place, before those that were from there on.
+   */
+  void insertField(int field) {
+    fieldCount++;
+    for (Page page : pages) {
+      if (page != null) {
+        page.insertField(field);
+      }
     }
   }
 

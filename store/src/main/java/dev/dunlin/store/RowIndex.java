@@ -2,6 +2,7 @@ package dev.dunlin.store;
 
 import static dev.dunlin.store.RowStore.NONE;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import java.util.Arrays;
@@ -68,6 +69,19 @@ public final class RowIndex {
       ids[row] = id;
     }
     return ids;
+  }
+
+  /** The ids of the rows whose keys have these hashes, which are distinct. */
+  public int[] withHashes(long[] hashes) {
+    IntArrayList ids = new IntArrayList();
+    for (long hash : hashes) {
+      for (int id = slots.first((int) hash); id != NONE; id = slots.next((int) hash, id)) {
+        if (hash(id) == hash) {
+          ids.add(id);
+        }
+      }
+    }
+    return ids.toArray();
   }
 
   /** Takes a row out of the index and out of the store. */

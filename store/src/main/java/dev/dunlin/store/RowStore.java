@@ -9,6 +9,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -25,9 +26,9 @@ public final class RowStore implements Cells {
 
   private final Records records;
   private final int firstCellField;
-  private final int firstMarkField;
-  private final @Nullable ObjectCodes[] codes;
-  private final boolean[] everMarked;
+  private int firstMarkField;
+  private @Nullable ObjectCodes[] codes;
+  private boolean[] everMarked;
 
   /** What warming has read. Keeping it stops the compiler from dropping those reads. */
   @SuppressWarnings("UnusedVariable")
@@ -85,6 +86,27 @@ public final class RowStore implements Cells {
       }
     }
     return id;
+  }
+
+  /** Gives every row one more cell, which is a boxed value or NULL. */
+  void addCell(Type type, @Nullable Object value) {
+    int cell = codes.length;
+    records.insertField(firstMarkField++);
+    records.insertField(firstMarkField + cell);
+    codes = Arrays.copyOf(codes, cell + 1);
+    codes[cell] = type.heldAsLong() ? null : new ObjectCodes();
+    everMarked = Arrays.copyOf(everMarked, cell + 1);
+    everMarked[cell] = value == null;
+    scan(ids -> {
+      for (int id : ids) {
+        if (value == null) {
+          setNumber(id, firstMarkField + cell, Marks.NULL);
+        } else {
+          long word = type.heldAsLong() ? (Long) value : codes(cell).acquire(value);
+          setNumber(id, firstCellField + cell, word);
+        }
+      }
+    });
   }
 
   public void remove(int id) {

@@ -29,7 +29,7 @@ public final class HeldRows {
         switch (op) {
           case INSERT -> held.isEmpty() || keyPlaces.isEmpty();
           case REPLACE -> held.size() == 1;
-          case DELETE -> held.contains(row);
+          case DELETE, EXPIRE -> held.contains(row);
           case ERROR, CLEAR -> false;
         };
     if (!makesSense && nonsense == null) {
@@ -39,7 +39,7 @@ public final class HeldRows {
     if (op != ChangeOp.INSERT && !held.isEmpty()) {
       held.removeLast();
     }
-    if (op != ChangeOp.DELETE) {
+    if (!op.removes()) {
       held.add(row);
     }
   }

@@ -14,6 +14,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -132,6 +133,10 @@ public sealed interface Response {
         .writeList(relation.fields(), Field::write)
         .writeBoolean(relation.key().isPresent());
     relation.key().ifPresent(out::writeInts);
+    out.writeInts(relation.revision().stream().boxed().toList())
+        .writeList(
+            relation.retention().stream().toList(),
+            (kept, to) -> to.writeInt(kept.column()).writeLong(kept.length().toMillis()));
   }
 
   private static RelationInfo readRelation(WireReader in) {
@@ -140,7 +145,13 @@ public sealed interface Response {
         in.readString(),
         in.readBoolean(),
         in.readList(Field::read),
-        in.readBoolean() ? Optional.of(in.readInts()) : Optional.empty());
+        in.readBoolean() ? Optional.of(in.readInts()) : Optional.empty(),
+        in.readInts().stream().mapToInt(Integer::intValue).findFirst(),
+        in
+            .readList(from ->
+                new RelationInfo.Retention(from.readInt(), Duration.ofMillis(from.readLong())))
+            .stream()
+            .findFirst());
   }
 
   private static void writeChanges(Changes changes, WireWriter out) {
@@ -156,6 +167,7 @@ public sealed interface Response {
             case DELETE -> 'd';
             case ERROR -> 'e';
             case CLEAR -> 'c';
+            case EXPIRE -> 'x';
           });
     }
     BatchCodec.write(changes.rows(), out);
@@ -176,6 +188,7 @@ public sealed interface Response {
       case 'd' -> ChangeOp.DELETE;
       case 'e' -> ChangeOp.ERROR;
       case 'c' -> ChangeOp.CLEAR;
+      case 'x' -> ChangeOp.EXPIRE;
       default -> throw new MalformedException("unknown kind of change");
     };
   }

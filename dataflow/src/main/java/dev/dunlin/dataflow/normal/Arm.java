@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Rows in normal form: those of one operator that meet all the conditions, projected. Any plan
@@ -30,6 +31,12 @@ public record Arm(int source, Set<Expr> conditions, List<Expr> columns) {
   /** The same rows with other columns, which are over this arm's columns. */
   public Arm project(List<Expr> others) {
     return new Arm(source, conditions, through(others, columns));
+  }
+
+  /** False if it reads a column that its table gained after the table's operator was made. */
+  boolean readsWithin(int width) {
+    return Stream.concat(conditions.stream(), columns.stream())
+        .allMatch(each -> each.inputs().length() <= width);
   }
 
   static List<Arm> filter(List<Arm> arms, Collection<Expr> conditions) {

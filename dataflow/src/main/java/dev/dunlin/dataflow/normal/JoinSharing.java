@@ -79,7 +79,8 @@ final class JoinSharing {
     if (lifts && input.size() == 1) {
       Arm arm = input.getFirst();
       Step source = operators.step(arm.source());
-      if (source instanceof Step.Table || source instanceof Step.Join) {
+      if ((source instanceof Step.Table || source instanceof Step.Join)
+          && arm.readsWithin(source.types().size())) {
         stored = List.of(Arm.of(arm.source(), Ops.identity(source.types())));
         lifted = List.copyOf(arm.conditions());
         columns = arm.columns();

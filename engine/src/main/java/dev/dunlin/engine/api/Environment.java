@@ -3,6 +3,7 @@ package dev.dunlin.engine.api;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.disk.Disk;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,7 @@ import java.util.random.RandomGenerator;
  * @param workers one for each core. Each runs its tasks one at a time, in order, and owns some
  *     shards
  * @param queries runs the last steps of one-off queries, in any order
+ * @param calendar the time of day, which only retention reads
  */
 public record Environment(
     Loop hub,
@@ -26,6 +28,7 @@ public record Environment(
     Disks disks,
     Memory memory,
     RandomGenerator random,
+    InstantSource calendar,
     Observer observer) {
   /**
    * Carries messages to other nodes, late, out of order or more than once, and connects when it

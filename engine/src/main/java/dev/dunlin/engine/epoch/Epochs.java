@@ -3,6 +3,7 @@ package dev.dunlin.engine.epoch;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
@@ -17,6 +18,7 @@ import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +68,8 @@ public final class Epochs {
   private final ShardWorker.Trunk trunk;
   private final Pace pace;
   private final Headroom headroom;
+  private final Expiry expiry;
+  private final InstantSource calendar;
   private final Map<ShardId, Progress> shards = new LinkedHashMap<>();
   private final Map<Long, Word> earlyWords = new HashMap<>();
   private boolean reported;
@@ -80,13 +84,17 @@ public final class Epochs {
       InputLog log,
       ShardWorker.Trunk trunk,
       Pace pace,
+      InstantSource calendar,
       Headroom headroom) {
+
     this.ring = ring;
     this.residents = residents;
     this.log = log;
     this.trunk = trunk;
     this.pace = pace;
     this.headroom = headroom;
+    this.calendar = calendar;
+    expiry = new Expiry(residents, log);
     ledger = residents.ledger();
     residents.owned().forEach(resident -> shards.put(resident.id(), new Progress()));
   }
@@ -99,6 +107,11 @@ public final class Epochs {
 
   public boolean isBehindWithCheckpoints() {
     return ledger.hasUnsafeCut() && pace.isLastCutOld();
+  }
+
+  /** The time of day that the nodes agree on, in whole seconds. */
+  public long clockMicros() {
+    return expiry.clockMicros();
   }
 
   public boolean isShortOf(Shortage shortage) {
@@ -137,10 +150,11 @@ public final class Epochs {
   }
 
   public void append(ShardId shard, byte[] command) {
-    log.append(shard, command);
     if (Command.isOfPiece(command)) {
+      expiry.append(shard, command);
       pace.want(log.openEpoch(shard));
     } else {
+      log.append(shard, command);
       pace.wantAtOnce(log.openEpoch(shard));
     }
   }
@@ -252,6 +266,7 @@ public final class Epochs {
       if (ledger.isCut(ledger.current())) {
         pace.cutCalled();
       }
+      expiry.setClock(word.clockMicros());
       shortages = word.shortages();
       headroom.review();
       // Changes are let go of only as epochs pass and cuts become safe.
@@ -259,6 +274,7 @@ public final class Epochs {
       if (headroom.isTight()) {
         pace.want(ledger.current());
       }
+
       trim(word.storedCut());
     }
   }
@@ -310,11 +326,15 @@ public final class Epochs {
         Math.max(
             requireNonNull(muster).safeCut(),
             Math.min(progress(resident.id()).storedCut, resident.savedThrough()));
+    List<Section> part =
+        Word.part(resident.id(), resident.noticesOf(epoch), storedCut, headroom.shortages());
     trunk.send(
         resident.id(),
         Routes.WORD,
         epoch,
-        Word.part(resident.id(), resident.noticesOf(epoch), storedCut, headroom.shortages()));
+        resident.equals(residents.owned().getFirst())
+            ? Lists.concat(part, List.of(Word.clock(calendar.instant())))
+            : part);
   }
 
   private void callForCutIfDue() {
@@ -332,13 +352,20 @@ public final class Epochs {
     if (current - residents.finished() > UNFINISHED_MAX) {
       return Long.MAX_VALUE;
     }
+    if (expiry.isForExpiry(current)) {
+      pace.wantAtOnce(current);
+    } else if (expiry.isDue()) {
+      pace.want(current);
+    }
     boolean due = pace.isDue(current);
     for (ShardId id : shards.keySet()) {
       if (log.openEpoch(id) == current) {
         if (!due) {
           return pace.dueAtMillis(current);
         }
-        log.closeEpoch(id);
+        if (expiry.closeEpoch(id)) {
+          pace.want(current + 1);
+        }
         pace.closed();
       }
     }

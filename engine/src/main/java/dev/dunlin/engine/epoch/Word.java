@@ -9,8 +9,13 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Timestamps;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -19,10 +24,12 @@ import java.util.stream.IntStream;
  * @param notices those logged in the epoch, by shard and then in order
  * @param storedCut the last cut that every shard has on three nodes
  * @param shortages the bits of all that any owner is short of
+ * @param clockMicros the median of the owners' clocks, or the earlier of the middle two
  */
-record Word(List<Bytes> notices, long storedCut, long shortages) {
+record Word(List<Bytes> notices, long storedCut, long shortages, long clockMicros) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
+  private static final int CLOCKS = 9;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -45,13 +52,30 @@ record Word(List<Bytes> notices, long storedCut, long shortages) {
         new Section(NOTICES, new Section.EveryNode(), Section.NO_FOLD, rows.build()), state);
   }
 
+  /** One node's clock, in whole seconds so that the trees fold most of them to one row. */
+  static Section clock(Instant now) {
+    long micros = now.getEpochSecond() * Timestamps.SECOND;
+    return new Section(
+        CLOCKS,
+        new Section.EveryNode(),
+        0,
+        new BatchBuilder(List.of(Type.BIGINT), 1).add(1, micros).build());
+  }
+
   static Word of(List<Section> sections) {
+    NavigableMap<Long, Long> nodesByClock = new TreeMap<>();
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
     long shortages = 0;
     for (Section section : sections) {
       Batch rows = section.rows();
       long[] first = ((LongColumn) rows.column(0)).values();
+      if (section.lane() == CLOCKS) {
+        for (int row = 0; row < first.length; row++) {
+          nodesByClock.merge(first[row], rows.weights()[row], Long::sum);
+        }
+        continue;
+      }
       long[] second = ((LongColumn) rows.column(1)).values();
       if (section.lane() == NOTICES) {
         notices =
@@ -69,6 +93,17 @@ record Word(List<Bytes> notices, long storedCut, long shortages) {
         }
       }
     }
-    return new Word(notices, storedCut, shortages);
+    return new Word(notices, storedCut, shortages, median(nodesByClock));
+  }
+
+  private static long median(NavigableMap<Long, Long> counts) {
+    long toSkip = (counts.values().stream().mapToLong(Long::longValue).sum() - 1) / 2;
+    for (Map.Entry<Long, Long> entry : counts.entrySet()) {
+      toSkip -= entry.getValue();
+      if (toSkip < 0) {
+        return entry.getKey();
+      }
+    }
+    return 0;
   }
 }

@@ -31,13 +31,15 @@ final class ChangePairing {
 
   private long copiesGiven;
 
-  ChangePairing(Relation relation, long version, int queryVersion, List<Batch> parts) {
+  /** {@code removal} is what to call a row that goes. */
+  ChangePairing(
+      Relation relation, long version, int queryVersion, List<Batch> parts, ChangeOp removal) {
     this.queryVersion = queryVersion;
     this.version = version;
     rows =
         parts.isEmpty() ? Batch.empty(relation.types()) : Folding.consolidate(Batch.concat(parts));
     picked = new int[rows.size()];
-    pair(relation.key());
+    pair(relation.key(), removal);
   }
 
   /**
@@ -62,7 +64,7 @@ final class ChangePairing {
         version, queryVersion, partOps, rows.gather(part, 0, partOps.size()), done == ops.size());
   }
 
-  private void pair(Optional<List<Integer>> key) {
+  private void pair(Optional<List<Integer>> key, ChangeOp removal) {
     long[] weights = rows.weights();
     int size = weights.length;
     Batch keys = rows.withColumns(key.map(rows::columns).orElse(rows.columns()));
@@ -83,7 +85,7 @@ final class ChangePairing {
         row -> !standsAlone[row] && removed[first[row]] == 1 && added[first[row]] == 1;
     for (int row = 0; row < size; row++) {
       if (weights[row] < 0 && !isPaired.test(row)) {
-        say(standsAlone[row] ? ChangeOp.CLEAR : ChangeOp.DELETE, row);
+        say(standsAlone[row] ? ChangeOp.CLEAR : removal, row);
       }
     }
     for (int row = 0; row < size; row++) {

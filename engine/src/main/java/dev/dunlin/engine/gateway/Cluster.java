@@ -25,6 +25,9 @@ public interface Cluster {
   /** Whether the last cut has long failed to become safe. */
   boolean isBehindWithCheckpoints();
 
+  /** The time of day that the nodes agree on. */
+  long clockMicros();
+
   void sendToOwner(ShardId shard, Message message);
 
   void broadcast(Message.Ask ask);

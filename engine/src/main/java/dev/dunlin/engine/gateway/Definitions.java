@@ -89,6 +89,7 @@ final class Definitions {
           case Definition.Create create -> create.relation().name();
           case Definition.Replace replace -> replace.views().getFirst().name();
           case Definition.ReplacePlain replace -> replace.view().name();
+          case Definition.Alter alter -> alter.table();
           case Definition.Drop drop -> drop.names().getFirst();
         };
     Ring ring = desk.place().ring();

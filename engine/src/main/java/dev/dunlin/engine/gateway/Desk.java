@@ -33,6 +33,10 @@ final class Desk {
 
   private volatile @Nullable Place place;
   private @Nullable Cluster cluster;
+
+  /** The cluster's time of day, as last heard. Any thread may read it. */
+  volatile long clockMicros;
+
   private long lostAtMillis;
 
   Desk(Environment environment) {

@@ -106,7 +106,11 @@ public final class Gateway implements Database {
       }
       WriteId id = write.id().orElseGet(() -> name(rows));
       PendingWrite pending =
-          new PendingWrite(SplitWrite.of(write, id, desk), write.mutation().onlyDeletes(), result);
+          new PendingWrite(
+              SplitWrite.of(StoredWrites.of(write, id), id, desk),
+              write.mutation().onlyDeletes(),
+              result);
+
       desk.hub.execute(() -> writes.start(pending));
     });
   }
@@ -204,6 +208,7 @@ public final class Gateway implements Database {
         return;
       }
       finished = cluster.finished();
+      desk.clockMicros = cluster.clockMicros();
       if (desk.cluster() == null) {
         desk.setCluster(cluster);
         rules = cluster.rules();

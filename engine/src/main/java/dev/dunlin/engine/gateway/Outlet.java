@@ -3,10 +3,12 @@ package dev.dunlin.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Outlet implements Subscription {
   /** {@code rows} is null for a version with no changes. */
   private record Version(
-      long number, int queryVersion, @Nullable Supplier<List<Batch>> rows, long bytes) {}
+      long number,
+      int queryVersion,
+      ChangeOp removal,
+      @Nullable Supplier<List<Batch>> rows,
+      long bytes) {}
 
   private final Relation relation;
   private final Desk desk;
@@ -76,8 +82,13 @@ final class Outlet implements Subscription {
     fetchedBytes += heapBytes;
   }
 
+  /** {@code isOneEpoch} if the rows are only what the inputs of that version changed. */
   synchronized void add(
-      long version, int queryVersion, @Nullable Supplier<List<Batch>> rows, long rowBytes) {
+      long version,
+      int queryVersion,
+      boolean isOneEpoch,
+      @Nullable Supplier<List<Batch>> rows,
+      long rowBytes) {
     if (end != null) {
       return;
     }
@@ -85,7 +96,14 @@ final class Outlet implements Subscription {
     if (!versions.isEmpty() && versions.getLast().rows() == null) {
       versions.removeLast();
     }
-    versions.add(new Version(version, queryVersion, rows, rowBytes));
+    Cluster cluster = desk.cluster();
+    boolean expires =
+        isOneEpoch
+            && cluster != null
+            && cluster.rules().catalog().tableDates().isForExpiry(version);
+    versions.add(
+        new Version(
+            version, queryVersion, expires ? ChangeOp.EXPIRE : ChangeOp.DELETE, rows, rowBytes));
     bytes += rowBytes;
     serve();
   }
@@ -135,7 +153,14 @@ final class Outlet implements Subscription {
   }
 
   private Changes pair(Version version, List<Batch> rows) {
-    return nextPart(new ChangePairing(relation, version.number(), version.queryVersion(), rows));
+    // A subscriber keeps the columns that it began with, whatever a table has gained.
+    List<Batch> fitted =
+        relation instanceof Relation.Table table
+            ? rows.stream().map(part -> AddedColumns.fit(part, table)).toList()
+            : rows;
+    return nextPart(
+        new ChangePairing(
+            relation, version.number(), version.queryVersion(), fitted, version.removal()));
   }
 
   private synchronized Changes nextPart(ChangePairing pairing) {

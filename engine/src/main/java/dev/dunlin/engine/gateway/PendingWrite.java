@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -87,6 +88,8 @@ final class PendingWrite {
         version,
         rowCount,
         new LongColumn(positions),
-        returned.isEmpty() ? Batch.empty(split.table().types()) : Batch.concat(returned));
+        returned.isEmpty()
+            ? RowIds.hide(Batch.empty(split.table().types()), split.table())
+            : Batch.concat(returned));
   }
 }

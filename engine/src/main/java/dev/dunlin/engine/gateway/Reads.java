@@ -140,6 +140,8 @@ final class Reads {
         return false;
       }
       read.wantedAtMillis = desk.nowMillis();
+      // The query may read a column that earlier versions lack.
+      read.versionMin = Math.max(read.versionMin, catalog.tableDates().lastAltered());
       for (RelationId relation : Rels.relations(read.query.rows())) {
         read.versionMin = Math.max(read.versionMin, catalog.firstVersion(relation));
       }

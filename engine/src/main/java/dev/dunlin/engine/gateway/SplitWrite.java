@@ -98,7 +98,12 @@ record SplitWrite(
       }
     }
     return new SplitWrite(
-        write.table(), rows.size(), queues, firstRows, pieceCount > 1 && mayBeRejected(mutation));
+        write.table(),
+        rows.size(),
+        queues,
+        firstRows,
+        pieceCount > 1
+            && (mayBeRejected(mutation) || StoredWrites.mayBeTooOld(write, desk.clockMicros)));
   }
 
   private static Deque<Piece> pieces(

@@ -39,6 +39,10 @@ final class Subscriber {
   private final Gathers gathers;
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
+
+  /** A version that stands for several, if there has been one. */
+  private long netVersion = NO_VERSION;
+
   private QueryVersions queryVersions;
 
   /** The last version that the outlet was given, or that the client says it has. */
@@ -162,6 +166,7 @@ final class Subscriber {
   }
 
   private void fetchDifference() {
+    netVersion = base;
     fetch(
         new Question.Difference(relation.origin(), given), this::caughtUpByTag, this::fetchFailed);
   }
@@ -229,6 +234,7 @@ final class Subscriber {
   private void give(long version, @Nullable Supplier<List<Batch>> rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
     given = version;
-    outlet.add(version, queryVersions.at(version).number(), rows, bytes);
+    boolean isOneEpoch = version != netVersion && !queryVersions.switchesAt(version);
+    outlet.add(version, queryVersions.at(version).number(), isOneEpoch, rows, bytes);
   }
 }

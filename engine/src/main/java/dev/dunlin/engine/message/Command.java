@@ -11,6 +11,8 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.MutationCodec;
+import dev.dunlin.store.Age;
+import java.util.List;
 
 /**
  * What a shard's log holds. Commands are logged first and judged afterwards, the same way on every
@@ -22,6 +24,7 @@ public sealed interface Command {
   byte WATCH = 3;
   byte CUT = 5;
   byte REFUSAL = 4;
+  byte TICK = 20;
 
   /** A command that settles one piece of a write, unless an earlier one has. Its shard answers. */
   sealed interface OfPiece extends Command {
@@ -54,6 +57,24 @@ public sealed interface Command {
   record Refusal(NodeId gateway, long ticket, WriteId id, int slice, SqlException error)
       implements OfPiece {}
 
+  /**
+   * Tells one shard the cluster's time, by which it judges the age of rows from now on, and has it
+   * remove the rows of these slices that are past their retention.
+   */
+  record Tick(long clockMicros, List<Slice> slices) implements Command {}
+
+  /** A table's oldest rows and tombstones, named by where they end. */
+  record Slice(RelationId table, Age rowsEnd, Age tombstonesEnd) {
+    void write(WireWriter out) {
+      rowsEnd.write(out.writeInt(table.number()));
+      tombstonesEnd.write(out);
+    }
+
+    static Slice read(WireReader in) {
+      return new Slice(new RelationId(in.readInt()), Age.read(in), Age.read(in));
+    }
+  }
+
   /** Makes the next epoch end a checkpoint on every shard. It travels as a notice does. */
   record Cut() implements Command {}
 
@@ -79,6 +100,10 @@ public sealed interface Command {
 
   static boolean isOfPiece(byte[] encoded) {
     return encoded[0] == WRITE || encoded[0] == REFUSAL;
+  }
+
+  static boolean isTick(byte[] encoded) {
+    return encoded[0] == TICK;
   }
 
   static boolean isCut(byte[] encoded) {
@@ -111,6 +136,8 @@ public sealed interface Command {
           DefinitionCodec.write(
               define.definition(), out.writeByte(DEFINE).writeLong(define.ticket()));
       case Cut _ -> out.writeByte(CUT);
+      case Tick tick ->
+          out.writeByte(TICK).writeLong(tick.clockMicros()).writeList(tick.slices(), Slice::write);
       case Watch watch ->
           out.writeByte(WATCH)
               .writeInt(watch.node().number())
@@ -143,6 +170,7 @@ public sealed interface Command {
               SqlException.read(in));
       case DEFINE -> new Define(in.readLong(), DefinitionCodec.read(in));
       case CUT -> new Cut();
+      case TICK -> new Tick(in.readLong(), in.readList(Slice::read));
       case WATCH ->
           new Watch(
               new NodeId(in.readInt()),

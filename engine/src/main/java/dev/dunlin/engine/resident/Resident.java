@@ -89,6 +89,8 @@ public final class Resident {
     inputsTaken++;
     if (Command.isOfPiece(command)) {
       worker.apply(command, closed + 1, rules, replayed);
+    } else if (Command.isTick(command)) {
+      worker.tick(command, rules);
     } else {
       noticesByEpoch.computeIfAbsent(closed + 1, _ -> new ArrayList<>()).add(new Bytes(command));
     }

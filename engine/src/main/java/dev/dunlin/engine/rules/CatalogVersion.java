@@ -17,7 +17,7 @@ import java.util.OptionalLong;
 /** The catalog after some number of definitions. */
 public final class CatalogVersion implements Catalog {
   public static final CatalogVersion EMPTY =
-      new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), 0);
+      new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), 0, TableDates.NONE);
 
   private record Entry(Relation relation, QueryVersions versions) {}
 
@@ -26,12 +26,17 @@ public final class CatalogVersion implements Catalog {
 
   private final Map<String, Relation> byName;
   private final int lastNumber;
+  private final TableDates tableDates;
 
   private CatalogVersion(
-      Map<RelationId, Entry> byId, Map<String, Relation> byName, int lastNumber) {
+      Map<RelationId, Entry> byId,
+      Map<String, Relation> byName,
+      int lastNumber,
+      TableDates tableDates) {
     this.byId = byId;
     this.byName = byName;
     this.lastNumber = lastNumber;
+    this.tableDates = tableDates;
   }
 
   @Override
@@ -83,6 +88,10 @@ public final class CatalogVersion implements Catalog {
     return entry(id).versions().live().firstVersion();
   }
 
+  public TableDates tableDates() {
+    return tableDates;
+  }
+
   public boolean isTable(RelationId id) {
     return require(id) instanceof Relation.Table;
   }
@@ -96,9 +105,7 @@ public final class CatalogVersion implements Catalog {
   public Relation numbered(Relation relation) {
     RelationId id = new RelationId(lastNumber + 1);
     return switch (relation) {
-      case Relation.Table table ->
-          new Relation.Table(
-              id, table.name(), table.fields(), table.primaryKey(), table.defaults());
+      case Relation.Table table -> table.withId(id);
       case Relation.View view -> view.withId(id);
       case Relation.PlainView view -> view.withId(id);
     };
@@ -106,7 +113,8 @@ public final class CatalogVersion implements Catalog {
 
   /** This catalog, in which the numbers up to that of a relation are taken. */
   CatalogVersion reserving(Relation numbered) {
-    return new CatalogVersion(byId, byName, Math.max(lastNumber, numbered.id().number()));
+    return new CatalogVersion(
+        byId, byName, Math.max(lastNumber, numbered.id().number()), tableDates);
   }
 
   /** With a relation, which if it is a later query version takes the place of the last. */
@@ -122,18 +130,33 @@ public final class CatalogVersion implements Catalog {
     next.byId.put(numbered.id(), entry);
     next.byId.put(numbered.origin(), entry);
     next.byName.put(numbered.name(), numbered);
-    return next;
+    return next.with(tableDates.with(numbered, firstVersion));
+  }
+
+  /** With a table as it is from {@code version} on. It keeps its place, and its id. */
+  CatalogVersion altered(Relation.Table table, long version) {
+    CatalogVersion next = without(List.of());
+    next.byId.put(table.id(), new Entry(table, queryVersions(table)));
+    next.byName.put(table.name(), table);
+    return next.with(tableDates.with(table, version).alteredAt(version));
+  }
+
+  private CatalogVersion with(TableDates dates) {
+    return new CatalogVersion(byId, byName, lastNumber, dates);
   }
 
   CatalogVersion without(Collection<Relation> dropped) {
     CatalogVersion next =
-        new CatalogVersion(new LinkedHashMap<>(byId), new HashMap<>(byName), lastNumber);
+        new CatalogVersion(
+            new LinkedHashMap<>(byId), new HashMap<>(byName), lastNumber, tableDates);
+    TableDates dates = tableDates;
     for (Relation relation : dropped) {
       next.byId.remove(relation.id());
       next.byId.remove(relation.origin());
       next.byName.remove(relation.name());
+      dates = dates.without(relation);
     }
-    return next;
+    return next.with(dates);
   }
 
   private Optional<Relation> lookUp(RelationId id) {

@@ -75,7 +75,8 @@ public final class Ledger {
       switch (Command.decode(encoded.array())) {
         case Command.Cut _ -> cuts.add(current);
         case Command.Notice notice -> changes.add(notice);
-        case Command.OfPiece _ -> throw new IllegalStateException("a write came as a notice");
+        case Command.OfPiece _, Command.Tick _ ->
+            throw new IllegalStateException("a write came as a notice");
       }
     }
     if (!changes.isEmpty()) {

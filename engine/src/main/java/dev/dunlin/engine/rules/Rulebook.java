@@ -6,6 +6,7 @@ import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import java.util.LinkedHashMap;
@@ -111,6 +112,7 @@ public final class Rulebook {
         case Definition.Replace replace ->
             catalog = viewChanges.begin(ticket, replace.views(), catalog, version);
         case Definition.Drop drop -> listener.defined(ticket, version, drop(drop));
+        case Definition.Alter alter -> listener.defined(ticket, version, alter(alter, version));
         case Definition.ReplacePlain replace -> {
           viewChanges.checkNameIsFree(replace.view().name());
           CatalogVersion next = PlainViews.replace(replace.view(), catalog, version);
@@ -144,6 +146,16 @@ public final class Rulebook {
     }
     catalog = catalog.with(relation, version);
     listener.defined(ticket, version, true);
+  }
+
+  private boolean alter(Definition.Alter alter, long version) {
+    Relation relation = catalog.find(alter.table()).orElse(null);
+    if (relation == null && alter.ifExists()) {
+      return false;
+    }
+    Relation.Table table = Alteration.applyAll(alter, relation);
+    catalog = catalog.altered(table, version);
+    return !table.equals(relation);
   }
 
   private boolean drop(Definition.Drop drop) {

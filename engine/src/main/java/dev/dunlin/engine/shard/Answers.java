@@ -65,8 +65,7 @@ final class Answers {
 
     for (int i = 0; i < fragments.size(); i++) {
       for (Batch rows :
-          OneOff.run(
-              fragments.get(i), (scan, out) -> scan(scan.relation(), version, catalog, out))) {
+          OneOff.run(fragments.get(i), (scan, out) -> scan(scan, version, catalog, out))) {
         answer.add(Tagged.of(i, rows));
         allowance.take(answer.getLast());
       }
@@ -85,21 +84,21 @@ final class Answers {
 
   private List<Tagged> difference(
       Question.Difference question, long version, CatalogVersion catalog) {
-    RelationId relation =
-        catalog.findByOrigin(question.relation()).orElseThrow(Violations::dropped).id();
-    List<Batch> both = new ArrayList<>(List.of(Batch.empty(catalog.require(relation).types())));
+    Rel.Scan relation =
+        catalog.findByOrigin(question.relation()).orElseThrow(Violations::dropped).scan();
+    List<Batch> both = new ArrayList<>(List.of(Batch.empty(relation.types())));
     scan(relation, question.after(), catalog, rows -> both.add(rows.negate()));
     scan(relation, version, catalog, both::add);
     return List.of(Tagged.of(version, Folding.consolidate(Batch.concat(both))));
   }
 
-  private void scan(
-      RelationId relation, long version, CatalogVersion catalog, Consumer<Batch> out) {
+  private void scan(Rel.Scan scan, long version, CatalogVersion catalog, Consumer<Batch> out) {
+    RelationId relation = scan.relation();
     if (version < Math.max(forgottenBefore, catalog.firstVersion(relation))) {
       throw Violations.notKept(version);
     }
     if (catalog.isTable(relation)) {
-      tables.scan(relation, version, out);
+      tables.scan(scan, version, out);
     } else if (!flow.scan(relation, version, out)) {
       // The flow has gone on to an epoch without the view. The client's next try finds out why.
       throw Violations.replaced(catalog.require(relation).name());

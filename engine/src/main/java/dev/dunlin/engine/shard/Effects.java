@@ -15,14 +15,16 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.store.KeyedRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a mutation comes to, given the rows that are stored. Except in a Put, the gateway has made
  * sure that no key appears twice.
  *
  * @param puts rows to store, and keys to delete, as in {@link Mutation.Put}
+ * @param tombstones the same for the tombstones, if the table has a revision column
  */
-record Effects(Batch puts) {
+record Effects(Batch puts, Optional<Batch> tombstones) {
   static Effects of(Mutation mutation, Relation.Table table, KeyedRows stored) {
     Batch rows = mutation.rows();
     return new Effects(
@@ -32,12 +34,13 @@ record Effects(Batch puts) {
           case Mutation.Upsert upsert -> upsert(upsert, table, stored.lookup(rows));
           case Mutation.Update update ->
               rewrite(
-                  matching(stored.lookup(rows).stored(), update.condition()),
+                  matching(beside(stored.lookup(rows), update.arguments()), update.condition()),
                   update.newRow(),
                   table);
           case Mutation.Delete delete ->
               matching(stored.lookup(rows).stored(), delete.condition()).negate();
-        });
+        },
+        Optional.empty());
   }
 
   /** The rows that were written or removed, for RETURNING. */
@@ -59,11 +62,16 @@ record Effects(Batch puts) {
   }
 
   private static Batch upsert(Mutation.Upsert upsert, Relation.Table table, KeyedRows.Found found) {
-    List<Column> both = new ArrayList<>(found.stored().columns());
-    both.addAll(upsert.rows().gather(found.places(), 0, found.places().length).columns());
-    Batch conflicts = matching(found.stored().withColumns(both), upsert.condition());
+    Batch conflicts = matching(beside(found, upsert.rows().columns()), upsert.condition());
     return Batch.concat(
         List.of(absent(upsert.rows(), found), rewrite(conflicts, upsert.newRow(), table)));
+  }
+
+  /** The stored rows, each followed by its cells in some columns of the mutation. */
+  private static Batch beside(KeyedRows.Found found, List<Column> given) {
+    List<Column> both = new ArrayList<>(found.stored().columns());
+    given.forEach(column -> both.add(column.gather(found.places(), 0, found.places().length)));
+    return found.stored().withColumns(both);
   }
 
   private static Batch absent(Batch rows, KeyedRows.Found found) {

@@ -64,7 +64,7 @@ final class Restorer {
   private void load(Batch slice) {
     switch (Store.of(store)) {
       case OUTCOMES -> tables.loadOutcomes(slice);
-      case TABLE -> tables.load(Store.tableOf(store), slice, rules.catalog());
+      case TABLE, TOMBSTONES, CLOCK -> tables.load(store, slice, rules.catalog());
       case OPERATOR -> flow.load(rules.plan(), Store.idOf(store), slice);
       case HISTORY -> throw new IllegalStateException("history is loaded by whole chunks");
     }

@@ -176,10 +176,22 @@ public final class ShardWorker {
     });
   }
 
-  public void tryOut(byte[] command) {
+  /** Applies a logged {@link Command.Tick}. */
+  public void tick(byte[] command, Rules rules) {
+    submit(() -> tables.tick((Command.Tick) Command.decode(command), rules.catalog()));
+  }
+
+  /** It queues nothing. */
+  public ExpiryPlan expiryPlan() {
+    return tables.expiryPlan();
+  }
+
+  public void tryOut(byte[] command, long clockMicros) {
     submit(() -> {
       if (readable(command) instanceof Command.Write write) {
-        reply(write.gateway(), new Message.Written(write.ticket(), tables.tryOut(write)));
+        reply(
+            write.gateway(),
+            new Message.Written(write.ticket(), tables.tryOut(write, clockMicros)));
       }
     });
   }
@@ -192,7 +204,7 @@ public final class ShardWorker {
       if (isCut) {
         deltas.cutAt(epoch);
       }
-      Map<RelationId, Batch> changes = tables.close(epoch, deltas.of(epoch));
+      Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog(), deltas.of(epoch));
       changes.forEach((table, rows) -> outputs.add(table, epoch, rows, rules));
       changes.values().forEach(rows -> footprint.addChanges(epoch, RowBytes.onHeap(rows)));
       feed(Routes.TABLE_STAGE, epoch);

@@ -13,12 +13,19 @@ import java.util.List;
 enum Store {
   /** The outcomes that producers' writes had. */
   OUTCOMES(1),
-  /** A table's changes. The id is the table's number. */
+  /** A table's changes. The id is the table's number, below how many added columns they have. */
   TABLE(2),
   /** A part of an operator's input. The id is the shared plan's. */
   OPERATOR(3),
   /** One delta's watched changes. The id is its cut. */
-  HISTORY(4);
+  HISTORY(4),
+  /**
+   * The changes of a table's tombstones, each of which starts with its key. The id is the table's
+   * number.
+   */
+  TOMBSTONES(5),
+  /** The shard's clock, as the sum of the weights. */
+  CLOCK(6);
 
   private static final int ID_BITS = 56;
   private static final List<Store> ALL = List.of(values());
@@ -42,6 +49,10 @@ enum Store {
     return number & ((1L << ID_BITS) - 1);
   }
 
+  static long ofTable(RelationId table, int addedColumns) {
+    return TABLE.number((long) addedColumns << Integer.SIZE | table.number());
+  }
+
   static RelationId tableOf(long number) {
     return new RelationId((int) idOf(number));
   }
@@ -50,8 +61,8 @@ enum Store {
   static boolean isLive(long number, Rules rules, long resumable) {
     return number == Chunk.NOTICES
         || switch (of(number)) {
-          case OUTCOMES -> true;
-          case TABLE -> !rules.catalog().isDropped(tableOf(number));
+          case OUTCOMES, CLOCK -> true;
+          case TABLE, TOMBSTONES -> !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));
           case HISTORY -> idOf(number) > resumable;
         };

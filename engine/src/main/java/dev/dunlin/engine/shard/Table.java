@@ -1,99 +1,202 @@
 package dev.dunlin.engine.shard;
 
-import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.store.KeyedRows;
-import java.util.ArrayDeque;
+import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.store.Age;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One table's rows on one shard, with enough recent changes to show earlier versions. */
+/**
+ * One table's rows on one shard, with enough recent changes to show earlier versions. It holds and
+ * takes rows in their {@link RowIds#stored stored} form.
+ */
 final class Table {
   private record Change(long epoch, Batch rows) {}
 
-  private final Relation.Table definition;
-  private final KeyedRows rows;
-  private final List<Batch> openChanges = new ArrayList<>();
-  private final List<Batch> misfits = new ArrayList<>();
-  private final Deque<Change> closedChanges = new ArrayDeque<>();
+  private final RevisedRows rows;
+  private final @Nullable Revisions revisions;
+  private final List<Change> closedChanges = new ArrayList<>();
+  private Relation.Table definition;
 
-  Table(Relation.Table definition) {
-    this.definition = definition;
-    rows = new KeyedRows(definition.types(), definition.primaryKey());
+  Table(Relation.Table declared) {
+    Relation.Table stored = RowIds.stored(declared);
+    definition = stored.with(stored.options().withRetention(Optional.empty()));
+    rows = new RevisedRows(stored.types(), stored.primaryKey());
+    revisions = stored.options().revision().isPresent() ? new Revisions(stored) : null;
+    redefine(declared);
+  }
+
+  /** Follows an ALTER TABLE. To be called between epochs. */
+  void redefine(Relation.Table declared) {
+    Relation.Table before = definition;
+    definition = RowIds.stored(declared);
+    List<Expr.Literal> fills = definition.options().fills();
+    if (fills.size() > before.options().fills().size()) {
+      for (Expr.Literal fill : fills.subList(before.options().fills().size(), fills.size())) {
+        rows.rows.addColumn(fill.type(), fill.cell());
+      }
+      closedChanges.replaceAll(
+          change -> new Change(change.epoch(), AddedColumns.fit(change.rows(), definition)));
+    }
+    if (!timeColumn(before).equals(timeColumn(definition))) {
+      rows.rows.ageBy(timeColumn(definition));
+      if (revisions != null) {
+        revisions.setExpiring(timeColumn(definition).isPresent());
+      }
+    }
+  }
+
+  /** Whether it has all the columns of a mutation. */
+  boolean knows(Mutation mutation) {
+    return mutation.width() <= definition.fields().size();
   }
 
   /** What a mutation would do to the rows as they are now. Throws if it must be rejected. */
-  Effects effectsOf(Mutation mutation) {
-    return Effects.of(mutation, definition, rows);
+  Effects effectsOf(Mutation asSent, long clockMicros) {
+    Mutation mutation = AddedColumns.fit(asSent, definition);
+    Violations.checkAge(definition, mutation.rows(), clockMicros);
+    Effects effects =
+        revisions == null
+            ? Effects.of(mutation, definition, rows.rows)
+            : revisions.effectsOf(mutation, definition, rows.rows, clockMicros);
+    if (mutation instanceof Mutation.Update || mutation instanceof Mutation.Upsert) {
+      Violations.checkAge(definition, effects.puts(), clockMicros);
+    }
+    return effects;
   }
 
   void apply(Effects effects) {
-    Batch changes = rows.apply(effects.puts());
-    if (!changes.isEmpty()) {
-      openChanges.add(changes);
-    }
+    rows.apply(effects.puts());
+    effects.tombstones().ifPresent(graves -> requireNonNull(revisions).tombstones().apply(graves));
   }
 
-  /** Ends the open epoch, and gives its changes if it had any. */
-  @Nullable Batch close(long epoch) {
-    if (openChanges.isEmpty()) {
+  /** The rows that a mutation wrote or removed, with the columns that its client knows. */
+  Batch returned(Mutation mutation, Effects effects) {
+    return RowIds.hide(AddedColumns.first(effects.touched(), mutation.width()), definition);
+  }
+
+  /** The slice that should expire next, if the table has a retention. */
+  Optional<Command.Slice> nextSlice() {
+    return definition
+        .options()
+        .retention()
+        .map(_ ->
+            new Command.Slice(
+                definition.id(),
+                rows.endOfSlice(),
+                revisions == null ? Age.LAST : revisions.tombstones().endOfSlice()));
+  }
+
+  /** The time after which something is due to expire, or the largest long. */
+  long dueAfterMicros() {
+    return definition
+        .options()
+        .retention()
+        .map(retention -> {
+          long earliest =
+              Math.min(
+                  rows.rows.earliest(),
+                  revisions == null ? Long.MAX_VALUE : revisions.tombstones().rows.earliest());
+          return Math.min(earliest, Long.MAX_VALUE - retention.micros()) + retention.micros();
+        })
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Removes what is both in a slice and past the retention. */
+  void expire(Command.Slice slice, long clockMicros) {
+    definition
+        .options()
+        .retention()
+        .ifPresent(retention -> {
+          long horizon = retention.horizon(clockMicros);
+          rows.removeBefore(slice.rowsEnd().atMost(horizon));
+          if (revisions != null) {
+            revisions.expire(slice.tombstonesEnd().atMost(horizon), clockMicros);
+          }
+        });
+  }
+
+  /** Ends the open epoch, and gives its changes as users see them, if it had any. */
+  @Nullable Batch close(long epoch, Delta delta) {
+    Batch buried = revisions == null ? null : revisions.tombstones().close();
+    if (buried != null) {
+      delta.add(Store.TOMBSTONES.number(definition.id().number()), buried);
+    }
+    Batch changes = rows.close();
+    if (changes == null) {
       return null;
     }
-    Batch changes = Batch.concat(openChanges);
-    openChanges.clear();
     closedChanges.add(new Change(epoch, changes));
-    return changes;
-  }
-
-  /**
-   * Takes changes from a checkpoint. Compaction may have put a key's new row before its old one.
-   */
-  void load(Batch changes) {
-    Batch left = rows.addWhatFits(changes);
-    if (!left.isEmpty()) {
-      misfits.add(left);
+    List<Batch> forms = AddedColumns.narrowest(changes, definition);
+    for (int added = 0; added < forms.size(); added++) {
+      delta.add(Store.ofTable(definition.id(), added), forms.get(added));
     }
+    return RowIds.hide(changes, definition);
   }
 
-  /**
-   * Ends a load. What did not fit adds up to stored rows to remove, and the rows to replace them.
-   */
+  void load(Batch changes) {
+    rows.load(AddedColumns.fit(changes, definition));
+  }
+
+  void loadTombstones(Batch changes) {
+    requireNonNull(revisions).tombstones().load(changes);
+  }
+
   void loaded() {
-    if (!misfits.isEmpty()) {
-      Batch left = rows.addWhatFits(rows.addWhatFits(Folding.consolidate(Batch.concat(misfits))));
-      check(left.isEmpty(), "a checkpoint does not add up to a table");
-      misfits.clear();
+    rows.loaded();
+    if (revisions != null) {
+      revisions.tombstones().loaded();
     }
   }
 
   /** Weighted rows that add up to the table at a closed version. No sum on the way is negative. */
   void scan(long version, Consumer<Batch> out) {
-    rows.scan(out);
-    List<Batch> later = new ArrayList<>(openChanges);
-    for (Change change : closedChanges) {
-      if (change.epoch() > version) {
-        later.add(change.rows());
-      }
-    }
+    rows.rows.scan(out);
+    List<Batch> later = changesAfter(version);
     if (!later.isEmpty()) {
       out.accept(Folding.consolidate(Batch.concat(later)).negate());
     }
   }
 
+  Relation.Table definition() {
+    return definition;
+  }
+
   long bytes() {
-    return rows.bytes();
+    return rows.rows.bytes() + (revisions == null ? 0 : revisions.tombstones().rows.bytes());
   }
 
   void forgetBefore(long version) {
-    while (!closedChanges.isEmpty() && closedChanges.getFirst().epoch() <= version) {
-      closedChanges.removeFirst();
+    closedChanges.removeIf(change -> change.epoch() <= version);
+  }
+
+  private List<Batch> changesAfter(long version) {
+    List<Batch> later = new ArrayList<>(rows.openChanges());
+    for (Change change : closedChanges) {
+      if (change.epoch() > version) {
+        later.add(change.rows());
+      }
     }
+    return later;
+  }
+
+  private static OptionalInt timeColumn(Relation.Table table) {
+    return table.options().retention().stream()
+        .mapToInt(TableOptions.Retention::column)
+        .findFirst();
   }
 }

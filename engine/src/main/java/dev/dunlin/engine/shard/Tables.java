@@ -1,12 +1,17 @@
 package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +21,10 @@ import java.util.function.Consumer;
 final class Tables {
   private final Map<RelationId, Table> tables = new TreeMap<>();
   private final Producers producers = new Producers();
+  private CatalogVersion followed = CatalogVersion.EMPTY;
+  private long clockMicros;
+  private long savedClockMicros;
+  private volatile ExpiryPlan expiryPlan = ExpiryPlan.NONE;
 
   Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
     Outcome outcome = producers.earlier(command);
@@ -36,7 +45,7 @@ final class Tables {
     Effects effects;
     try {
       table = table(write.table(), catalog);
-      effects = table.effectsOf(write.mutation());
+      effects = table.effectsOf(write.mutation(), clockMicros);
     } catch (RuntimeException failure) {
       // No row has changed yet. The write is logged, so a bug here would stop every later owner
       // too.
@@ -44,16 +53,18 @@ final class Tables {
     }
     table.apply(effects);
     return new Outcome.Applied(
-        epoch, effects.puts().size(), write.returning() ? List.of(effects.touched()) : List.of());
+        epoch,
+        effects.puts().size(),
+        write.returning() ? List.of(table.returned(write.mutation(), effects)) : List.of());
   }
 
   /** Whether a write would be rejected if it were applied now. */
-  Outcome tryOut(Command.Write write) {
+  Outcome tryOut(Command.Write write, long atMicros) {
     Outcome earlier = producers.earlier(write);
-    Table table = tables.get(write.table());
-    if (earlier == null && table != null) {
+    Table table = followed.find(write.table()).isPresent() ? table(write.table(), followed) : null;
+    if (earlier == null && table != null && table.knows(write.mutation())) {
       try {
-        var _ = table.effectsOf(write.mutation());
+        var _ = table.effectsOf(write.mutation(), atMicros);
       } catch (RuntimeException failure) {
         return new Outcome.Rejected(SqlException.of(failure));
       }
@@ -61,21 +72,54 @@ final class Tables {
     return earlier instanceof Outcome.Rejected ? earlier : new Outcome.Passed();
   }
 
-  Map<RelationId, Batch> close(long epoch, Delta delta) {
+  void tick(Command.Tick tick, CatalogVersion catalog) {
+    follow(catalog);
+    clockMicros = tick.clockMicros();
+    for (Command.Slice slice : tick.slices()) {
+      Table table = tables.get(slice.table());
+      if (table != null && !catalog.isDropped(slice.table())) {
+        table.expire(slice, clockMicros);
+      }
+    }
+  }
+
+  /** Any thread may call. */
+  ExpiryPlan expiryPlan() {
+    return expiryPlan;
+  }
+
+  Map<RelationId, Batch> close(long epoch, CatalogVersion catalog, Delta delta) {
+    follow(catalog);
+    expiryPlan =
+        catalog.tableDates().hasRetention() ? ExpiryPlan.of(tables.values()) : ExpiryPlan.NONE;
+    if (clockMicros != savedClockMicros) {
+      delta.add(
+          Store.CLOCK.number(0),
+          new BatchBuilder(List.of(Type.BIGINT), 1)
+              .add(clockMicros - savedClockMicros, 0L)
+              .build());
+      savedClockMicros = clockMicros;
+    }
     producers.moveChangesTo(delta);
     Map<RelationId, Batch> changed = new TreeMap<>();
     tables.forEach((id, table) -> {
-      Batch changes = table.close(epoch);
+      Batch changes = table.close(epoch, delta);
       if (changes != null) {
         changed.put(id, changes);
-        delta.add(Store.TABLE.number(id.number()), changes);
       }
     });
     return changed;
   }
 
-  void load(RelationId id, Batch changes, CatalogVersion catalog) {
-    table(id, catalog).load(changes);
+  void load(long store, Batch changes, CatalogVersion catalog) {
+    switch (Store.of(store)) {
+      case CLOCK -> {
+        clockMicros += Arrays.stream(changes.weights()).sum();
+        savedClockMicros = clockMicros;
+      }
+      case TOMBSTONES -> table(Store.tableOf(store), catalog).loadTombstones(changes);
+      default -> table(Store.tableOf(store), catalog).load(changes);
+    }
   }
 
   void loadOutcomes(Batch changes) {
@@ -84,13 +128,22 @@ final class Tables {
 
   void loaded(CatalogVersion catalog) {
     removeDropped(catalog);
+    follow(catalog);
     tables.values().forEach(Table::loaded);
   }
 
+  /** A table's rows at a version, with all the columns that it has by now. */
   void scan(RelationId id, long version, Consumer<Batch> out) {
     Table table = tables.get(id);
     if (table != null) {
-      table.scan(version, out);
+      table.scan(version, rows -> out.accept(RowIds.hide(rows, table.definition())));
+    }
+  }
+
+  void scan(Rel.Scan scan, long version, Consumer<Batch> out) {
+    Table table = tables.get(scan.relation());
+    if (table != null) {
+      table.scan(version, rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan)));
     }
   }
 
@@ -108,7 +161,17 @@ final class Tables {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  private void follow(CatalogVersion catalog) {
+    if (catalog != followed) {
+      followed = catalog;
+      tables.forEach(
+          (id, table) -> catalog.find(id).ifPresent(now -> table.redefine((Relation.Table) now)));
+    }
+  }
+
   private Table table(RelationId id, CatalogVersion catalog) {
+    follow(catalog);
     Relation.Table definition = (Relation.Table) catalog.require(id);
     return tables.computeIfAbsent(id, _ -> new Table(definition));
   }

@@ -13,6 +13,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
+import dev.dunlin.core.Field;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
@@ -26,9 +27,11 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.room.ClientMemory;
@@ -37,6 +40,7 @@ import dev.dunlin.serve.session.Catalogs;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -241,9 +245,13 @@ public final class DirectSession {
           "cannot change materialized view \"" + relation.name() + "\"");
     }
     Batch sent = BatchCodec.read(new WireReader(request.rows().array()), CellCheck.CELLS_MAX);
-    int cost =
-        (int)
-            Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(table.fields(), sent));
+    // The client may have described the table before it gained its last columns.
+    List<Field> known =
+        table
+            .fields()
+            .subList(
+                0, Math.clamp(sent.width(), AddedColumns.firstWidth(table), table.fields().size()));
+    int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
     Mutation put = new Mutation.Put(normalizeJson(table, sent));
     spend(cost);
     var _ =
@@ -329,13 +337,21 @@ public final class DirectSession {
                 new SqlException(
                     SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     Violations.checkStored(relation);
+    TableOptions options =
+        relation instanceof Relation.Table table ? table.options() : TableOptions.NONE;
     return new Response.Described(
         new RelationInfo(
             relation.origin(),
             relation.name(),
             relation instanceof Relation.Table,
             relation.fields(),
-            relation.key()));
+            relation.key(),
+            options.revision(),
+            options
+                .retention()
+                .map(kept ->
+                    new RelationInfo.Retention(
+                        kept.column(), Duration.of(kept.micros(), ChronoUnit.MICROS)))));
   }
 
   private Relation find(RelationId origin) {

@@ -77,6 +77,7 @@ final class InsertRun {
         && write.verb() == Statement.Verb.INSERT
         && write.rows().isEmpty()
         && write.returning().isEmpty()
+        && write.table().options().revision().isEmpty()
         && write.mutation().rows().size() == 1
         && session.versions().nextWriteId().isEmpty()
         && !session.transaction().isReadOnly()

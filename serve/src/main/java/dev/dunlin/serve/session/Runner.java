@@ -56,6 +56,7 @@ final class Runner {
     }
     return switch (statement) {
       case Statement.Define define -> writes.define(define.definition());
+      case Statement.CreateAs create -> writes.createAs(create);
       case Statement.Write write -> writes.write(write);
       case Statement.Source source -> reads.open(source);
       case Statement.Inspect inspect -> new Result(Rows.of(inspect.rows().get()), "SELECT", true);

@@ -157,6 +157,7 @@ final class SubscriptionRows implements Rows {
             case DELETE -> "delete";
             case ERROR -> "error";
             case CLEAR -> "clear";
+            case EXPIRE -> "expire";
           };
     }
     return labelled(changes, ops, changes.rows().slice(from, to));

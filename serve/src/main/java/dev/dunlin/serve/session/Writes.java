@@ -13,6 +13,7 @@ import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ record Writes(Session session, Reads reads) {
           case Definition.Create create -> "CREATE " + kind(create.relation().kind());
           case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
           case Definition.ReplacePlain _ -> "CREATE VIEW";
+          case Definition.Alter _ -> "ALTER TABLE";
           case Definition.Drop drop -> "DROP " + kind(drop.kind());
         };
     session.transaction().checkWritable(tag);
@@ -50,8 +52,26 @@ record Writes(Session session, Reads reads) {
     } else if (definition instanceof Definition.Drop drop) {
       session.notice(
           "relation \"" + String.join("\", \"", drop.names()) + "\" does not exist, skipping");
+    } else if (definition instanceof Definition.Alter alter) {
+      session.notice("nothing to alter in relation \"" + alter.table() + "\", skipping");
     }
     return Result.done(tag);
+  }
+
+  /** The rows are read first, so that a query which fails leaves no table. */
+  Result createAs(Statement.CreateAs statement) throws IOException {
+    String name = statement.create().relation().name();
+    if (session.database().catalog().find(name).isPresent()) {
+      define(statement.create());
+      return Result.done("CREATE TABLE AS");
+    }
+    Batch rows = reads.readForWrite(statement.rows());
+    define(new Definition.Create(statement.create().relation(), false));
+    if (!(session.database().catalog().find(name).orElse(null) instanceof Relation.Table table
+        && table.fields().equals(statement.create().relation().fields()))) {
+      throw Violations.dropped();
+    }
+    return Result.done("SELECT " + save(table, new Mutation.Insert(rows, false), false).rowCount());
   }
 
   Result write(Statement.Write write) throws IOException {
@@ -69,6 +89,9 @@ record Writes(Session session, Reads reads) {
   }
 
   static String tag(Statement.Verb verb, long rowCount) {
+    if (verb == Statement.Verb.TRUNCATE) {
+      return "TRUNCATE TABLE";
+    }
     return verb + (verb == Statement.Verb.INSERT ? " 0 " : " ") + rowCount;
   }
 
@@ -82,11 +105,12 @@ record Writes(Session session, Reads reads) {
     if (mutation.rows().isEmpty()) {
       return new Database.Saved(0, 0, new LongColumn(new long[0]), mutation.rows());
     }
+    Mutation filled = NewRows.prepare(mutation, table, id, session.transaction().start());
     Database.Saved saved;
     try {
       saved =
           Waiter.outcome(
-              session.database().write(new Database.Write(id, table, mutation, returning)));
+              session.database().write(new Database.Write(id, table, filled, returning)));
     } catch (SqlException error) {
       throw noted(error);
     } catch (CompletionException unexpected) {

@@ -100,7 +100,8 @@ class CopyFormatsTest {
   @Test
   void memoryIsLimitedAndGivenBack() throws Exception {
     byte[] data = "a\tb\n".repeat(10_000).getBytes(StandardCharsets.UTF_8);
-    assertThatThrownBy(() -> load(data, List.of(), 100_000)).hasMessageContaining("needs more than");
+    assertThatThrownBy(() -> load(data, List.of(), 100_000))
+        .hasMessageContaining("needs more than");
 
     ClientMemory memory = new ClientMemory(100);
     try (ClientMemory.Share first = memory.open("this COPY");

@@ -125,7 +125,7 @@ public final class Transcript {
         switch (change.op()) {
           case INSERT -> sameKey.isEmpty();
           case REPLACE -> sameKey.isPresent() && !sameKey.get().equals(row);
-          case DELETE, CLEAR -> held.containsKey(row);
+          case DELETE, EXPIRE, CLEAR -> held.containsKey(row);
           case ERROR -> row.values().contains(Row.ERROR);
         };
     Invariant.ONLY_SENT_ROWS_ARE_RETRACTED.require(
@@ -133,7 +133,7 @@ public final class Transcript {
         () ->
             "%s gave %s at version %s, and under that key the subscriber had %s"
                 .formatted(relation.name(), change, version, sameKey));
-    if (change.op() == ChangeOp.DELETE || change.op() == ChangeOp.CLEAR) {
+    if (change.op().removes()) {
       held.computeIfPresent(row, (_, count) -> count == 1 ? null : count - 1);
     } else {
       sameKey.ifPresent(held::remove);

@@ -7,6 +7,8 @@ import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +29,8 @@ public final class Cluster {
     /** As a reset, but peers hear nothing at all. */
     POWER_OFF
   }
+
+  private static final Instant START = Instant.parse("2027-01-04T10:00:00Z");
 
   private final Scheduler scheduler;
   private final Layout layout;
@@ -59,6 +63,11 @@ public final class Cluster {
 
   public Scheduler scheduler() {
     return scheduler;
+  }
+
+  /** The true time of day. */
+  public Instant calendar() {
+    return START.plus(scheduler.nowMicros(), ChronoUnit.MICROS);
   }
 
   public Layout layout() {

@@ -2,6 +2,7 @@ package dev.dunlin.sim.world;
 
 import static dev.dunlin.core.Invariants.check;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,7 @@ public final class Machine {
   private boolean wasEverNearlyFull;
   private boolean isSilent;
   private boolean isRetired;
+  private Duration calendarError = Duration.ZERO;
 
   Machine(String address, String zone) {
     this.zone = zone;
@@ -72,6 +74,15 @@ public final class Machine {
   }
 
   /** Whether it has left the cluster or been destroyed. It never starts again. */
+  /** Sets its time of day wrong, or right again. */
+  public void setCalendarError(Duration error) {
+    calendarError = error;
+  }
+
+  Duration calendarError() {
+    return calendarError;
+  }
+
   public boolean isRetired() {
     return isRetired;
   }

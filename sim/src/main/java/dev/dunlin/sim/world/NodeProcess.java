@@ -103,6 +103,7 @@ public final class NodeProcess {
                 machine.roster(), machine.log(), machine.checkpoints(), machine::isNearlyFull),
             new Memory(machine.heapBytes(), () -> false),
             random.split(),
+            () -> cluster.calendar().plus(machine.calendarError()),
             new Observer());
     engine = new Engine(origin, environment, layout.settings());
     hub.execute(engine::start);

@@ -37,9 +37,10 @@ explainOption : (IDENTIFIER | ANALYZE | VERBOSE) optionValue? ;
 
 definition
   : CREATE TABLE ifNotExists? name
-    ( '(' (tableElement (',' tableElement)*)? ')' unsupportedTableOption?
-    | names? AS rest
+    ( '(' (tableElement (',' tableElement)*)? ')' (WITH tableOptions)? unsupportedTableOption?
+    | names? AS query (WITH NO? DATA)?
     )                                                                               # createTable
+  | ALTER TABLE (IF EXISTS)? ONLY? name alteration (',' alteration)*                # alterTable
   | CREATE (OR REPLACE)? MATERIALIZED VIEW ifNotExists? name names? (WITH settings=parenthesized)?
     AS query (WITH NO? DATA)?                                                       # createView
   | CREATE (OR REPLACE)? VIEW name names? (WITH settings=parenthesized)?
@@ -49,22 +50,35 @@ definition
 
 ifNotExists : IF NOT EXISTS ;
 
+tableOptions : '(' tableOption (',' tableOption)* ')' ;
+
+tableOption : label ('=' optionValue)? ;
+
+alteration
+  : ADD COLUMN? ifNotExists? tableElement                                 # addColumn
+  | SET tableOptions                                                      # setOptions
+  | RESET tableOptions                                                    # resetOptions
+  | (ALTER | DROP | NO | SET label | IDENTIFIER) rest                     # unsupportedAlteration
+  ;
+
+check : CHECK '(' expression ')' ;
+
 tableElement
-  : (CONSTRAINT identifier)? (PRIMARY KEY names | unsupportedConstraint)  # tableConstraint
+  : (CONSTRAINT identifier)? (PRIMARY KEY names | check | unsupportedConstraint) # tableConstraint
   | identifier type columnConstraint*                                     # columnDefinition
   ;
 
 columnConstraint
-  : (CONSTRAINT identifier)? (PRIMARY KEY | NOT? NULL | DEFAULT operand | unsupportedConstraint)
+  : (CONSTRAINT identifier)? (PRIMARY KEY | NOT? NULL | DEFAULT operand | check | unsupportedConstraint)
   ;
 
 unsupportedConstraint
-  : ( UNIQUE | CHECK | FOREIGN KEY | REFERENCES | GENERATED | EXCLUDE USING | COLLATE | LIKE
+  : ( UNIQUE | FOREIGN KEY | REFERENCES | GENERATED | EXCLUDE USING | COLLATE | LIKE
     | NOT? DEFERRABLE | INITIALLY
     ) (parenthesized | ~('(' | QUERY_OPEN | ')' | ',' | ';'))*
   ;
 
-unsupportedTableOption : (WITH | INHERITS | PARTITION | TABLESPACE | USING | ON) rest ;
+unsupportedTableOption : (INHERITS | PARTITION | TABLESPACE | USING | ON) rest ;
 
 parenthesized : ('(' | QUERY_OPEN) (parenthesized | ~('(' | QUERY_OPEN | ')' | ';'))* ')' ;
 
@@ -78,6 +92,7 @@ write
     | DELETE FROM ONLY? name (AS? identifier)? (USING table (',' table)*)? where?
     )
     (RETURNING items)?
+  | TRUNCATE TABLE? ONLY? name (',' rest)? (CASCADE | RESTRICT)?
   ;
 
 onConflict
@@ -300,7 +315,7 @@ label : identifier | reserved ;
 
 identifier
   : IDENTIFIER | QUOTED_IDENTIFIER
-  | ABORT | AFTER | ANALYZE | AT | BEGIN | BINARY | BY | CASCADE | CHAIN | CHAR | CHARACTER
+  | ABORT | ADD | AFTER | ALTER | ANALYZE | AT | BEGIN | BINARY | BY | CASCADE | CHAIN | CHAR | CHARACTER
   | CHARACTERISTICS | CLOSE | COMMIT | COMMITTED | CONFLICT | COPY | CSV | CURSOR | DATA | DAY
   | DEALLOCATE | DECLARE | DELETE | DELIMITER | DISCARD | DOUBLE | DROP | ENCODING | ESCAPE
   | EXCLUDE | EXECUTE | EXPLAIN | EXTRACT | FILTER | FIRST | FORCE | FREEZE | GENERATED | GROUPING | GROUPS
@@ -309,12 +324,12 @@ identifier
   | PARTITION | POSITION | PRECISION | PREPARE | PROGRAM | QUOTE | RANGE | READ | RECURSIVE
   | RELEASE | REPEATABLE | REPLACE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
   | SERIALIZABLE | SESSION | SET | SETS | SHOW | SNAPSHOT | START | STDIN | STDOUT | SUBSCRIBE
-  | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | UNCOMMITTED
+  | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
   | UNKNOWN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
   ;
 
 reserved
-  : ALL | AND | ANY | ARRAY | AS | ASC | BETWEEN | BOTH | CASE | CAST | CHECK | COLLATE | CONSTRAINT
+  : ALL | AND | ANY | ARRAY | AS | ASC | BETWEEN | BOTH | CASE | CAST | CHECK | COLLATE | COLUMN | CONSTRAINT
   | CREATE | CROSS | CURRENT_CATALOG | CURRENT_DATE | CURRENT_ROLE | CURRENT_SCHEMA
   | CURRENT_TIME | CURRENT_TIMESTAMP | CURRENT_USER | DEFAULT | DEFERRABLE | DESC | DISTINCT
   | DO | ELSE | END | EXCEPT | EXISTS | FALSE | FETCH | FOR | FOREIGN | FROM | FULL | GROUP | HAVING
@@ -327,12 +342,13 @@ reserved
 
 // Tokens
 
-ABORT : 'abort' ;  AFTER : 'after' ;  ALL : 'all' ;  ANALYZE : 'analyze' ;  AND : 'and' ;
+ABORT : 'abort' ;  ADD : 'add' ;  AFTER : 'after' ;  ALTER : 'alter' ;
+   ALL : 'all' ;  ANALYZE : 'analyze' ;  AND : 'and' ;
 ANY : 'any' ;  ARRAY : 'array' ;  AS : 'as' ;  ASC : 'asc' ;  AT : 'at' ;
 BEGIN : 'begin' ;  BETWEEN : 'between' ;  BINARY : 'binary' ;  BOTH : 'both' ;  BY : 'by' ;
 CASCADE : 'cascade' ;  CASE : 'case' ;  CAST : 'cast' ;  CHAIN : 'chain' ;  CHAR : 'char' ;
 CHARACTER : 'character' ;  CHARACTERISTICS : 'characteristics' ;  CHECK : 'check' ;
-CLOSE : 'close' ;  COLLATE : 'collate' ;  COMMIT : 'commit' ;  COMMITTED : 'committed' ;
+CLOSE : 'close' ;  COLLATE : 'collate' ;  COLUMN : 'column' ;  COMMIT : 'commit' ;  COMMITTED : 'committed' ;
 CONFLICT : 'conflict' ;  CONSTRAINT : 'constraint' ;  COPY : 'copy' ;  CREATE : 'create' ;
 CROSS : 'cross' ;  CSV : 'csv' ;  CURRENT_CATALOG : 'current_catalog' ;
 CURRENT_DATE : 'current_date' ;  CURRENT_ROLE : 'current_role' ;
@@ -374,7 +390,7 @@ SOME : 'some' ;  START : 'start' ;  STDIN : 'stdin' ;  STDOUT : 'stdout' ;
 SUBSCRIBE : 'subscribe' ;  SUBSTRING : 'substring' ;  SYMMETRIC : 'symmetric' ;
 TABLE : 'table' ;  TABLESAMPLE : 'tablesample' ;  TABLESPACE : 'tablespace' ;  THEN : 'then' ;
 TIES : 'ties' ;  TIME : 'time' ;  TIMESTAMP : 'timestamp' ;  TO : 'to' ;  TRAILING : 'trailing' ;
-TRANSACTION : 'transaction' ;  TRIM : 'trim' ;  TRUE : 'true' ;
+TRANSACTION : 'transaction' ;  TRIM : 'trim' ;  TRUNCATE : 'truncate' ;  TRUE : 'true' ;
 UNCOMMITTED : 'uncommitted' ;  UNION : 'union' ;  UNIQUE : 'unique' ;  UNKNOWN : 'unknown' ;
 UPDATE : 'update' ;  USER : 'user' ;  USING : 'using' ;
 VALUES : 'values' ;  VARYING : 'varying' ;  VERBOSE : 'verbose' ;  VIEW : 'view' ;

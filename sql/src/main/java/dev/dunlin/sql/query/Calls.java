@@ -128,6 +128,10 @@ public final class Calls {
 
   private Expr scalar(OperandContext node, String name, List<Expr> arguments) {
     Binding binding = binder.binding;
+    Optional<Expr> late = binder.keepsLateCalls ? Defaults.late(name, arguments) : Optional.empty();
+    if (late.isPresent()) {
+      return late.get();
+    }
     Optional<Expr> ofSession =
         Errors.located(node, () -> binding.context().sessionFunction(name, arguments));
     if (ofSession.isEmpty() && !UNSTABLE.contains(name)) {

@@ -57,6 +57,8 @@ public final class ExpressionBinder {
   private final IdentityHashMap<Expr, Token> quotes = new IdentityHashMap<>();
 
   /** For a clause, named as in messages, that can have no aggregate or window function. */
+  boolean keepsLateCalls;
+
   public ExpressionBinder(Binding binding, Scope scope, String clause) {
     this(binding, scope, clause, null, null);
   }
@@ -75,6 +77,13 @@ public final class ExpressionBinder {
   }
 
   /** An expression. A quoted literal, NULL or parameter on its own is left of type UNKNOWN. */
+  /** A binder for a column's default, which may call for the time or a new UUID. */
+  public static ExpressionBinder ofDefault(Binding binding) {
+    ExpressionBinder binder = new ExpressionBinder(binding, Scope.EMPTY, "DEFAULT expressions");
+    binder.keepsLateCalls = true;
+    return binder;
+  }
+
   public Expr bind(ExpressionContext node) {
     return node instanceof PlainContext plain
         ? bind(plain.operand())
@@ -102,7 +111,7 @@ public final class ExpressionBinder {
     return where == null ? List.of() : Ops.conjuncts(condition(where.expression(), clause));
   }
 
-  Expr condition(ExpressionContext node, String owner) {
+  public Expr condition(ExpressionContext node, String owner) {
     return asCondition(bind(node), node, owner);
   }
 

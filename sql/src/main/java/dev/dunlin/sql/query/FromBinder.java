@@ -66,6 +66,15 @@ final class FromBinder {
     return requireNonNull(all);
   }
 
+  /** The table that a statement changes, joined to those of its FROM or USING. */
+  Source beside(Source changed, List<TableContext> others) {
+    Source all = changed;
+    for (TableContext table : others) {
+      all = product(all, table(table), table);
+    }
+    return all;
+  }
+
   Source named(NameContext name, @Nullable AliasContext alias) {
     List<String> parts = Names.relation(name);
     Optional<Scope.CommonTable> common =
@@ -222,7 +231,7 @@ final class FromBinder {
       if (names.contains(name)) {
         throw Errors.at(
             identifier,
-            Errors.DUPLICATE_COLUMN,
+            SqlState.DUPLICATE_COLUMN,
             "column name " + Errors.quote(name) + " appears more than once in USING clause");
       }
       names.add(name);

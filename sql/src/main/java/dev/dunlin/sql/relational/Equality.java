@@ -36,30 +36,14 @@ public record Equality(Expr left, Expr right, boolean nullsMatch) {
         nullsMatch ? Ops.NOT_DISTINCT : Ops.EQUAL, List.of(left, right), Type.BOOLEAN);
   }
 
-  /** Whether a value of one type has the same cell in the other, if it fits there. */
-  public static boolean sameCells(Type one, Type other) {
-    if (one.kind() == Type.Kind.NUMERIC && other.kind() == Type.Kind.NUMERIC) {
-      return one.scale() == other.scale() && one.heldAsLong() == other.heldAsLong();
-    }
-    return family(one) == family(other);
-  }
-
   /** Whether equal values of this type always have the same cell. */
   public static boolean isCanonical(Type type) {
     Expr column = new Expr.Input(0, type);
     return Casts.canonical(column).equals(column);
   }
 
-  private static Type.Kind family(Type type) {
-    return switch (type.kind()) {
-      case SMALLINT, INTEGER -> Type.Kind.BIGINT;
-      case VARCHAR -> Type.Kind.TEXT;
-      default -> type.kind();
-    };
-  }
-
   private static List<Expr> heldAlike(List<Expr> sides) {
-    if (sameCells(sides.getFirst().type(), sides.getLast().type())) {
+    if (sides.getFirst().type().hasCellsOf(sides.getLast().type())) {
       return sides;
     }
     Type common = Casts.common(sides);

@@ -15,7 +15,7 @@ public final class Errors {
   public static final String INVALID_ESCAPE = "22025";
   public static final String UNDEFINED_SCHEMA = "3F000";
   public static final String NAME_TOO_LONG = "42622";
-  public static final String DUPLICATE_COLUMN = "42701";
+
   public static final String AMBIGUOUS_COLUMN = "42702";
   public static final String UNDEFINED_OBJECT = "42704";
   public static final String DUPLICATE_ALIAS = "42712";
@@ -26,7 +26,6 @@ public final class Errors {
   public static final String INVALID_TABLE_DEFINITION = "42P16";
   public static final String WINDOWING_ERROR = "42P20";
   public static final String TOO_COMPLEX = "54001";
-  public static final String TOO_MANY_COLUMNS = "54011";
 
   private Errors() {}
 

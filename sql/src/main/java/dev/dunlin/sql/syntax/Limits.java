@@ -2,6 +2,7 @@ package dev.dunlin.sql.syntax;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Alteration;
 
 /** How large a statement may be. Whatever passes these can be walked by plain recursion. */
 public final class Limits {
@@ -22,7 +23,7 @@ public final class Limits {
   /** Of all the expressions of a plan together. */
   public static final int PLAN_SIZE_MAX = 2_000_000;
 
-  public static final int COLUMNS_MAX = 1_600;
+  public static final int COLUMNS_MAX = Alteration.COLUMNS_MAX;
 
   private Limits() {}
 
@@ -43,7 +44,7 @@ public final class Limits {
   public static void checkColumns(int count, String what) {
     if (count > COLUMNS_MAX) {
       throw new SqlException(
-          Errors.TOO_MANY_COLUMNS, what + " can have at most " + COLUMNS_MAX + " columns");
+          SqlState.TOO_MANY_COLUMNS, what + " can have at most " + COLUMNS_MAX + " columns");
     }
   }
 }

@@ -12,7 +12,7 @@ public final class UnsupportedStatements {
       words(
           """
           ANALYZE CALL CHECKPOINT CLUSTER COMMENT DO GRANT IMPORT LISTEN LOAD LOCK MERGE
-          NOTIFY REASSIGN REFRESH REINDEX REVOKE SECURITY TRUNCATE
+          NOTIFY REASSIGN REFRESH REINDEX REVOKE SECURITY
           UNLISTEN VACUUM\
           """);
 
@@ -44,6 +44,7 @@ public final class UnsupportedStatements {
   private static final Set<String> SUPPORTED =
       Set.of(
           "CREATE TABLE",
+          "ALTER TABLE",
           "CREATE VIEW",
           "CREATE OR REPLACE VIEW",
           "DROP VIEW",

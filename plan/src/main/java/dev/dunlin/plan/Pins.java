@@ -1,13 +1,10 @@
-package dev.dunlin.sql;
+package dev.dunlin.plan;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.sql.relational.Equality;
-import dev.dunlin.sql.syntax.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,29 +13,40 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Finds, without reading a table, the only keys for which a condition can be true. */
-final class PinnedKeys {
+public final class Pins {
   /** Above this many, the keys of several lists together are left to a query. */
   private static final int COMBINATIONS_MAX = 100_000;
 
   /** One way to be true, which says nothing of any column. */
   private static final List<Map<Integer, Object>> ANY = List.of(Map.of());
 
-  private PinnedKeys() {}
+  private Pins() {}
 
-  /** Rows that hold those keys, each once, if the condition pins the whole key. */
-  static Optional<Batch> of(Expr condition, Relation.Table table) {
-    List<Map<Integer, Object>> ways = ways(condition, table.primaryKey());
-    if (!ways.stream().allMatch(way -> way.size() == table.primaryKey().size())) {
+  /**
+   * Rows of these types that hold those keys, each once, if the condition pins all these columns.
+   */
+  public static Optional<Batch> of(Expr condition, List<Integer> columns, List<Type> types) {
+    List<Map<Integer, Object>> ways = ways(condition, columns);
+    if (!ways.stream().allMatch(way -> way.size() == columns.size())) {
       return Optional.empty();
     }
-    BatchBuilder rows = new BatchBuilder(table.types(), ways.size());
+    BatchBuilder rows = new BatchBuilder(types, ways.size());
     for (Map<Integer, Object> key : new LinkedHashSet<>(ways)) {
-      for (int place = 0; place < table.fields().size(); place++) {
+      for (int place = 0; place < types.size(); place++) {
         rows.column(place).add(key.get(place));
       }
       rows.endRow(1);
     }
     return Optional.of(rows.build());
+  }
+
+  /** A side of a comparison, without a cast that may only widen a column. */
+  public static Expr column(Expr side) {
+    return side instanceof Expr.Call cast
+            && cast.function().equals(Ops.CAST)
+            && (cast.type().equals(Type.TEXT) || cast.type().equals(Type.BIGINT))
+        ? cast.arguments().getFirst()
+        : side;
   }
 
   /** The ways in which a condition may be true, each as the cells that key columns then have. */
@@ -51,7 +59,7 @@ final class PinnedKeys {
     }
     return switch (function) {
       case Ops.OR -> either(arguments, key);
-      case Ops.AND -> arguments.stream().map(part -> ways(part, key)).reduce(ANY, PinnedKeys::both);
+      case Ops.AND -> arguments.stream().map(part -> ways(part, key)).reduce(ANY, Pins::both);
       case Ops.EQUAL ->
           oneOf(
               arguments.getFirst() instanceof Expr.Literal ? arguments.reversed() : arguments, key);
@@ -64,7 +72,7 @@ final class PinnedKeys {
     List<Map<Integer, Object>> ways = new ArrayList<>();
     for (Expr condition : conditions) {
       ways.addAll(ways(condition, key));
-      if (ways.size() > Limits.EXPRESSION_SIZE_MAX) {
+      if (ways.size() > 2 * COMBINATIONS_MAX) {
         return ANY;
       }
     }
@@ -92,19 +100,13 @@ final class PinnedKeys {
 
   /** The ways for a value to equal one of the values after it. */
   private static List<Map<Integer, Object>> oneOf(List<Expr> values, List<Integer> key) {
-    Expr value = values.getFirst();
-    if (value instanceof Expr.Call cast
-        && cast.function().equals(Ops.CAST)
-        && (cast.type().equals(Type.TEXT) || cast.type().equals(Type.BIGINT))) {
-      value = cast.arguments().getFirst();
-    }
+    Expr value = column(values.getFirst());
     if (!(value instanceof Expr.Input column && key.contains(column.index()))) {
       return ANY;
     }
     List<Map<Integer, Object>> ways = new ArrayList<>();
     for (Expr choice : values.subList(1, values.size())) {
-      if (!(choice instanceof Expr.Literal literal
-          && Equality.sameCells(column.type(), literal.type()))) {
+      if (!(choice instanceof Expr.Literal literal && column.type().hasCellsOf(literal.type()))) {
         return ANY;
       }
       if (literal.cell() != null) {

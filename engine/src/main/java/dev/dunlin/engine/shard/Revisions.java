@@ -1,0 +1,233 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Grouping;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.Type;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.store.Age;
+import dev.dunlin.store.KeyedRows;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * Makes the highest revision of each key win, in a table that has a revision column. A deleted key
+ * leaves a <em>tombstone</em>, which beats every revision up to its own. Between two rows of one
+ * revision, the later wins.
+ *
+ * <p>A tombstone is its key, its revision and a time: the later of the clock at the delete and the
+ * event times that the key has shown. It goes when that time passes out of the table's retention,
+ * since an earlier revision is then refused for its age.
+ */
+final class Revisions {
+  /** The time of a tombstone that was made while its table had no retention. */
+  private static final long UNDATED = 0;
+
+  private final int keyWidth;
+  private final List<Type> types;
+  private final RevisedRows tombstones;
+
+  Revisions(Relation.Table table) {
+    keyWidth = table.primaryKey().size();
+    types =
+        Lists.concat(
+            table.primaryKey().stream().map(table.types()::get).toList(),
+            List.of(Type.BIGINT, Type.BIGINT));
+    tombstones = new RevisedRows(types, IntStream.range(0, keyWidth).boxed().toList());
+  }
+
+  RevisedRows tombstones() {
+    return tombstones;
+  }
+
+  void setExpiring(boolean expiring) {
+    tombstones.rows.ageBy(expiring ? OptionalInt.of(keyWidth + 1) : OptionalInt.empty());
+  }
+
+  /** Removes the tombstones before a point. One with no date gets today's instead. */
+  void expire(Age end, long clockMicros) {
+    Batch removed = tombstones.removeBefore(end);
+    long[] times = longs(removed, keyWidth + 1);
+    int[] undated = IntStream.range(0, times.length).filter(row -> times[row] == UNDATED).toArray();
+    Batch kept = removed.gather(undated, 0, undated.length).negate();
+    long[] today = new long[undated.length];
+    Arrays.fill(today, clockMicros);
+    tombstones.apply(
+        kept.withColumns(
+            Lists.concat(kept.columns().subList(0, keyWidth + 1), List.of(new LongColumn(today)))));
+  }
+
+  /** What a mutation comes to, once the rows that lose are left out. */
+  Effects effectsOf(Mutation mutation, Relation.Table table, KeyedRows stored, long clockMicros) {
+    int revision = table.options().revision().orElseThrow();
+    Batch puts =
+        switch (mutation) {
+          case Mutation.Insert insert when !insert.skipConflicts() -> {
+            refuseRivals(insert.rows(), table, stored);
+            yield insert.rows();
+          }
+          case Mutation.Upsert upsert -> {
+            KeyedRows.Found found = stored.lookup(upsert.rows());
+            int[] isOutdated = new int[upsert.rows().size()];
+            for (int i = 0; i < found.places().length; i++) {
+              int row = found.places()[i];
+              isOutdated[row] =
+                  longs(upsert.rows(), revision)[row] < longs(found.stored(), revision)[i] ? 1 : 0;
+            }
+            yield Effects.of(
+                    upsert.withRows(new Buckets(isOutdated, 2).take(upsert.rows(), 0)),
+                    table,
+                    stored)
+                .puts();
+          }
+          default -> Effects.of(mutation, table, stored).puts();
+        };
+    return new Contest(puts, table, stored, clockMicros).effects();
+  }
+
+  /** An INSERT may not give a stored revision other values. */
+  private static void refuseRivals(Batch rows, Relation.Table table, KeyedRows stored) {
+    int revision = table.options().revision().orElseThrow();
+    KeyedRows.Found found = stored.lookup(rows);
+    for (int i = 0; i < found.places().length; i++) {
+      int row = found.places()[i];
+      if (longs(rows, revision)[row] == longs(found.stored(), revision)[i]
+          && !rows.sameRow(row, found.stored(), i)) {
+        throw Violations.duplicateKey(table, rows, row);
+      }
+    }
+  }
+
+  private static long[] longs(Batch rows, int column) {
+    return ((LongColumn) rows.column(column)).values();
+  }
+
+  /** Finds the winner of each key of some puts. The arrays are by the key's first put. */
+  private final class Contest {
+    private static final int NOTHING = -1;
+    private static final int TOMBSTONE = -2;
+
+    private final Batch puts;
+    private final List<Column> keys;
+    private final int[] first;
+
+    /** The puts, and then the stored rows of their keys. */
+    private final Batch rows;
+
+    private final LongColumn revisions;
+    private final long[] eventTimes;
+    private final long deletedAtMicros;
+    private final int[] storedRow;
+    private final BitSet hadTombstone = new BitSet();
+
+    /** A place in {@link #rows}, {@link #NOTHING} or {@link #TOMBSTONE}. */
+    private final int[] leader;
+
+    private final long[] leadingRevision;
+    private final long[] latestTime;
+
+    Contest(Batch puts, Relation.Table table, KeyedRows stored, long clockMicros) {
+      this.puts = puts;
+      keys = puts.columns(table.primaryKey());
+      first = Grouping.firstRows(keys, puts.size());
+      KeyedRows.Found found = stored.lookup(puts);
+      rows = Batch.concat(List.of(puts, found.stored()));
+      revisions = (LongColumn) rows.column(table.options().revision().orElseThrow());
+      Optional<TableOptions.Retention> retention = table.options().retention();
+      eventTimes =
+          retention.map(kept -> longs(rows, kept.column())).orElseGet(() -> new long[rows.size()]);
+      deletedAtMicros = retention.isPresent() ? clockMicros : UNDATED;
+      leader = new int[puts.size()];
+      Arrays.fill(leader, NOTHING);
+      leadingRevision = new long[puts.size()];
+      latestTime = new long[puts.size()];
+      for (int i = 0; i < found.places().length; i++) {
+        int row = puts.size() + i;
+        lead(found.places()[i], row, revisions.values()[row], eventTimes[row]);
+      }
+      storedRow = leader.clone();
+      KeyedRows.Found buried = tombstones.rows.lookup(puts.withColumns(keys));
+      for (int i = 0; i < buried.places().length; i++) {
+        lead(
+            buried.places()[i],
+            TOMBSTONE,
+            longs(buried.stored(), keyWidth)[i],
+            longs(buried.stored(), keyWidth + 1)[i]);
+        hadTombstone.set(buried.places()[i]);
+      }
+    }
+
+    Effects effects() {
+      for (int row = 0; row < puts.size(); row++) {
+        enter(row);
+      }
+      int[] picked = new int[puts.size()];
+      long[] weights = new long[puts.size()];
+      int count = 0;
+      BatchBuilder graves = new BatchBuilder(types, 0);
+      for (int key = 0; key < puts.size(); key++) {
+        if (first[key] != key) {
+          continue;
+        }
+        boolean isDeleted = leader[key] == TOMBSTONE;
+        if (isDeleted
+            ? storedRow[key] != NOTHING
+            : leader[key] != NOTHING && leader[key] < puts.size()) {
+          picked[count] = isDeleted ? storedRow[key] : leader[key];
+          weights[count++] = isDeleted ? -1 : 1;
+        }
+        if (isDeleted || hadTombstone.get(key)) {
+          for (int c = 0; c < keyWidth; c++) {
+            graves.column(c).addFrom(keys.get(c), key);
+          }
+          graves.column(keyWidth).addLong(leadingRevision[key]);
+          graves.column(keyWidth + 1).addLong(latestTime[key]);
+          graves.endRow(isDeleted ? 1 : -1);
+        }
+      }
+      return new Effects(
+          new Batch(rows.gather(picked, 0, count).columns(), Arrays.copyOf(weights, count)),
+          Optional.of(graves.build()));
+    }
+
+    private void enter(int row) {
+      int key = first[row];
+      long revision = revisions.values()[row];
+      boolean isFirst = leader[key] == NOTHING;
+      if (puts.weights()[row] > 0) {
+        if (isFirst
+            || revision > leadingRevision[key]
+            || (revision == leadingRevision[key] && leader[key] != TOMBSTONE)) {
+          lead(key, row, revision, eventTimes[row]);
+        } else if (latestTime[key] != UNDATED) {
+          lead(key, leader[key], leadingRevision[key], eventTimes[row]);
+        }
+      } else if (revisions.mark(row) == Marks.NULL) {
+        // A delete that names no revision has that of the row which it finds.
+        if (leader[key] >= 0) {
+          lead(key, TOMBSTONE, leadingRevision[key], deletedAtMicros);
+        }
+      } else if (isFirst || revision >= leadingRevision[key]) {
+        lead(key, TOMBSTONE, revision, deletedAtMicros);
+      }
+    }
+
+    private void lead(int key, int newLeader, long revision, long time) {
+      leader[key] = newLeader;
+      leadingRevision[key] = revision;
+      latestTime[key] = Math.max(latestTime[key], time);
+    }
+  }
+}

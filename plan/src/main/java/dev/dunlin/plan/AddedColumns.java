@@ -1,0 +1,103 @@
+package dev.dunlin.plan;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Lists;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.Projection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Fits what was made for a table at one time to its columns at another. Columns are only ever added
+ * at the end, so the older form is a prefix of the newer.
+ */
+public final class AddedColumns {
+  private AddedColumns() {}
+
+  /** How many columns the table was created with. */
+  public static int firstWidth(Relation.Table table) {
+    return table.fields().size() - table.options().fills().size();
+  }
+
+  /** The rows with just the table's columns. One that they lack has what older rows got in it. */
+  public static Batch fit(Batch rows, Relation.Table table) {
+    int width = table.fields().size();
+    if (rows.width() >= width) {
+      return first(rows, width);
+    }
+    List<Expr> lacking =
+        List.copyOf(
+            table
+                .options()
+                .fills()
+                .subList(rows.width() - firstWidth(table), width - firstWidth(table)));
+    return rows.withColumns(
+        Lists.concat(rows.columns(), Projection.compile(lacking).apply(rows).columns()));
+  }
+
+  /** The rows with only their first columns. */
+  public static Batch first(Batch rows, int width) {
+    return rows.width() == width ? rows : rows.withColumns(rows.columns().subList(0, width));
+  }
+
+  /** A mutation that may have been made before some columns were added. It leaves those alone. */
+  public static Mutation fit(Mutation mutation, Relation.Table table) {
+    int width = mutation.width();
+    int added = table.fields().size() - width;
+    if (added == 0) {
+      return mutation;
+    }
+    Batch filled = fit(first(mutation.rows(), width), table);
+    Batch rows = filled.withColumns(Lists.concat(filled.columns(), mutation.arguments()));
+    List<Expr> kept = Ops.identity(table.types()).subList(width, width + added);
+    Function<Expr, Expr> overBoth =
+        expr ->
+            expr.mapLeaves(leaf ->
+                leaf instanceof Expr.Input input && input.index() >= width
+                    ? leaf.shifted(added)
+                    : leaf);
+    return switch (mutation) {
+      case Mutation.Put _, Mutation.Insert _, Mutation.Delete _ -> mutation.withRows(rows);
+      case Mutation.Update update ->
+          new Mutation.Update(
+              rows,
+              update.condition(),
+              Lists.concat(update.newRow().stream().map(overBoth).toList(), kept));
+      case Mutation.Upsert upsert ->
+          new Mutation.Upsert(
+              rows,
+              overBoth.apply(upsert.condition()),
+              Lists.concat(upsert.newRow().stream().map(overBoth).toList(), kept));
+    };
+  }
+
+  /**
+   * Sorts rows by the fewest added columns from which {@link #fit} makes them again. A row that was
+   * saved before a column was added, and its removal afterwards, thus have one form, and cancel.
+   *
+   * @return for each number of added columns from 0, the rows that need that many
+   */
+  public static List<Batch> narrowest(Batch rows, Relation.Table table) {
+    int firstWidth = firstWidth(table);
+    if (rows.width() == firstWidth) {
+      return List.of(rows);
+    }
+    Batch plain = fit(first(rows, firstWidth), table);
+    int[] needed = new int[rows.size()];
+    for (int c = firstWidth; c < rows.width(); c++) {
+      for (int row = 0; row < needed.length; row++) {
+        if (!rows.column(c).sameCell(row, plain.column(c), row)) {
+          needed[row] = c - firstWidth + 1;
+        }
+      }
+    }
+    int forms = rows.width() - firstWidth + 1;
+    Buckets buckets = new Buckets(needed, forms);
+    return IntStream.range(0, forms)
+        .mapToObj(added -> buckets.take(first(rows, firstWidth + added), added))
+        .toList();
+  }
+}

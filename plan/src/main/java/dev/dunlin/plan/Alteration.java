@@ -1,0 +1,153 @@
+package dev.dunlin.plan;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.ExprCodec;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** One action of an ALTER TABLE. It is checked against the table as it is when it is applied. */
+public sealed interface Alteration {
+  int COLUMNS_MAX = 1600;
+
+  /** The table afterwards, or an error for the client. */
+  Relation.Table applyTo(Relation.Table table);
+
+  /** {@code initial} is the column's default, and {@code fill} what the stored rows get. */
+  record AddColumn(Field field, Expr initial, Expr.Literal fill, boolean ifNotExists)
+      implements Alteration {
+    @Override
+    public Relation.Table applyTo(Relation.Table table) {
+      if (table.fields().stream().anyMatch(other -> other.name().equals(field.name()))) {
+        if (ifNotExists) {
+          return table;
+        }
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN,
+            "column \"%s\" of relation \"%s\" already exists"
+                .formatted(field.name(), table.name()));
+      }
+      if (table.fields().size() >= COLUMNS_MAX) {
+        throw new SqlException(
+            SqlState.TOO_MANY_COLUMNS, "tables can have at most " + COLUMNS_MAX + " columns");
+      }
+      TableOptions old = table.options();
+      return new Relation.Table(
+          table.id(),
+          table.name(),
+          Lists.concat(table.fields(), List.of(field)),
+          table.primaryKey(),
+          Lists.concat(table.defaults(), List.of(initial)),
+          new TableOptions(
+              old.revision(),
+              old.retention(),
+              Lists.concat(old.fills(), List.of(fill)),
+              old.checks()));
+    }
+  }
+
+  /** Gives a table a retention, or changes it. What is not given stays as it is. */
+  record SetRetention(Optional<String> eventTime, OptionalLong micros) implements Alteration {
+    @Override
+    public Relation.Table applyTo(Relation.Table table) {
+      Optional<TableOptions.Retention> old = table.options().retention();
+      if (old.isEmpty() && (eventTime.isEmpty() || micros.isEmpty())) {
+        throw new SqlException(
+                SqlState.INVALID_PARAMETER, "a retention needs both event_time and retention")
+            .withDetail("For example: (event_time = 'created_at', retention = '24 hours').");
+      }
+      int column =
+          eventTime.isPresent() ? place(table, eventTime.get()) : old.orElseThrow().column();
+      Field field = table.fields().get(column);
+      if (field.type().kind() != Type.Kind.TIMESTAMP
+          && field.type().kind() != Type.Kind.TIMESTAMPTZ) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "the event_time column \"%s\" must be a timestamp, not %s"
+                .formatted(field.name(), field.type().sqlName()));
+      }
+      TableOptions.Retention kept =
+          new TableOptions.Retention(column, micros.orElseGet(() -> old.orElseThrow().micros()));
+      return table.with(table.options().withRetention(Optional.of(kept)));
+    }
+  }
+
+  /** The table keeps everything from now on. */
+  record DropRetention() implements Alteration {
+    @Override
+    public Relation.Table applyTo(Relation.Table table) {
+      return table.with(table.options().withRetention(Optional.empty()));
+    }
+  }
+
+  /** What has the name of an ALTER's table comes to, or an error for the client. */
+  static Relation.Table applyAll(Definition.Alter alter, @Nullable Relation named) {
+    if (!(named instanceof Relation.Table table)) {
+      throw named == null
+          ? new SqlException(
+              SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(alter.table()))
+          : new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table".formatted(alter.table()));
+    }
+    Relation.Table altered = table;
+    for (Alteration action : alter.actions()) {
+      altered = action.applyTo(altered);
+    }
+    return altered;
+  }
+
+  /** The place of a column that an option names, or an error for the client. */
+  static int place(Relation.Table table, String column) {
+    int place = table.fields().stream().map(Field::name).toList().indexOf(column);
+    if (place < 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist".formatted(column, table.name()));
+    }
+    return place;
+  }
+
+  default void write(WireWriter out) {
+    switch (this) {
+      case AddColumn add -> {
+        add.field().write(out.writeByte(1));
+        ExprCodec.write(add.initial(), out);
+        ExprCodec.write(add.fill(), out);
+        out.writeBoolean(add.ifNotExists());
+      }
+      case SetRetention set ->
+          out.writeByte(2)
+              .writeList(set.eventTime().stream().toList(), (name, to) -> to.writeString(name))
+              .writeList(
+                  set.micros().stream().boxed().toList(), (micros, to) -> to.writeLong(micros));
+      case DropRetention _ -> out.writeByte(3);
+    }
+  }
+
+  static Alteration read(WireReader in) {
+    byte tag = in.readByte();
+    return switch (tag) {
+      case 1 ->
+          new AddColumn(
+              Field.read(in),
+              ExprCodec.read(in),
+              (Expr.Literal) ExprCodec.read(in),
+              in.readBoolean());
+      case 2 ->
+          new SetRetention(
+              in.readList(WireReader::readString).stream().findFirst(),
+              in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst());
+      case 3 -> new DropRetention();
+      default -> throw new MalformedException("unknown kind of alteration " + tag);
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package dev.dunlin.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.expr.Expr;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each new row its own {@code gen_random_uuid()}. A statement is bound with a stand-in, which
+ * is replaced just before the rows are sent. In the key of a named write the values follow from the
+ * write's name, since a retry must bring the same keys to the same shards.
+ */
+public final class NewUuids {
+  public static final String FUNCTION = "gen_random_uuid";
+
+  /** It is never stored, and no user can learn it. */
+  public static final Expr.Literal STAND_IN = new Expr.Literal(Type.UUID, UUID.randomUUID());
+
+  private NewUuids() {}
+
+  /** Whether a value is the stand-in, as a UUID or as text. */
+  public static boolean isStandIn(Expr value) {
+    return value instanceof Expr.Literal literal
+        && Objects.equals(literal.cell(), standIn(literal.type()));
+  }
+
+  /** New rows of a table, with a UUID of its own wherever the stand-in was. */
+  public static Batch fill(Batch rows, Relation.Table table, Optional<WriteId> id) {
+    List<Column> columns = new ArrayList<>(rows.columns());
+    for (int c = 0; c < table.fields().size(); c++) {
+      Type type = table.fields().get(c).type();
+      if (type.kind() == Type.Kind.UUID || isStandIn(table.defaults().get(c))) {
+        Object standIn = standIn(type);
+        Optional<WriteId> seed = table.primaryKey().contains(c) ? id : Optional.empty();
+        @Nullable Object[] cells = ((ObjectColumn) rows.column(c)).values().clone();
+        for (int row = 0; row < cells.length; row++) {
+          if (standIn.equals(cells[row])) {
+            UUID made = seed.isPresent() ? derived(seed.get(), c, row) : UUID.randomUUID();
+            cells[row] = type.kind() == Type.Kind.UUID ? made : made.toString();
+          }
+        }
+        columns.set(c, new ObjectColumn(cells, rows.column(c).marks()));
+      }
+    }
+    return rows.withColumns(columns);
+  }
+
+  private static Object standIn(Type type) {
+    Object cell = requireNonNull(STAND_IN.cell());
+    return type.kind() == Type.Kind.UUID ? cell : cell.toString();
+  }
+
+  private static UUID derived(WriteId id, int column, int row) {
+    String name = id.producer() + ":" + id.sequence() + ":" + column + ":" + row;
+    return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,83 @@
+package dev.dunlin.plan;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.ExprCodec;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * What a table has besides its columns and its key.
+ *
+ * @param revision the column whose highest value wins among the rows of a key
+ * @param fills for each column that was added later, what the rows that were there got
+ */
+public record TableOptions(
+    OptionalInt revision,
+    Optional<Retention> retention,
+    List<Expr.Literal> fills,
+    List<Check> checks) {
+  public static final TableOptions NONE =
+      new TableOptions(OptionalInt.empty(), Optional.empty(), List.of(), List.of());
+
+  /** Rows leave once the time in {@code column} is more than {@code micros} ago. */
+  public record Retention(int column, long micros) {
+    /** The earliest time that is kept. */
+    public long horizon(long clockMicros) {
+      return clockMicros - micros;
+    }
+
+    /** The first row to be stored that is too old at this time, or -1. */
+    public int firstTooOld(Batch rows, long clockMicros) {
+      LongColumn times = (LongColumn) rows.column(column);
+      long horizon = horizon(clockMicros);
+      for (int row = 0; row < rows.size(); row++) {
+        if (times.values()[row] < horizon
+            && times.mark(row) == Marks.VALUE
+            && rows.weights()[row] > 0) {
+          return row;
+        }
+      }
+      return -1;
+    }
+  }
+
+  /** A CHECK constraint: no row may make {@code condition} false. */
+  public record Check(String name, Expr condition) {}
+
+  public TableOptions withRetention(Optional<Retention> other) {
+    return new TableOptions(revision, other, fills, checks);
+  }
+
+  /** These options for rows that have more columns at their front. */
+  TableOptions shifted(int by) {
+    return new TableOptions(
+        revision.stream().map(column -> column + by).findFirst(),
+        retention.map(kept -> new Retention(kept.column() + by, kept.micros())),
+        fills,
+        checks.stream().map(each -> new Check(each.name(), each.condition().shifted(by))).toList());
+  }
+
+  void write(WireWriter out) {
+    out.writeInts(revision.stream().boxed().toList())
+        .writeList(
+            retention.stream().toList(),
+            (kept, to) -> to.writeInt(kept.column()).writeLong(kept.micros()))
+        .writeList(fills, ExprCodec::write)
+        .writeList(
+            checks, (each, to) -> ExprCodec.write(each.condition(), to.writeString(each.name())));
+  }
+
+  static TableOptions read(WireReader in) {
+    return new TableOptions(
+        in.readInts().stream().mapToInt(Integer::intValue).findFirst(),
+        in.readList(from -> new Retention(from.readInt(), from.readLong())).stream().findFirst(),
+        in.readList(from -> (Expr.Literal) ExprCodec.read(from)),
+        in.readList(from -> new Check(from.readString(), ExprCodec.read(from))));
+  }
+}

@@ -1,0 +1,43 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.NewUuids;
+import dev.dunlin.plan.Relation;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** Settles what in a write's new rows depends on the moment, so that a named retry counts once. */
+final class NewRows {
+  private NewRows() {}
+
+  /** {@code now} is what {@code now()} gives in the write's statement. */
+  static Mutation prepare(
+      Mutation mutation, Relation.Table table, Optional<WriteId> id, Instant now) {
+    if (!(mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert)) {
+      return mutation;
+    }
+    if (id.isPresent()) {
+      refuseKeyOfTheMoment(mutation.rows(), table, ChronoUnit.MICROS.between(Instant.EPOCH, now));
+    }
+    return mutation.withRows(NewUuids.fill(mutation.rows(), table, id));
+  }
+
+  /** A retry would have another key, and so go to a shard that has not heard of the write. */
+  private static void refuseKeyOfTheMoment(Batch rows, Relation.Table table, long nowMicros) {
+    for (int place : table.primaryKey()) {
+      if (rows.column(place) instanceof LongColumn cells
+          && Arrays.stream(cells.values()).anyMatch(cell -> cell == nowMicros)) {
+        throw SqlException.notSupported("now() in the primary key of a write that has a write_id")
+            .withDetail(
+                "Give \"%s\" a value that stays the same when the write is sent again."
+                    .formatted(table.fields().get(place).name()));
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.dunlin.sql;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Alteration;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.sql.grammar.SqlParser.AddColumnContext;
+import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
+import dev.dunlin.sql.grammar.SqlParser.AlterationContext;
+import dev.dunlin.sql.grammar.SqlParser.ColumnConstraintContext;
+import dev.dunlin.sql.grammar.SqlParser.ColumnDefinitionContext;
+import dev.dunlin.sql.grammar.SqlParser.ResetOptionsContext;
+import dev.dunlin.sql.grammar.SqlParser.SetOptionsContext;
+import dev.dunlin.sql.grammar.SqlParser.TableOptionsContext;
+import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.Defaults;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Names;
+import java.util.HashSet;
+import java.util.Optional;
+
+/** Binds one ALTER TABLE. */
+final class AlterBinder {
+  private AlterBinder() {}
+
+  static Definition bind(AlterTableContext node, Binding binding) {
+    String table = Names.inPublicSchema(node.name());
+    return new Definition.Alter(
+        table,
+        node.EXISTS() != null,
+        node.alteration().stream().map(action -> bind(action, table, binding)).toList());
+  }
+
+  private static Alteration bind(AlterationContext node, String table, Binding binding) {
+    return switch (node) {
+      case AddColumnContext add -> addColumn(add, table, binding);
+      case SetOptionsContext set -> settings(set.tableOptions()).retention();
+      case ResetOptionsContext reset -> {
+        var _ = settings(reset.tableOptions());
+        yield new Alteration.DropRetention();
+      }
+      default ->
+          throw Errors.unsupported(node, "ALTER TABLE ... " + Names.keyword(node.getStart()));
+    };
+  }
+
+  private static TableSettings settings(TableOptionsContext node) {
+    TableSettings settings = TableSettings.of(node);
+    Errors.refuse(
+        settings.byName().get(TableSettings.REVISION), "changing the revision column of a table");
+    return settings;
+  }
+
+  private static Alteration addColumn(AddColumnContext node, String table, Binding binding) {
+    if (!(node.tableElement() instanceof ColumnDefinitionContext definition)) {
+      throw Errors.unsupported(node, "adding a constraint to a table");
+    }
+    for (ColumnConstraintContext constraint : definition.columnConstraint()) {
+      Errors.refuse(constraint.PRIMARY(), "adding a primary key to a table");
+      Errors.refuse(constraint.check(), "adding a constraint to a table");
+    }
+    ColumnBinder column = ColumnBinder.bind(definition, table, binding);
+    Field field = column.field();
+    Definitions.claimColumnName(field.name(), new HashSet<>(), definition);
+    if (Defaults.makesUuid(column.initial())) {
+      throw Errors.unsupported(definition, "adding a column whose default is gen_random_uuid()");
+    }
+    Optional<Expr.Literal> fill = binding.evaluate(Defaults.resolve(column.initial(), binding));
+    if (!field.nullable() && fill.filter(value -> value.cell() == null).isPresent()) {
+      throw Errors.unsupported(definition, "adding a NOT NULL column with no default")
+          .withDetail(
+              "Rows may arrive while the table changes, so even an empty table needs the default.");
+    }
+    return new Alteration.AddColumn(
+        field,
+        column.initial(),
+        new Expr.Literal(field.type(), fill.map(Expr.Literal::cell).orElse(null)),
+        node.ifNotExists() != null);
+  }
+}

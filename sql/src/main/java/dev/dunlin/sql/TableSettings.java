@@ -1,0 +1,132 @@
+package dev.dunlin.sql;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Interval;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Intervals;
+import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.Alteration;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.sql.grammar.SqlParser.TableOptionContext;
+import dev.dunlin.sql.grammar.SqlParser.TableOptionsContext;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Literals;
+import dev.dunlin.sql.syntax.Names;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** The options of a WITH, a SET or a RESET on a table, each with the place where it is written. */
+record TableSettings(Map<String, TableOptionContext> byName) {
+  static final String REVISION = "revision";
+  static final String EVENT_TIME = "event_time";
+  static final String RETENTION = "retention";
+
+  private static final long RETENTION_MAX = 100 * 366 * Timestamps.DAY;
+  private static final Set<Type.Kind> REVISION_KINDS =
+      EnumSet.of(
+          Type.Kind.SMALLINT,
+          Type.Kind.INTEGER,
+          Type.Kind.BIGINT,
+          Type.Kind.TIMESTAMP,
+          Type.Kind.TIMESTAMPTZ);
+
+  static TableSettings of(TableOptionsContext node) {
+    Map<String, TableOptionContext> byName = new LinkedHashMap<>();
+    for (TableOptionContext option : node.tableOption()) {
+      String name = Names.of(option.label());
+      if (!List.of(REVISION, EVENT_TIME, RETENTION).contains(name)) {
+        throw Errors.unsupported(option, "the table option " + Errors.quote(name))
+            .withDetail("The options are revision, event_time and retention.");
+      }
+      if (byName.put(name, option) != null) {
+        throw Errors.at(
+            option,
+            SqlState.INVALID_PARAMETER,
+            "parameter " + Errors.quote(name) + " specified more than once");
+      }
+    }
+    return new TableSettings(byName);
+  }
+
+  /** A new table with these options. Its revision column becomes NOT NULL. */
+  Relation.Table applyTo(Relation.Table plain) {
+    TableOptionContext option = byName.get(REVISION);
+    Relation.Table table =
+        option == null ? plain : Errors.located(option, () -> withRevision(plain, text(option)));
+    TableOptionContext first = byName.getOrDefault(EVENT_TIME, byName.get(RETENTION));
+    return first == null ? table : Errors.located(first, () -> retention().applyTo(table));
+  }
+
+  Alteration retention() {
+    TableOptionContext length = byName.get(RETENTION);
+    return new Alteration.SetRetention(
+        Optional.ofNullable(byName.get(EVENT_TIME)).map(TableSettings::text),
+        length == null
+            ? OptionalLong.empty()
+            : OptionalLong.of(Errors.located(length, () -> micros(text(length)))));
+  }
+
+  private static Relation.Table withRevision(Relation.Table table, String name) {
+    int place = Alteration.place(table, name);
+    Type type = table.fields().get(place).type();
+    if (table.key().isEmpty() || table.primaryKey().contains(place)) {
+      throw new SqlException(
+          Errors.INVALID_TABLE_DEFINITION,
+          "a revision column needs a primary key that it is not part of");
+    }
+    if (!REVISION_KINDS.contains(type.kind())) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "the revision column %s must be an integer or a timestamp, not %s"
+              .formatted(Errors.quote(name), type.sqlName()));
+    }
+    List<Field> fields = new ArrayList<>(table.fields());
+    fields.set(place, new Field(name, type, false));
+    TableOptions old = table.options();
+    return new Relation.Table(
+        table.id(),
+        table.name(),
+        List.copyOf(fields),
+        table.primaryKey(),
+        table.defaults(),
+        new TableOptions(OptionalInt.of(place), old.retention(), old.fills(), old.checks()));
+  }
+
+  private static long micros(String text) {
+    Interval span = (Interval) TextFormat.parse(Type.INTERVAL, text);
+    BigInteger micros = Intervals.length(span);
+    // A bare number would be seconds, and whoever meant hours would lose rows.
+    if (text.strip().matches("[\\d.+]+")
+        || micros.compareTo(BigInteger.valueOf(Timestamps.SECOND)) < 0
+        || micros.compareTo(BigInteger.valueOf(RETENTION_MAX)) > 0) {
+      throw new SqlException(
+              SqlState.INVALID_PARAMETER, "invalid value for option \"retention\": " + text)
+          .withDetail("Give a length with its unit, from '1 second' to '100 years'.");
+    }
+    // A month or a year is kept for as long as the longest lasts.
+    return micros.longValueExact()
+        + (span.months() / 12 * 6L + span.months() % 12) * Timestamps.DAY;
+  }
+
+  private static String text(TableOptionContext option) {
+    if (option.optionValue() == null) {
+      throw Errors.at(
+          option,
+          SqlState.INVALID_PARAMETER,
+          "option " + Errors.quote(Names.of(option.label())) + " needs a value");
+    }
+    return Literals.option(option.optionValue());
+  }
+}
