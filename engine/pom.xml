@@ -30,6 +30,10 @@
       <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-tree</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.carrotsearch</groupId>
+      <artifactId>hppc</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

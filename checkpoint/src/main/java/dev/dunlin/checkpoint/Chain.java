@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ final class Chain {
   /** Files with bad bytes. One may be the last copy of something, so they stay for a while. */
   private final List<String> suspects = new ArrayList<>();
 
-  /** Sound files from start-up. None goes before the base that replaces it is surely synced. */
+  /**
+   * Sound files from start-up or a split. None goes before the base that replaces it is surely
+   * synced.
+   */
   private final List<String> inherited = new ArrayList<>();
 
   private int unsettledCount;
@@ -46,17 +50,36 @@ final class Chain {
       }
       add(delta);
     }
-    unsettledCount++;
     (found.isClean() ? inherited : suspects).add(file);
-    files.syncInherited(
-        file,
-        () -> {
-          if (--unsettledCount == 0) {
-            inherited.forEach(files::release);
-            inherited.clear();
-            changed.run();
-          }
-        });
+    unsettledCount++;
+    files.syncInherited(file, this::settle);
+  }
+
+  /** Takes what it lacks of the chain that it was split from. No byte is copied. */
+  void fork(Chain whole) {
+    // All files are held first, so that none goes before what replaces it is surely synced.
+    List<Delta> deltas = whole.pin(0, Long.MAX_VALUE);
+    for (Delta delta : deltas) {
+      files.retain(delta.file());
+      inherited.add(delta.file());
+    }
+    whole.inherited.forEach(files::retain);
+    inherited.addAll(whole.inherited);
+    whole.suspects.forEach(files::retain);
+    suspects.addAll(whole.suspects);
+    deltas.forEach(this::add);
+    whole.unpin(deltas);
+    unsettledCount++;
+    files.sync(this::settle);
+  }
+
+  /** The last cut whose delta was made before a split, and so has other shards' rows too, or 0. */
+  long mixedThrough() {
+    return Stream.concat(base().stream(), byAfter.values().stream())
+        .filter(delta -> !delta.label().maker().equals(files.shard))
+        .mapToLong(Delta::through)
+        .max()
+        .orElse(0);
   }
 
   /** Whether all that start-up found is known to be synced. Until then, nobody may rely on it. */
@@ -176,6 +199,14 @@ final class Chain {
     base = null;
     byAfter.clear();
     runs.clear();
+  }
+
+  private void settle() {
+    if (--unsettledCount == 0) {
+      inherited.forEach(files::release);
+      inherited.clear();
+      changed.run();
+    }
   }
 
   private void rebase(Delta next) {

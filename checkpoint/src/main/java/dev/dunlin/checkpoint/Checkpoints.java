@@ -1,6 +1,7 @@
 package dev.dunlin.checkpoint;
 
 import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
@@ -14,7 +15,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -63,8 +67,8 @@ public final class Checkpoints {
   private final Host host;
   private final Map<ShardId, Replica> replicas = new TreeMap<>();
 
-  /** The newest safe cuts, each with the stores that are live at it. */
-  private final NavigableMap<Long, LongPredicate> safeCuts = new TreeMap<>();
+  /** The newest safe cuts, each with what is live at it in the shards that were owned then. */
+  private final NavigableMap<Long, Map<ShardId, Sieve>> safeCuts = new TreeMap<>();
 
   private boolean compacting;
 
@@ -86,11 +90,19 @@ public final class Checkpoints {
 
   public void adopt(Roster roster, NodeId self) {
     host.belongTo(roster.cluster());
+    Set<ShardId> gone = new TreeSet<>(replicas.keySet());
     for (Shard shard : roster.shards()) {
+      gone.remove(shard.id());
+      // Files keep the name of the shard that wrote them, so each start-up does this again.
+      shard.id().lineage().stream()
+          .skip(1)
+          .filter(gone::contains)
+          .forEach(whole -> replica(shard.id()).fork(replica(whole)));
       if (replicas.containsKey(shard.id()) || shard.holders().contains(self)) {
         replica(shard.id()).adopt(roster, shard, self);
       }
     }
+    gone.forEach(this::discard);
   }
 
   /** This node is not up in the newest roster. It sends nothing until it adopts another. */
@@ -128,10 +140,10 @@ public final class Checkpoints {
     replica(shard).save(after, through, chunks);
   }
 
-  /** A cut is safe. A compaction up to it may drop the stores that are not live at it. */
-  public void safe(long cut, LongPredicate isLiveStore) {
+  /** A cut is safe. A compaction up to it keeps only what passes its shard's sieve. */
+  public void safe(long cut, Map<ShardId, Sieve> sieves) {
     replicas.values().stream().filter(Replica::isOwner).forEach(replica -> replica.safe(cut));
-    safeCuts.put(cut, isLiveStore);
+    safeCuts.put(cut, sieves);
     if (safeCuts.size() > host.settings.cutsKept() + 1) {
       safeCuts.pollFirstEntry();
     }
@@ -141,15 +153,20 @@ public final class Checkpoints {
   /**
    * Reads the chunks of some stores between two cuts, oldest delta first, and each store's in the
    * order saved. What is missing or damaged is fetched at full speed, under this roster or later
-   * ones.
+   * ones. A half that is yet to be split off gets the chunks of the whole.
    */
   public void read(ShardId shard, long after, long through, LongPredicate stores, Reader reader) {
     check(0 <= after && after <= through, "a read of the epochs (%d, %d]", after, through);
-    Replica replica = replicas.get(shard);
+    Replica replica =
+        shard.lineage().stream()
+            .map(replicas::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     if (replica == null) {
       reader.gone();
     } else {
-      replica.read(after, through, stores, reader);
+      replica.read(shard, after, through, stores, reader);
     }
   }
 
@@ -159,7 +176,10 @@ public final class Checkpoints {
       return;
     }
     long cut = safeCuts.firstKey();
-    replicas.values().stream()
+    Map<ShardId, Sieve> sieves = safeCuts.firstEntry().getValue();
+    sieves.keySet().stream()
+        .map(replicas::get)
+        .filter(Objects::nonNull)
         .filter(replica -> replica.isOwner() && Compaction.isDue(replica.chain, cut, host.settings))
         .min(Comparator.comparingLong(replica -> replica.chain.baseCut()))
         .ifPresent(replica -> {
@@ -169,7 +189,7 @@ public final class Checkpoints {
                   host,
                   replica,
                   cut,
-                  safeCuts.firstEntry().getValue(),
+                  requireNonNull(sieves.get(replica.chain.files.shard)),
                   () -> {
                     compacting = false;
                     compactIfDue();

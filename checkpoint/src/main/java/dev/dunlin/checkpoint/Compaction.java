@@ -38,6 +38,7 @@ final class Compaction {
   private final Replica replica;
   private final Chain chain;
   private final long cut;
+  private final Sieve sieve;
   private final LongPredicate isLiveStore;
   private final Runnable ended;
   private final List<Delta> inputs;
@@ -52,15 +53,16 @@ final class Compaction {
   private long heldBytes;
   private long syncedBytes;
 
-  Compaction(Host host, Replica replica, long cut, LongPredicate isLiveStore, Runnable ended) {
+  Compaction(Host host, Replica replica, long cut, Sieve sieve, Runnable ended) {
     this.host = host;
     this.replica = replica;
     this.cut = cut;
-    this.isLiveStore = store -> store == Chunk.NOTICES || isLiveStore.test(store);
+    this.sieve = sieve;
+    isLiveStore = store -> store == Chunk.NOTICES || sieve.isLive(store);
     this.ended = ended;
     chain = replica.chain;
     inputs = chain.pin(0, cut);
-    scan = new ChunkScan(host.disk, inputs, this.isLiveStore, 0);
+    scan = new ChunkScan(host.disk, inputs, isLiveStore, 0);
     output = new DeltaWriter(host, chain.files);
     spillFile = chain.files.create(ShardFiles.Kind.SPILL);
     pileBytesMax = EXPANSION * host.settings.partitionBytes();
@@ -68,12 +70,15 @@ final class Compaction {
 
   /**
    * Waiting for the deltas to outweigh the base keeps the work at little over one pass for a row.
+   * After a split it does not wait, since every copy and load pays for the other half's rows.
    */
   static boolean isDue(Chain chain, long cut, CheckpointSettings settings) {
-    return cut > chain.baseCut()
-        && chain.covers(0, cut)
-        && !chain.hides(cut)
-        && chain.weightThrough(cut, settings.deltaChargeBytes())
+    if (cut <= chain.baseCut() || !chain.covers(0, cut) || chain.hides(cut)) {
+      return false;
+    }
+    long mixedThrough = chain.mixedThrough();
+    return (0 < mixedThrough && mixedThrough <= cut)
+        || chain.weightThrough(cut, settings.deltaChargeBytes())
             >= Math.max(
                 settings.compactionFloorBytes(), settings.compactionGrowth() * chain.baseBytes());
   }
@@ -140,7 +145,7 @@ final class Compaction {
       }
       Pile pile = requireNonNull(piles.get(chunk.store()));
       heldBytes -= pile.heldBytes();
-      pile.add(chunk.encodedRows().array());
+      pile.add(sieve.keep(chunk.store(), chunk.rows()), chunk.encodedRows().array().length);
       heldBytes += pile.heldBytes();
       if (pile.heldBytes() > pileBytesMax) {
         spill(pile);

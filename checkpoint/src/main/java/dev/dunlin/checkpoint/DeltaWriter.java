@@ -41,6 +41,7 @@ final class DeltaWriter {
     byte[] bytes = index.toBytes();
     append(bytes);
     return new Label(
+        files.shard,
         after,
         through,
         isBase,

@@ -11,7 +11,7 @@ import java.util.Optional;
  *     have torn those
  */
 record Header(long cluster, ShardId shard, Label label, long settled) {
-  static final int BYTES = 68;
+  static final int BYTES = 72;
 
   private static final int MAGIC = 0x44554E4B;
   private static final short VERSION = 1;
@@ -35,6 +35,7 @@ record Header(long cluster, ShardId shard, Label label, long settled) {
     ShardId shard = new ShardId(in.getInt());
     Label label =
         new Label(
+            new ShardId(in.getInt()),
             in.getLong(),
             in.getLong(),
             isBase,
@@ -49,7 +50,7 @@ record Header(long cluster, ShardId shard, Label label, long settled) {
     byte[] bytes = new byte[BYTES];
     ByteBuffer out = ByteBuffer.wrap(bytes);
     out.putInt(MAGIC).putShort(VERSION).putShort((short) (label.isBase() ? 1 : 0));
-    out.putLong(cluster).putInt(shard.number());
+    out.putLong(cluster).putInt(shard.number()).putInt(label.maker().number());
     out.putLong(label.after()).putLong(label.through()).putLong(label.length());
     out.putInt(label.checksum()).putInt(label.indexLength()).putInt(label.indexChecksum());
     out.putLong(settled).putInt(Label.checksumOf(bytes, 0, CHECKED_BYTES));

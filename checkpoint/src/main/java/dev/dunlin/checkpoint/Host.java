@@ -4,6 +4,8 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.Disk;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /** What all the shards of a node share. */
@@ -12,6 +14,10 @@ final class Host {
   final Loop loop;
   final Checkpoints.Outbox out;
   final CheckpointSettings settings;
+
+  /** How many shards use each file. The halves of a shard share all that it had. */
+  private final Map<String, Integer> sharers = new HashMap<>();
+
   private OptionalLong cluster = OptionalLong.empty();
   private long lastNumber;
   private double historyFreeAtMillis = Double.NEGATIVE_INFINITY;
@@ -42,6 +48,17 @@ final class Host {
 
   void numberTaken(long number) {
     lastNumber = Math.max(lastNumber, number);
+  }
+
+  void share(String file) {
+    sharers.merge(file, 1, Integer::sum);
+  }
+
+  void letGo(String file) {
+    if (sharers.merge(file, -1, Integer::sum) == 0) {
+      sharers.remove(file);
+      disk.delete(file);
+    }
   }
 
   void send(NodeId to, ShardId shard, Message message) {

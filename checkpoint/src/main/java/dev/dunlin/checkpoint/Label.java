@@ -1,5 +1,6 @@
 package dev.dunlin.checkpoint;
 
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.zip.CRC32C;
@@ -9,10 +10,12 @@ import java.util.zip.CRC32C;
  * chunks and then their {@link ChunkIndex}. A copy has the same label, but a delta that another
  * owner made for the same epochs may not.
  *
+ * @param maker the shard whose rows it has. After a split that is more than its holder needs
  * @param isBase whether it is a compaction. Those start at 0, and end at a cut that was safe
  * @param checksum of all the contents
  */
 record Label(
+    ShardId maker,
     long after,
     long through,
     boolean isBase,
@@ -32,6 +35,7 @@ record Label(
 
   static Label read(WireReader in) {
     return new Label(
+        new ShardId(in.readInt()),
         in.readLong(),
         in.readLong(),
         in.readBoolean(),
@@ -42,7 +46,11 @@ record Label(
   }
 
   void write(WireWriter out) {
-    out.writeLong(after).writeLong(through).writeBoolean(isBase).writeLong(length);
+    out.writeInt(maker.number())
+        .writeLong(after)
+        .writeLong(through)
+        .writeBoolean(isBase)
+        .writeLong(length);
     out.writeInt(checksum).writeInt(indexLength).writeInt(indexChecksum);
   }
 }

@@ -49,12 +49,11 @@ final class Pile {
     return !partitions.isEmpty();
   }
 
-  void add(byte[] encodedRows) {
-    Batch rows = BatchCodec.read(new WireReader(encodedRows));
+  void add(Batch rows, int encodedBytes) {
     if (!rows.isEmpty()) {
       held.add(rows);
       // The estimate leaves out what text takes.
-      heldBytes += rows.estimatedBytes() + encodedRows.length;
+      heldBytes += rows.estimatedBytes() + encodedBytes;
     }
   }
 
@@ -107,7 +106,7 @@ final class Pile {
       if (Label.checksumOf(bytes) != extent.checksum()) {
         return false;
       }
-      add(bytes);
+      add(BatchCodec.read(new WireReader(bytes)), bytes.length);
     }
     if (extents.isEmpty()) {
       partitions.removeLast();

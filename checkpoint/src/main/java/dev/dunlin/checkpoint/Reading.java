@@ -2,6 +2,7 @@ package dev.dunlin.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -15,11 +16,15 @@ final class Reading {
   private static final int PIECES_AT_ONCE = 2;
 
   private final Host host;
-  private final Chain chain;
+
+  /** The shard that is read, which may be a half of the one whose chain this is. */
+  final ShardId shard;
+
   private final long through;
   private final LongPredicate stores;
   private final Checkpoints.Reader reader;
-  private final Runnable ended;
+  private Chain chain;
+  private Runnable ended;
   private long after;
   private List<Delta> pinned = List.of();
   private @Nullable ChunkScan scan;
@@ -32,6 +37,7 @@ final class Reading {
 
   Reading(
       Host host,
+      ShardId shard,
       Chain chain,
       long after,
       long through,
@@ -39,12 +45,21 @@ final class Reading {
       Checkpoints.Reader reader,
       Runnable ended) {
     this.host = host;
+    this.shard = shard;
     this.chain = chain;
     this.after = after;
     this.through = through;
     this.stores = stores;
     this.reader = reader;
     this.ended = ended;
+  }
+
+  /** Goes on in the chain of a half. */
+  void moveTo(Chain half, Runnable nowEnded) {
+    pinned.forEach(delta -> half.files.retain(delta.file()));
+    chain.unpin(pinned);
+    chain = half;
+    ended = nowEnded;
   }
 
   boolean isOver() {

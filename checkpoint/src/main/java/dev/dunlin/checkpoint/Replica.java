@@ -75,6 +75,19 @@ final class Replica {
     wake();
   }
 
+  /** Starts from all that this node has of a shard that this one was split from. */
+  void fork(Replica whole) {
+    chain.fork(whole.chain);
+    safe(whole.safeCut);
+    for (Reading reading : List.copyOf(whole.readings)) {
+      if (reading.shard.equals(id)) {
+        whole.readings.remove(reading);
+        reading.moveTo(chain, this::wake);
+        readings.add(reading);
+      }
+    }
+  }
+
   void suspend() {
     term = null;
     recent.interrupt();
@@ -99,9 +112,10 @@ final class Replica {
     wake();
   }
 
-  void read(long after, long through, LongPredicate stores, Checkpoints.Reader reader) {
+  void read(
+      ShardId shard, long after, long through, LongPredicate stores, Checkpoints.Reader reader) {
     if (isKept) {
-      readings.add(new Reading(host, chain, after, through, stores, reader, this::wake));
+      readings.add(new Reading(host, shard, chain, after, through, stores, reader, this::wake));
       wake();
     } else {
       reader.gone();

@@ -12,7 +12,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's files. Each is deleted when the last of its users lets go of it. */
+/**
+ * One shard's files, and those that it has inherited. It lets go of each when its last user does.
+ */
 final class ShardFiles {
   enum Kind {
     /** Short deltas, each after its header. */
@@ -49,7 +51,7 @@ final class ShardFiles {
   }
 
   private final Host host;
-  private final ShardId shard;
+  final ShardId shard;
   private final Map<String, Integer> users = new TreeMap<>();
 
   /** Never a pack of an earlier process, whose end may be torn. */
@@ -76,13 +78,15 @@ final class ShardFiles {
   }
 
   void retain(String file) {
-    users.merge(file, 1, Integer::sum);
+    if (users.merge(file, 1, Integer::sum) == 1) {
+      host.share(file);
+    }
   }
 
   void release(String file) {
     if (!discarded && users.merge(file, -1, Integer::sum) == 0) {
       users.remove(file);
-      host.disk.delete(file);
+      host.letGo(file);
     }
   }
 
@@ -147,7 +151,7 @@ final class ShardFiles {
 
   void discard() {
     discarded = true;
-    users.keySet().forEach(host.disk::delete);
+    users.keySet().forEach(host::letGo);
     users.clear();
   }
 }

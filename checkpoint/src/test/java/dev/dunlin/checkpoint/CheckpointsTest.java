@@ -7,15 +7,17 @@ import dev.dunlin.checkpoint.Collector.Outcome;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.MemoryDisk;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CheckpointsTest {
-  private static final ShardId SHARD = new ShardId(0);
+  private static final ShardId SHARD = new ShardId(1);
   private static final long STEP = History.STEP;
   private static final long HISTORY_BYTES_PER_SECOND = 10_000;
   private static final CheckpointSettings NEVER_COMPACTS =
@@ -38,6 +40,50 @@ class CheckpointsTest {
     place(List.of(0, 1, 3), 2);
     cluster.clock.run(100);
     assertThat(node(0).stored).containsEntry(SHARD, 2 * STEP);
+  }
+
+  @Test
+  void halvesShareTheFilesOfTheWholeUntilEachHasCompactedItsOwnRows() {
+    place(List.of(0, 1, 2));
+    advance(10);
+    List<String> files = node(1).disk.list();
+    ShardId lower = SHARD.halves().getFirst();
+    Collector begun = node(0).read(lower, 0, safeCut, _ -> true, new History.State());
+    begun.delayMillis = 50;
+    cluster.clock.run(2);
+    List<Shard> halves =
+        SHARD.halves().stream()
+            .map(half -> TestCluster.shard(half, cluster.nodes.subList(0, 3), List.of()))
+            .toList();
+    cluster.publish(halves);
+    assertThat(begun.await()).isEqualTo(Outcome.DONE);
+    assertThat(begun.state).isEqualTo(history.stateAt(safeCut, _ -> true));
+
+    restart(1, node(1).disk.backUp());
+    cluster.publish(halves);
+    cluster.clock.run(1000);
+    assertThat(node(1).disk.list()).isEqualTo(files);
+    assertThat(node(1).held).containsOnlyKeys(SHARD.halves());
+
+    Map<ShardId, Sieve> sieves = new TreeMap<>();
+    SHARD
+        .halves()
+        .forEach(
+            half -> sieves.put(half, History.sieve(0, hash -> (hash < 0) == half.equals(lower))));
+    node(0).checkpoints().safe(safeCut, sieves);
+    SHARD
+        .halves()
+        .forEach(half -> node(0).checkpoints().save(half, safeCut, safeCut + STEP, List.of()));
+    cluster.clock.run(100);
+    node(0).checkpoints().safe(safeCut + STEP, sieves);
+    cluster.clock.run(60_000);
+    assertThat(node(1).disk.list()).doesNotContainAnyElementsOf(files);
+    History.State both = new History.State();
+    for (ShardId half : SHARD.halves()) {
+      assertThat(node(1).read(half, 0, safeCut, store -> store == History.SUMS, both).await())
+          .isEqualTo(Outcome.DONE);
+    }
+    assertThat(both).isEqualTo(history.stateAt(safeCut, store -> store == History.SUMS));
   }
 
   @Test
@@ -150,7 +196,7 @@ class CheckpointsTest {
       }
     }
     safeCut = 8 * STEP;
-    node(0).checkpoints().safe(safeCut, _ -> true);
+    node(0).checkpoints().safe(safeCut, Map.of(SHARD, History.sieve(0, _ -> true)));
     cluster.clock.run(1000);
     damageLongestDelta(1);
     assertThat(readAll(1).await()).isEqualTo(Outcome.GONE);
@@ -250,12 +296,12 @@ class CheckpointsTest {
 
   @Test
   void anUnknownFormatIsRefused() {
-    byte[] header = new Header(1, SHARD, new Label(0, STEP, false, 0, 0, 0, 0), 0).encode();
+    byte[] header = new Header(1, SHARD, new Label(SHARD, 0, STEP, false, 0, 0, 0, 0), 0).encode();
     int checked = Header.BYTES - Integer.BYTES;
     ByteBuffer.wrap(header)
         .putShort(4, (short) 2)
         .putInt(checked, Label.checksumOf(header, 0, checked));
-    assertThatThrownBy(() -> restart(1, Map.of("shard-00000-000000000001.pack", header)))
+    assertThatThrownBy(() -> restart(1, Map.of("shard-00001-000000000001.pack", header)))
         .hasMessageContaining("format version 2");
   }
 
@@ -282,7 +328,7 @@ class CheckpointsTest {
       node(0).checkpoints().save(SHARD, safeCut, cut, history.delta(cut, 0));
       cluster.clock.runUntil("it is stored", () -> node(0).stored.getOrDefault(SHARD, 0L) == cut);
       safeCut = cut;
-      node(0).checkpoints().safe(cut, History.liveAt(cut));
+      node(0).checkpoints().safe(cut, Map.of(SHARD, History.sieve(cut, _ -> true)));
       cluster.clock.run(2);
       assertThat(node(1).held).containsEntry(SHARD, cut);
     }

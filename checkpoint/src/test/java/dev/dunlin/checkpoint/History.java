@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import java.util.ArrayList;
@@ -82,6 +83,21 @@ final class History {
 
   static LongPredicate liveAt(long cut) {
     return store -> store != DROPPED || cut < DROP_CUT;
+  }
+
+  /** Keeps the rows whose keys have these hashes. */
+  static Sieve sieve(long cut, LongPredicate holds) {
+    return new Sieve() {
+      @Override
+      public boolean isLive(long store) {
+        return liveAt(cut).test(store);
+      }
+
+      @Override
+      public Batch keep(long store, Batch rows) {
+        return Hashing.within(rows, rows.columns(List.of(0)), holds);
+      }
+    };
   }
 
   State stateAt(long cut, LongPredicate stores) {

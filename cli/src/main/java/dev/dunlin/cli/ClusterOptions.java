@@ -46,7 +46,7 @@ public final class ClusterOptions {
   @Option(
       names = "--shards-per-node",
       paramLabel = "N",
-      description = "Fixed at the first start. Default: 2 for each core, or enough for 40 in all.")
+      description = "Fixed at the first start. Default: 2 for each core, and at least 3.")
   @Nullable Integer shardsPerNode;
 
   @Option(
@@ -92,7 +92,7 @@ public final class ClusterOptions {
             firstPort == 0 ? Address.freeLoopbackRange(count).getFirst().port() : firstPort,
             cores,
             MEMORY_DEFAULT,
-            new Layout(Layout.defaultShardsPerNode(cores, count), Layout.GRID_WIDTH_DEFAULT, false),
+            new Layout(Layout.defaultShardsPerNode(cores), Layout.GRID_WIDTH_DEFAULT, false),
             Math.toIntExact(Settings.DEFAULT.epochMillis()),
             Math.toIntExact(Settings.DEFAULT.checkpointMillis()),
             List.of()));

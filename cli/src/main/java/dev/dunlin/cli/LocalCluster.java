@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -183,7 +182,7 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     Duration nextNotice = NOTICE_EVERY;
-    while (!isReady(launched.keySet(), notices)) {
+    while (!isReady(launched.keySet())) {
       for (NodeProcess node : members()) {
         Process child = launched.get(node);
         if (child == null && node.process().isEmpty()) {
@@ -217,28 +216,16 @@ public final class LocalCluster {
    * All must be ready in one pass, the new processes first: the others are until they hear of
    * those.
    */
-  private boolean isReady(Set<NodeProcess> launched, Consumer<String> notices) throws IOException {
-    List<String> spares = new ArrayList<>();
+  private boolean isReady(Set<NodeProcess> launched) throws IOException {
     for (NodeProcess node :
         members().stream().sorted(Comparator.comparing(one -> !launched.contains(one))).toList()) {
-      Optional<NodeInfo> info = node.ask();
-      if (info.isPresent() && isSpare(info.get())) {
-        spares.add(
-            "node %d serves no clients: the cluster was founded with %d shards, and none is left for it to own"
-                .formatted(node.index(), info.get().shards()));
-      } else if (info.filter(NodeInfo::ready).isEmpty()) {
+      if (node.ask().filter(NodeInfo::ready).isEmpty()) {
         return false;
       }
     }
-    spares.forEach(notices);
+
     noteMembers();
     return true;
-  }
-
-  /** Whether a node is up, and will own nothing since no other has a shard to give it. */
-  private static boolean isSpare(NodeInfo info) {
-    return info.member(info.node()).filter(self -> self.up() && self.owned() == 0).isPresent()
-        && info.roster().stream().allMatch(member -> member.owned() <= 1);
   }
 
   /** Only a node that is ready has a roster that is sure to be recent. */

@@ -167,12 +167,15 @@ class FailoverTest {
   }
 
   @Test
-  void aNodeForWhichNoShardIsLeftSaysSoAndStillAnswersAboutTheCluster() throws Exception {
+  void shardsSplitUnderLoadUntilNewNodesHaveTheirShare() throws Exception {
     start(3, "--shards-per-node=1");
-    assertThat(startMissing("--nodes=4").errors()).contains("node 3 serves no clients");
-    assertThat(number(3, "SELECT count(*) FROM dunlin.shards WHERE active")).isEqualTo(3);
+    startMissing("--nodes=5");
+    await(4, "SELECT count(*) FROM dunlin.shards WHERE complete = 3", 12);
+    await(4, "SELECT count(*) FROM dunlin.nodes WHERE shards_owned IN (2, 3)", 5);
+    traffic.check(address(4));
+    awaitSettled(0, 5);
     kill(0);
-    traffic.check(address(1));
+    traffic.check(address(3));
   }
 
   private void start(int nodes, String... options) throws Exception {

@@ -36,9 +36,4 @@ public record NodeInfo(
   public Optional<MemberInfo> member(NodeId id) {
     return roster.stream().filter(member -> member.node().equals(id)).findAny();
   }
-
-  /** How many shards the cluster has. */
-  public int shards() {
-    return roster.stream().mapToInt(MemberInfo::owned).sum();
-  }
 }

@@ -1,7 +1,7 @@
 package dev.dunlin.core;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A range of the ring: the unit of placement, replication, state and recovery.
@@ -19,7 +19,11 @@ public record ShardId(int number) implements Comparable<ShardId> {
    * This shard, then what it was split from, and so on. Those before the founding never existed.
    */
   public List<ShardId> lineage() {
-    return Stream.iterate(this, id -> id.number > 0, id -> new ShardId(id.number / 2)).toList();
+    List<ShardId> lineage = new ArrayList<>(List.of(this));
+    for (int above = number / 2; above > 0; above /= 2) {
+      lineage.add(new ShardId(above));
+    }
+    return lineage;
   }
 
   @Override

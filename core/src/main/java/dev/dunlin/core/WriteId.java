@@ -1,7 +1,34 @@
 package dev.dunlin.core;
 
-/** Names a write, so that it counts once however often it is sent. */
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names a write, so that it counts once however often it is sent.
+ *
+ * <p>A producer whose name ends in {@code @v} and a version is <em>dated</em>: the cluster had
+ * reached that version before the name was first used. A shard can tell that such a producer is new
+ * even after it has forgotten older ones.
+ */
 public record WriteId(String producer, long sequence) {
+  private static final String DATE_MARK = "@v";
+  private static final Pattern DATED =
+      Pattern.compile(".*" + DATE_MARK + "(\\d{1,18})", Pattern.DOTALL);
+
+  /** A producer that dates itself takes a new name after this many versions. */
+  private static final long VERSIONS_FOR_EACH_DATE = 4096;
+
+  /** The name for a producer that has seen this version. */
+  public static String dated(String producer, long version) {
+    return producer + DATE_MARK + (version - version % VERSIONS_FOR_EACH_DATE);
+  }
+
+  public OptionalLong date() {
+    Matcher dated = DATED.matcher(producer);
+    return dated.matches() ? OptionalLong.of(Long.parseLong(dated.group(1))) : OptionalLong.empty();
+  }
+
   public void write(WireWriter out) {
     out.writeString(producer).writeLong(sequence);
   }

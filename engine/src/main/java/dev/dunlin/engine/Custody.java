@@ -40,9 +40,7 @@ final class Custody {
 
   void holdsChain(ShardId shard, long safeCut) {
     chainsHeld.add(shard);
-    if (isSuccessor(seat.ring.shard(shard))) {
-      residents.follow(shard, safeCut);
-    }
+    toWarm(seat.ring.shard(shard)).forEach(part -> residents.follow(part, safeCut));
   }
 
   void tick() {
@@ -58,8 +56,8 @@ final class Custody {
           moreToCome = true;
         }
       }
-      if (shard.active() && isSuccessor(shard)) {
-        if (isHeld && residents.isWarm(shard.id())) {
+      if (shard.active() && !toWarm(shard).isEmpty()) {
+        if (isHeld && toWarm(shard).stream().allMatch(residents::isWarm)) {
           nowWarm.add(shard.id());
         } else {
           moreToCome = true;
@@ -76,7 +74,11 @@ final class Custody {
     }
   }
 
-  private boolean isSuccessor(Shard shard) {
-    return shard.successor().equals(Optional.of(seat.self));
+  /** What this node is to have in memory for a shard, besides what it runs. */
+  private List<ShardId> toWarm(Shard shard) {
+    if (shard.splitting() && shard.owner().equals(seat.self)) {
+      return shard.id().halves();
+    }
+    return shard.successor().equals(Optional.of(seat.self)) ? List.of(shard.id()) : List.of();
   }
 }

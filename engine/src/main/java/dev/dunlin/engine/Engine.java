@@ -247,7 +247,7 @@ public final class Engine {
     log.adopt(next.roster, next.self, next.roster::isInDoubt);
     // The log is short, so an old copy would save nothing, and it would keep segments from going.
     for (ShardId shard : log.held()) {
-      if (!next.ring.shard(shard).holders().contains(next.self)) {
+      if (!next.ring.has(shard) || !next.ring.shard(shard).holders().contains(next.self)) {
         log.discard(shard);
       }
     }

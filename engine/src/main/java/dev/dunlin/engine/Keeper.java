@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.checkpoint.Checkpoints;
 import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -100,8 +101,8 @@ final class Keeper implements Archive {
   }
 
   @Override
-  public void safe(long cut, LongPredicate isLiveStore) {
-    onKeeper(files -> files.safe(cut, isLiveStore));
+  public void safe(long cut, Map<ShardId, Sieve> sieves) {
+    onKeeper(files -> files.safe(cut, sieves));
   }
 
   @Override

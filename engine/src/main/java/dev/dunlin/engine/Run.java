@@ -27,6 +27,7 @@ import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.tree.Trees;
 import java.util.List;
 import java.util.function.Consumer;
@@ -85,12 +86,16 @@ final class Run implements Cluster, Residents.Listener {
             headroom);
   }
 
-  /** A new owner replays from the last safe cut, so cuts come more often while a move waits. */
+  /**
+   * A new owner replays from the last safe cut, so cuts come more often while a move or a split
+   * waits.
+   */
   private static long cutMillis(Roster roster, Settings settings) {
     boolean isMoving =
         !roster.standby()
             && roster.shards().stream().anyMatch(shard -> shard.successor().isPresent());
-    return settings.checkpointMillis() / (isMoving ? 4 : 1);
+    boolean isSplitting = roster.shards().stream().anyMatch(Shard::splitting);
+    return settings.checkpointMillis() / (isMoving || isSplitting ? 4 : 1);
   }
 
   Epochs epochs() {
@@ -247,7 +252,10 @@ final class Run implements Cluster, Residents.Listener {
       case Message.Try trial ->
           residents
               .worker(trial.shard())
-              .tryOut(trial.command().array(), epochs.clockMicros() + TRIAL_LEAD_MICROS);
+              .tryOut(
+                  trial.ticket(),
+                  trial.command().array(),
+                  epochs.clockMicros() + TRIAL_LEAD_MICROS);
       case Message.Ask ask -> {
         Allowance allowance =
             new Allowance(

@@ -36,6 +36,13 @@ final class History {
       length = header.length();
       this.inMemory = inMemory;
     }
+
+    Slot(Slot other) {
+      kind = other.kind;
+      packedPlace = other.packedPlace;
+      length = other.length;
+      inMemory = other.inMemory;
+    }
   }
 
   private final List<Slot> slots = new ArrayList<>();
@@ -56,6 +63,16 @@ final class History {
     history.beganEmpty = summary.beganEmpty();
     summary.damage().ifPresent(history::noteDamage);
     return history;
+  }
+
+  /** The same records, at the same places, for a half of the shard. */
+  History fork() {
+    History half = startOf(summary());
+    half.lineage = lineage.copy();
+    slots.forEach(slot -> half.slots.add(new Slot(slot)));
+    half.openEpoch = openEpoch;
+    half.released = released;
+    return half;
   }
 
   Base base() {

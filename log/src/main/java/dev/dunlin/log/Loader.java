@@ -1,18 +1,27 @@
 package dev.dunlin.log;
 
+import dev.dunlin.core.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Builds the histories at start-up: from the last manifest, the earlier records that it names, and
  * all records after it.
  */
 final class Loader implements SegmentScan.Visitor {
-  private record Found(Header header, Place place, boolean isWhole) {}
+  private record Found(Header header, Place place, boolean isWhole) {
+    Found orBetter(Found copy) {
+      return copy.isWhole() ? copy : this;
+    }
+  }
+
+  private record Name(int shard, Mark mark) {}
 
   /** Those that the manifest needs, and then those that came after it. */
   private final List<Found> found = new ArrayList<>();
@@ -25,7 +34,8 @@ final class Loader implements SegmentScan.Visitor {
   public void record(LogRecord record, Place place) {
     if (record.header().kind() == Kind.MANIFEST) {
       manifest = Manifest.decode(record.payload());
-      found.removeIf(earlier -> !manifest.needs(earlier.header()));
+      Predicate<Header> needs = manifest.needs();
+      found.removeIf(earlier -> !needs.test(earlier.header()));
       neededCount = found.size();
       blindDamage = Optional.empty();
     } else if (record.header().kind().belongsToShard()) {
@@ -53,17 +63,19 @@ final class Loader implements SegmentScan.Visitor {
   }
 
   Map<Integer, History> histories() {
-    Map<Integer, Map<Long, Found>> needed = new HashMap<>();
+    Map<Name, Found> needed = new HashMap<>();
     for (Found earlier : found.subList(0, neededCount)) {
-      needed
-          .computeIfAbsent(earlier.header().shard(), _ -> new HashMap<>())
-          .merge(earlier.header().index(), earlier, (old, copy) -> copy.isWhole() ? copy : old);
+      Header header = earlier.header();
+      needed.merge(
+          new Name(header.shard(), new Mark(header.stamp(), header.index())),
+          earlier,
+          Found::orBetter);
     }
     Map<Integer, History> histories = new TreeMap<>();
     manifest
         .shards()
-        .forEach((shard, summary) ->
-            histories.put(shard, restore(summary, needed.getOrDefault(shard, Map.of()))));
+        .forEach(
+            (shard, summary) -> histories.put(shard, restore(new ShardId(shard), summary, needed)));
     for (Found later : found.subList(neededCount, found.size())) {
       replay(later, histories.computeIfAbsent(later.header().shard(), _ -> new History()));
     }
@@ -71,10 +83,17 @@ final class Loader implements SegmentScan.Visitor {
     return histories;
   }
 
-  private static History restore(Summary summary, Map<Long, Found> records) {
+  private static History restore(ShardId shard, Summary summary, Map<Name, Found> records) {
+    List<ShardId> writers = shard.lineage();
     History history = History.startOf(summary);
     while (history.last() < summary.lineage().last()) {
-      Found next = records.get(history.last() + 1);
+      Mark mark = new Mark(summary.lineage().stampAt(history.last() + 1), history.last() + 1);
+      Found next =
+          writers.stream()
+              .map(writer -> records.get(new Name(writer.number(), mark)))
+              .filter(Objects::nonNull)
+              .reduce(Found::orBetter)
+              .orElse(null);
       if (next == null || !next.isWhole()) {
         history.noteDamage(
             next == null ? "has lost record " + (history.last() + 1) : damageAt(next.place()));

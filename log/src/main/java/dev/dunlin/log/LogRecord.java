@@ -36,6 +36,24 @@ record LogRecord(Header header, byte[] payload) {
     header.write(out).writeRaw(payload, 0, payload.length);
   }
 
+  /** This record as one of a shard's, which may have inherited it. */
+  LogRecord of(int shard) {
+    return shard == header.shard()
+        ? this
+        : new LogRecord(
+            new Header(
+                header.kind(),
+                shard,
+                header.stamp(),
+                header.previousStamp(),
+                header.index(),
+                header.epoch(),
+                header.committed(),
+                header.length(),
+                header.checksum()),
+            payload);
+  }
+
   boolean isWhole() {
     return Header.checksumOf(payload) == header.checksum();
   }

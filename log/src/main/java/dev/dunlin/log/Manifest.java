@@ -1,9 +1,14 @@
 package dev.dunlin.log;
 
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * What a node has of every shard, at one place in its files. Start-up trusts the last one. So it
@@ -25,10 +30,17 @@ record Manifest(Map<Integer, Summary> shards) {
     return out.toBytes();
   }
 
-  boolean needs(Header header) {
-    Summary summary = shards.get(header.shard());
-    return summary != null
-        && header.index() > summary.lineage().baseIndex()
-        && summary.lineage().has(header.stamp(), header.index());
+  /** Tells the records that it names. One that was written before a split serves both halves. */
+  Predicate<Header> needs() {
+    Map<Integer, List<Lineage>> heirs = new HashMap<>();
+    shards.forEach((shard, summary) -> {
+      for (ShardId writer : new ShardId(shard).lineage()) {
+        heirs.computeIfAbsent(writer.number(), _ -> new ArrayList<>()).add(summary.lineage());
+      }
+    });
+    return header ->
+        heirs.getOrDefault(header.shard(), List.of()).stream()
+            .anyMatch(heir ->
+                header.index() > heir.baseIndex() && heir.has(header.stamp(), header.index()));
   }
 }

@@ -45,6 +45,7 @@ final class Storage {
   /** {@code shards} are those of which the roster calls this node a holder. */
   void adopt(long number, List<Integer> shards) {
     roster = number;
+    fork(shards.stream().map(ShardId::new).toList());
     if (!hasAdopted) {
       hasAdopted = true;
       if (histories.isEmpty()) {
@@ -52,6 +53,29 @@ final class Storage {
       }
       blindDamage.ifPresent(how -> shards.forEach(shard -> history(shard).noteDamage(how)));
       // What start-up made of the files is now the truth, whatever happens to them later.
+      writeManifest();
+    }
+  }
+
+  /**
+   * Gives each of these shards the copy of what it was split from, if that is here. A shard that
+   * has split gets no more records, so its copy is an old copy of each half, however late this is
+   * done. One manifest makes the change, so no crash can leave a part of it.
+   */
+  private void fork(List<ShardId> shards) {
+    Set<Integer> split = new TreeSet<>();
+    for (ShardId shard : shards) {
+      shard.lineage().stream()
+          .map(ShardId::number)
+          .filter(histories::containsKey)
+          .findFirst()
+          .filter(source -> source != shard.number())
+          .ifPresent(source -> {
+            histories.put(shard.number(), history(source).fork());
+            split.add(source);
+          });
+    }
+    if (histories.keySet().removeAll(split)) {
       writeManifest();
     }
   }
@@ -117,7 +141,7 @@ final class Storage {
   LogRecord read(int shard, long index) {
     History.Slot slot = history(shard).slot(index);
     if (slot.inMemory != null) {
-      return slot.inMemory;
+      return slot.inMemory.of(shard);
     }
     Place place = Place.unpack(slot.packedPlace);
     String file = place.file();
@@ -131,7 +155,7 @@ final class Storage {
           "the record in %s is damaged: restart this node, to refill it from the other replicas"
               .formatted(place));
     }
-    return new LogRecord(header, payload);
+    return new LogRecord(header, payload).of(shard);
   }
 
   /** Reads records from {@code first}, until they fill a piece or reach {@code last}. */

@@ -73,7 +73,7 @@ class CrashTest {
       random = group.random;
       harmedMax = sizes.nextInt(1, 3);
       for (int i = sizes.nextInt(1, 5); i > 0; i--) {
-        shards.add(new ShardModel(group, new ShardId(shards.size())));
+        shards.add(new ShardModel(group, new ShardId(RandomRosters.FIRST_SHARD + shards.size())));
       }
       rosters = new RandomRosters(group, shards.size(), harmedMax == 1);
       group.onStop =
@@ -140,7 +140,7 @@ class CrashTest {
       group.settle();
       assertThat(group.lines).isEmpty();
       for (Shard shard : roster.shards()) {
-        ShardModel model = shards.get(shard.id().number());
+        ShardModel model = shards.get(shard.id().number() - RandomRosters.FIRST_SHARD);
         TestGroup.Node owner = group.node(shard.owner());
         for (int i = random.nextInt(10); i > 0; i--) {
           model.use(owner);
@@ -158,7 +158,9 @@ class CrashTest {
     /** Once all is trimmed, only the segment being written is left, on formers too. */
     private void requireDisksEmptied() {
       for (Shard shard : requireAllGiven().shards()) {
-        shards.get(shard.id().number()).closeAndTrimAll(group.node(shard.owner()));
+        shards
+            .get(shard.id().number() - RandomRosters.FIRST_SHARD)
+            .closeAndTrimAll(group.node(shard.owner()));
       }
       group.nodes.forEach(TestGroup.Node::discardWhatHasLeft);
       group.settle();

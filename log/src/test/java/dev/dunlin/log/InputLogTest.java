@@ -151,6 +151,39 @@ class InputLogTest {
   }
 
   @Test
+  void eachHalfOfAShardHasItsLogAcrossRestartsAndOnNewReplicas() {
+    List<NodeId> members = OneShard.ids(List.of(0, 1, 2));
+    ShardId whole = new ShardId(1);
+    adoptEverywhere(List.of(TestGroup.shard(1, members, members, List.of(), true)));
+    scene.owner().append(whole, "whole".getBytes(StandardCharsets.UTF_8));
+    scene.owner().closeEpoch(whole);
+    group.settle();
+    adoptEverywhere(
+        List.of(
+            TestGroup.shard(2, members, members, List.of(), true),
+            TestGroup.shard(3, members, members, List.of(), true)));
+    scene.owner().append(new ShardId(2), "lower".getBytes(StandardCharsets.UTF_8));
+    scene.owner().append(new ShardId(3), "upper".getBytes(StandardCharsets.UTF_8));
+    group.settle();
+    assertThat(scene.owner().held()).containsAll(whole.halves()).doesNotContain(whole);
+
+    List<NodeId> others = OneShard.ids(List.of(3, 4, 0));
+    for (int restarts = 0; restarts < 2; restarts++) {
+      group.nodes.forEach(TestGroup.Node::restart);
+      adoptEverywhere(
+          IntStream.of(2, 6, 7)
+              .mapToObj(id -> TestGroup.shard(id, others, List.of(), members.subList(1, 3), true))
+              .toList());
+      for (int id : List.of(2, 6, 7)) {
+        InputLog owner = scene.node(3).log;
+        owner.seek(new ShardId(id), 0, 0);
+        assertThat(TestGroup.drain(owner, new ShardId(id), 9))
+            .containsExactly("1:whole", "1 closed", id == 2 ? "2:lower" : "2:upper");
+      }
+    }
+  }
+
+  @Test
   void aStalledShardKeepsOnlyItsOwnSegment() {
     List<NodeId> members = OneShard.ids(List.of(0, 1, 2));
     Shard busy = TestGroup.shard(0, members, members, List.of(), true);

@@ -10,6 +10,9 @@ import java.util.Set;
 
 /** Makes rosters that keep the rules for groups, and are otherwise arbitrary. */
 final class RandomRosters {
+  /** High enough that no shard seems to be split from another. */
+  static final int FIRST_SHARD = 8;
+
   private final TestGroup group;
   private final boolean sparesOne;
   private Roster last;
@@ -21,7 +24,8 @@ final class RandomRosters {
     List<Shard> shards = new ArrayList<>();
     for (int i = 0; i < shardCount; i++) {
       shards.add(
-          TestGroup.shard(i, shuffledUp(Set.of()).subList(0, 3), List.of(), List.of(), false));
+          TestGroup.shard(
+              FIRST_SHARD + i, shuffledUp(Set.of()).subList(0, 3), List.of(), List.of(), false));
     }
     last = group.roster(shards, Set.of());
   }

@@ -137,6 +137,6 @@ final class ShardModel {
   }
 
   private Shard shardAt(TestGroup.Node node) {
-    return node.roster.shards().get(id.number());
+    return node.roster.shards().get(id.number() - RandomRosters.FIRST_SHARD);
   }
 }

@@ -73,7 +73,9 @@ final class TestGroup {
 
     void discardWhatHasLeft() {
       for (ShardId shard : log.held()) {
-        if (isSeated() && !roster.shards().get(shard.number()).holders().contains(id)) {
+        if (isSeated()
+            && roster.shards().stream()
+                .noneMatch(kept -> kept.id().equals(shard) && kept.holders().contains(id))) {
           log.discard(shard);
         }
       }
@@ -147,7 +149,7 @@ final class TestGroup {
     return nodes.get(id.number());
   }
 
-  /** The next roster, which nobody has learned yet. Shards are numbered by their places. */
+  /** The next roster, which nobody has learned yet. */
   Roster roster(List<Shard> shards, Set<NodeId> down) {
     List<Member> members = new ArrayList<>();
     for (Node node : nodes) {

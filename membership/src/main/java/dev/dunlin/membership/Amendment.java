@@ -77,7 +77,8 @@ record Amendment(Roster changed, List<NodeId> left) {
         roster.gridWidth(),
         roster.standby(),
         roster.nextNodeNumber(),
-        places);
+        places,
+        roster.shardsPerNode());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

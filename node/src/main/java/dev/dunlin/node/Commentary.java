@@ -89,9 +89,6 @@ final class Commentary {
     if (roster.shards().stream().anyMatch(shard -> shard.owner().equals(status.node()))) {
       return "it is loading its shards, waits for another node's, or cannot reach a majority";
     }
-    return roster.members().stream().filter(Member::isUp).count() > roster.shards().size()
-        ? "the cluster has only %d shards, and none is left for it to own. It keeps replicas, and serves no clients"
-            .formatted(roster.shards().size())
-        : "it owns no shard";
+    return "it owns no shard";
   }
 }

@@ -6,7 +6,6 @@ import dev.dunlin.overlay.Founding;
 public record Layout(int shardsPerNode, int gridWidth, boolean standby) {
   public static final int GRID_WIDTH_DEFAULT = 32;
   private static final int SHARDS_PER_NODE_MAX = 1024;
-  private static final int SHARDS_MIN = 40;
 
   public Layout {
     if (shardsPerNode < 1 || shardsPerNode > SHARDS_PER_NODE_MAX) {
@@ -17,14 +16,9 @@ public record Layout(int shardsPerNode, int gridWidth, boolean standby) {
     }
   }
 
-  /**
-   * Two shards for each core, and at least one for each of a node's three groups. A small cluster
-   * gets more, since it can grow only until each node owns one.
-   */
-  public static int defaultShardsPerNode(int cores, int founders) {
-    int toGrow = Math.ceilDiv(SHARDS_MIN, Math.max(founders, Founding.GROUP_SIZE));
-    long perCore =
-        Math.max(2, Math.ceilDiv(Math.max(toGrow, Founding.GROUP_SIZE), Math.max(cores, 1)));
+  /** Two shards for each core, and at least one for each of a node's three groups. */
+  public static int defaultShardsPerNode(int cores) {
+    long perCore = Math.max(2, Math.ceilDiv(Founding.GROUP_SIZE, Math.max(cores, 1)));
     return Math.clamp(perCore * cores, 1, SHARDS_PER_NODE_MAX);
   }
 

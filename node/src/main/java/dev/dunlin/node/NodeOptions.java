@@ -4,7 +4,6 @@ import dev.dunlin.engine.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * How to run one node. An option that is empty takes the value that the cluster was founded with,
@@ -43,7 +42,7 @@ public record NodeOptions(
   /** The layout of a cluster that this node founds. */
   Layout layout() {
     return new Layout(
-        shardsPerNode.orElse(Layout.defaultShardsPerNode(cores, Set.copyOf(join).size())),
+        shardsPerNode.orElse(Layout.defaultShardsPerNode(cores)),
         gridWidth.orElse(Layout.GRID_WIDTH_DEFAULT),
         standby.orElse(false));
   }

@@ -12,15 +12,16 @@ import java.util.Set;
 
 /**
  * Takes the next steps towards even loads, empty draining nodes, and no owner that is stopping. A
- * step is taken only if it narrows a gap of two or more, so the steps come to an end. A shard
- * changes one replica at a time, and changes its owner only once the successor has its state in
- * memory.
+ * step is taken only if it narrows a gap in the weight that two nodes have, so the steps come to an
+ * end. A shard changes one replica at a time, and changes its owner only once the successor has its
+ * state in memory.
  */
 final class Balance {
   private final Draft draft;
   private final Set<Facts.Replica> warm;
   private final Set<NodeId> interrupted;
   private final List<NodeId> takers;
+  private final int totalWeight;
 
   /** What each node will own once the moves under way are done. */
   private final Map<NodeId, Integer> willOwn;
@@ -32,31 +33,37 @@ final class Balance {
     this.warm = warm;
     this.interrupted = interrupted;
     takers = draft.takers();
+    totalWeight = draft.totalWeight();
     willOwn = draft.owned();
   }
 
-  void run() {
+  /** Returns the groups whose owner is to change. */
+  Set<Draft.Group> run() {
     if (takers.size() < Founding.GROUP_SIZE) {
-      return;
+      return moving;
     }
-    draft.groups.forEach(this::goOnWithMove);
-    draft.groups.forEach(this::moveOwnerWithinGroup);
-    draft.groups.forEach(this::moveOwnerElsewhere);
-    draft.groups.forEach(this::moveReplica);
+    List<Draft.Group> free = draft.groups.stream().filter(group -> !group.splitting).toList();
+    free.forEach(this::goOnWithMove);
+    free.forEach(this::moveOwnerWithinGroup);
+    free.forEach(this::moveOwnerElsewhere);
+    free.forEach(this::moveReplica);
     if (draft.wantsStandby()) {
       nameStandbys();
     }
+    return moving;
   }
 
   private boolean gains(Draft.Group group, NodeId heir) {
     return !draft.isLeaving(heir)
         && (draft.isLeaving(group.owner())
-            || evensOut(willOwn(group.owner()), willOwn(heir), draft.groups.size()));
+            || evensOut(group, willOwn(group.owner()), willOwn(heir), totalWeight));
   }
 
   /** A step from under the mean, or to over it, would only have to be undone. */
-  private boolean evensOut(int giver, int taker, int total) {
-    return giver - taker >= 2 && giver * takers.size() > total && taker * takers.size() < total;
+  private boolean evensOut(Draft.Group group, int giver, int taker, int total) {
+    return giver - taker > group.weight
+        && (long) giver * takers.size() > total
+        && (taker + group.weight - 1L) * takers.size() < total;
   }
 
   private void goOnWithMove(Draft.Group group) {
@@ -133,9 +140,10 @@ final class Balance {
         || change < 0
         || (change == 0
             && evensOut(
+                group,
                 draft.kept(leaving),
                 draft.kept(newcomer),
-                Founding.GROUP_SIZE * draft.groups.size()));
+                Founding.GROUP_SIZE * totalWeight));
   }
 
   private boolean keepsMachinesApart(Draft.Group group, NodeId leaving, NodeId newcomer) {
@@ -166,8 +174,8 @@ final class Balance {
   private void plan(Draft.Group group, NodeId heir) {
     moving.add(group);
     group.successor = heir;
-    willOwn.merge(group.owner(), -1, Integer::sum);
-    willOwn.merge(heir, 1, Integer::sum);
+    willOwn.merge(group.owner(), -group.weight, Integer::sum);
+    willOwn.merge(heir, group.weight, Integer::sum);
   }
 
   private int willOwn(NodeId node) {

@@ -26,6 +26,10 @@ final class Draft {
     final List<NodeId> formers;
     @Nullable NodeId successor;
     boolean active;
+    boolean splitting;
+
+    /** How many shards it will be once the cluster has all that it should. */
+    int weight = 1;
 
     Group(Shard shard) {
       before = shard;
@@ -34,10 +38,15 @@ final class Draft {
       formers = new ArrayList<>(shard.formers());
       successor = shard.successor().orElse(null);
       active = shard.active();
+      splitting = shard.splitting();
     }
 
     ShardId id() {
       return before.id();
+    }
+
+    double share() {
+      return before.share();
     }
 
     NodeId owner() {
@@ -73,7 +82,8 @@ final class Draft {
           List.copyOf(complete),
           List.copyOf(formers),
           Optional.ofNullable(successor),
-          active);
+          active,
+          splitting);
     }
   }
 
@@ -81,7 +91,7 @@ final class Draft {
 
   private final Roster before;
   final Map<NodeId, Member> members = new TreeMap<>();
-  final List<Group> groups;
+  List<Group> groups;
   private final Map<NodeId, Integer> kept = new HashMap<>();
   int nextNodeNumber;
 
@@ -89,8 +99,22 @@ final class Draft {
     before = roster;
     roster.members().forEach(member -> members.put(member.id(), member));
     groups = roster.shards().stream().map(Group::new).toList();
-    groups.forEach(group -> group.nodes.forEach(node -> kept.merge(node, 1, Integer::sum)));
+    countKept();
     nextNodeNumber = roster.nextNodeNumber();
+  }
+
+  int shardsPerNode() {
+    return before.shardsPerNode();
+  }
+
+  /** Sets the weights for a cluster that is to have this many equal shards. */
+  void weigh(long shardCount) {
+    groups.forEach(group -> group.weight = (int) Math.round(group.share() * shardCount));
+    countKept();
+  }
+
+  int totalWeight() {
+    return groups.stream().mapToInt(group -> group.weight).sum();
   }
 
   boolean wantsStandby() {
@@ -118,16 +142,16 @@ final class Draft {
     return members.values().stream().filter(Member::isTaker).map(Member::id).toList();
   }
 
-  /** How many groups a node is in. */
+  /** The weight of the groups that a node is in. */
   int kept(NodeId node) {
     return kept.getOrDefault(node, 0);
   }
 
-  /** How many shards each member owns. */
+  /** The weight of the shards that each member owns. */
   Map<NodeId, Integer> owned() {
     Map<NodeId, Integer> owned = new TreeMap<>();
     members.keySet().forEach(node -> owned.put(node, 0));
-    groups.forEach(group -> owned.merge(group.owner(), 1, Integer::sum));
+    groups.forEach(group -> owned.merge(group.owner(), group.weight, Integer::sum));
     return owned;
   }
 
@@ -161,12 +185,12 @@ final class Draft {
 
   void replace(Group group, @Nullable NodeId leaving, NodeId newcomer) {
     group.formers.remove(newcomer);
-    kept.merge(newcomer, 1, Integer::sum);
+    kept.merge(newcomer, group.weight, Integer::sum);
     if (leaving == null) {
       group.nodes.add(newcomer);
       return;
     }
-    kept.merge(leaving, -1, Integer::sum);
+    kept.merge(leaving, -group.weight, Integer::sum);
     group.nodes.set(group.nodes.indexOf(leaving), newcomer);
     group.complete.remove(leaving);
     group.formers.add(leaving);
@@ -185,7 +209,14 @@ final class Draft {
         before.gridWidth(),
         before.standby(),
         nextNodeNumber,
-        before.places().fitTo(all, before.gridWidth()));
+        before.places().fitTo(all, before.gridWidth()),
+        before.shardsPerNode());
+  }
+
+  private void countKept() {
+    kept.clear();
+    groups.forEach(
+        group -> group.nodes.forEach(node -> kept.merge(node, group.weight, Integer::sum)));
   }
 
   private Member member(NodeId node) {

@@ -14,7 +14,8 @@ import java.util.Set;
  * @param longDown members that are down in the roster, and have been so for the grace period
  * @param stop members whose process has been told to end
  * @param complete replicas that report holding all of a shard
- * @param warm successors that report having a shard's state in memory
+ * @param warm successors that report having a shard's state in memory, and owners that have that of
+ *     its halves
  * @param renew whether a message may have been lost, which takes a new roster even if nothing else
  *     changes
  */

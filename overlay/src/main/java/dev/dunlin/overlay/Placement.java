@@ -23,9 +23,11 @@ public final class Placement {
   public static Optional<Roster> next(Roster roster, Facts facts) {
     Draft draft = new Draft(roster);
     Set<NodeId> interrupted = updateMembers(draft, facts);
+    draft.weigh(Splits.shardCountWanted(draft));
     new Repair(draft, facts, interrupted).run();
     if (draft.isActive()) {
-      new Balance(draft, facts.warm(), interrupted).run();
+      Splits.finish(draft, facts.warm(), interrupted);
+      Splits.begin(draft, new Balance(draft, facts.warm(), interrupted).run());
     }
     for (Member member : List.copyOf(draft.members.values())) {
       if (member.draining()

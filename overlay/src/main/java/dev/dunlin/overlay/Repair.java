@@ -95,7 +95,7 @@ final class Repair {
                 .thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {
           group.makeOwner(heir);
-          owned.merge(heir, 1, Integer::sum);
+          owned.merge(heir, group.weight, Integer::sum);
         });
   }
 

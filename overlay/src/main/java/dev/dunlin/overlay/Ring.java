@@ -65,6 +65,11 @@ public final class Ring {
     return stepTo(hash, firstInBucket[(int) ((hash - Long.MIN_VALUE) >>> bucketShift)]);
   }
 
+  /** False for a shard that has split. */
+  public boolean has(ShardId id) {
+    return byId.containsKey(id);
+  }
+
   public Shard shard(ShardId id) {
     return requireNonNull(byId.get(id), "no such shard");
   }

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param gridWidth the most nodes that one hop chooses among
  * @param standby whether every shard has a successor, not only one that is about to move
  * @param nextNodeNumber no id is used twice
+ * @param shardsPerNode about how many shards each member is to own, as the cluster grows
  */
 public record Roster(
     long cluster,
@@ -22,8 +23,9 @@ public record Roster(
     int gridWidth,
     boolean standby,
     int nextNodeNumber,
-    Places places) {
-  /** A roster whose members take their places in order. */
+    Places places,
+    int shardsPerNode) {
+  /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
       long number,
@@ -40,7 +42,8 @@ public record Roster(
         gridWidth,
         standby,
         nextNodeNumber,
-        Places.of(members, gridWidth));
+        Places.of(members, gridWidth),
+        shards.size() / Math.max(1, members.size()));
   }
 
   public Optional<Member> member(NodeId id) {

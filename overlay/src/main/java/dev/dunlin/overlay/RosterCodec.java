@@ -23,7 +23,8 @@ public final class RosterCodec {
         .writeBoolean(roster.standby())
         .writeInt(roster.nextNodeNumber())
         .writeInts(roster.places().radices())
-        .writeList(roster.places().nodes(), RosterCodec::writeNode);
+        .writeList(roster.places().nodes(), RosterCodec::writeNode)
+        .writeInt(roster.shardsPerNode());
   }
 
   public static Roster read(WireReader in) {
@@ -39,7 +40,8 @@ public final class RosterCodec {
         in.readInt(),
         in.readBoolean(),
         in.readInt(),
-        new Places(in.readInts(), readNodes(in)));
+        new Places(in.readInts(), readNodes(in)),
+        in.readInt());
   }
 
   private static void writeMember(Member member, WireWriter out) {
@@ -71,7 +73,8 @@ public final class RosterCodec {
         .writeList(shard.complete(), RosterCodec::writeNode)
         .writeList(shard.formers(), RosterCodec::writeNode)
         .writeList(shard.successor().stream().toList(), RosterCodec::writeNode)
-        .writeBoolean(shard.active());
+        .writeBoolean(shard.active())
+        .writeBoolean(shard.splitting());
   }
 
   private static void writeNode(NodeId node, WireWriter out) {
@@ -87,6 +90,7 @@ public final class RosterCodec {
         readNodes(in),
         readNodes(in),
         readNodes(in).stream().findFirst(),
+        in.readBoolean(),
         in.readBoolean());
   }
 

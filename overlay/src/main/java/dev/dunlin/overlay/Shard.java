@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param formers nodes that have left the group, and keep their data until three are complete
  * @param successor a replica that keeps the shard's state in memory, ready to own it
  * @param active whether it is safe for the owner to recover and run it
+ * @param splitting whether the owner is loading its halves, which will then take its place
  */
 public record Shard(
     ShardId id,
@@ -26,7 +27,21 @@ public record Shard(
     List<NodeId> complete,
     List<NodeId> formers,
     Optional<NodeId> successor,
-    boolean active) {
+    boolean active,
+    boolean splitting) {
+  /** A shard that is not splitting. */
+  public Shard(
+      ShardId id,
+      long first,
+      long last,
+      List<NodeId> group,
+      List<NodeId> complete,
+      List<NodeId> formers,
+      Optional<NodeId> successor,
+      boolean active) {
+    this(id, first, last, group, complete, formers, successor, active, false);
+  }
+
   public NodeId owner() {
     return group.getFirst();
   }
@@ -35,8 +50,24 @@ public record Shard(
     return first <= hash && hash <= last;
   }
 
+  /** The part of the ring that it has, from 0 to 1. */
+  public double share() {
+    return Math.scalb((double) ((last - first) >>> 1), 1 - Long.SIZE);
+  }
+
+  /** What it splits into. The same nodes keep both halves, so nothing is copied. */
+  public List<Shard> halves() {
+    long middle = first + ((last - first) >>> 1);
+    return List.of(
+        half(id.halves().getFirst(), first, middle), half(id.halves().getLast(), middle + 1, last));
+  }
+
   /** The group, then the formers. */
   public List<NodeId> holders() {
     return Stream.concat(group.stream(), formers.stream()).toList();
+  }
+
+  private Shard half(ShardId half, long from, long to) {
+    return new Shard(half, from, to, group, complete, formers, successor, active);
   }
 }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
@@ -94,7 +95,7 @@ class PlacementTest {
       Roster before = roster;
       roster = settle(next(roster, Set.of(), List.of(start(node, 20)), Set.of()));
       assertEven(roster);
-      assertThat(copiesMade(before, roster)).isLessThanOrEqualTo(3 * 96 / (node + 1) * 3 / 2);
+      assertThat(copiesMade(before, roster)).isLessThanOrEqualTo(1.5 * 3 / (node + 1));
     }
     Set<NodeId> leaving = IntStream.range(5, 20).mapToObj(NodeId::new).collect(Collectors.toSet());
     roster =
@@ -107,6 +108,52 @@ class PlacementTest {
                 .orElseThrow());
     assertThat(roster.members()).hasSize(5);
     assertEven(roster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20,4,false", "20,4,true", "200,4,false", "7,1,false", "50,16,false"})
+  void shardsSplitUntilLoadsAreEvenAndStaySoAfterDraining(
+      int nodes, int shardsPerNode, boolean standby) {
+    Roster roster = founded(3, shardsPerNode, nodes, standby);
+    roster =
+        settle(
+            next(
+                roster,
+                Set.of(),
+                IntStream.range(3, nodes).mapToObj(node -> start(node, nodes)).toList(),
+                Set.of()));
+    assertThat((double) roster.shards().size() / nodes)
+        .isBetween(0.75 * shardsPerNode, Math.max(1.5 * shardsPerNode, 8));
+    assertNoneOverloaded(roster);
+
+    Set<NodeId> leaving =
+        IntStream.range(5, nodes).mapToObj(NodeId::new).collect(Collectors.toSet());
+    roster =
+        settle(
+            Placement.next(
+                    roster,
+                    new Facts(
+                        List.of(), Set.of(), Set.of(), leaving, Set.of(), Set.of(), Set.of(),
+                        Set.of(), false))
+                .orElseThrow());
+    assertThat(roster.members()).hasSize(5);
+    assertNoneOverloaded(roster);
+  }
+
+  @Test
+  void noSizeOnTheWayToSixtyNodesLeavesOneOverloaded() {
+    Roster roster = founded(3, 3, 60, false);
+    for (int node = 3; node < 60; node++) {
+      roster = settle(next(roster, Set.of(), List.of(start(node, 60)), Set.of()));
+      assertNoneOverloaded(roster);
+    }
+  }
+
+  @Test
+  void aFailureSplitsNothing() {
+    Roster roster =
+        settle(next(founded(5, 1, 5, false), Set.of(new NodeId(2)), List.of(), Set.of()));
+    assertThat(roster.shards()).hasSize(5);
   }
 
   @Test
@@ -145,13 +192,29 @@ class PlacementTest {
     }
   }
 
-  private static long copiesMade(Roster before, Roster after) {
+  /** In rings. */
+  private static double copiesMade(Roster before, Roster after) {
+    Ring ring = new Ring(before);
     return after.shards().stream()
-        .mapToLong(shard ->
-            shard.group().stream()
-                .filter(node -> !new Ring(before).shard(shard.id()).group().contains(node))
-                .count())
+        .mapToDouble(shard ->
+            shard.share()
+                * shard.group().stream()
+                    .filter(node ->
+                        !before.shards().get(ring.indexOf(shard.first())).group().contains(node))
+                    .count())
         .sum();
+  }
+
+  private static void assertNoneOverloaded(Roster roster) {
+    Ring ring = new Ring(roster);
+    double limit = 1.2501 / roster.members().size();
+    for (Member member : roster.members()) {
+      assertThat(ring.ownedBy(member.id()).stream().mapToDouble(Shard::share).sum())
+          .isPositive()
+          .isLessThan(limit);
+      assertThat(ring.keptBy(member.id()).stream().mapToDouble(Shard::share).sum())
+          .isLessThan(3 * limit);
+    }
   }
 
   private static void assertEven(Roster roster) {
@@ -212,6 +275,9 @@ class PlacementTest {
     Set<Facts.Replica> warm = new HashSet<>();
     for (Shard shard : roster.shards()) {
       shard.group().forEach(node -> complete.add(new Facts.Replica(shard.id(), node)));
+      if (shard.splitting()) {
+        warm.add(new Facts.Replica(shard.id(), shard.owner()));
+      }
       shard.successor().ifPresent(node -> warm.add(new Facts.Replica(shard.id(), node)));
     }
     return new Facts(

@@ -17,6 +17,21 @@ import java.util.stream.IntStream;
 public final class Violations {
   private Violations() {}
 
+  public static SqlException unknownOutcome(String cause) {
+    return new SqlException(
+        SqlState.OUTCOME_UNKNOWN,
+        "the write may be saved in whole, in part or not at all: " + cause);
+  }
+
+  /** Some rows of a write were rejected for this cause, and others may be saved. */
+  public static SqlException inPart(SqlException cause) {
+    return cause.state().equals(SqlState.OUTCOME_UNKNOWN)
+        ? cause
+        : unknownOutcome(
+                cause.getMessage() + ". Rows that were rejected can never be saved under this name")
+            .withDetail(cause.detail());
+  }
+
   /**
    * Throws unless every cell is free of errors, and obeys NOT NULL and each CHECK. Only the key
    * counts in a row of negative weight, or in any row if {@code keysOnly}.

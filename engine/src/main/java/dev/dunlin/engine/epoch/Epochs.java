@@ -59,6 +59,7 @@ public final class Epochs {
     long firstLive;
 
     boolean connected;
+    long forgottenThrough;
   }
 
   private final Ring ring;
@@ -154,7 +155,7 @@ public final class Epochs {
       expiry.append(shard, command);
       pace.want(log.openEpoch(shard));
     } else {
-      log.append(shard, command);
+      log.append(shard, residents.resident(shard).toLog(command));
       pace.wantAtOnce(log.openEpoch(shard));
     }
   }
@@ -209,6 +210,7 @@ public final class Epochs {
     }
     trim(start.safeCut());
     callForCutIfDue();
+    residents.owned().forEach(this::forgetIfDue);
     return closeIfDue();
   }
 
@@ -327,7 +329,11 @@ public final class Epochs {
             requireNonNull(muster).safeCut(),
             Math.min(progress(resident.id()).storedCut, resident.savedThrough()));
     List<Section> part =
-        Word.part(resident.id(), resident.noticesOf(epoch), storedCut, headroom.shortages());
+        Word.part(
+            ring.shard(resident.id()).first(),
+            resident.noticesOf(epoch),
+            storedCut,
+            headroom.shortages());
     trunk.send(
         resident.id(),
         Routes.WORD,
@@ -343,7 +349,15 @@ public final class Epochs {
         && !ledger.hasUnsafeCut()
         && pace.isCutDue((double) ringIndex(first) / ring.roster().shards().size())) {
       pace.cutCalled();
-      log.append(first, new Command.Cut().encode());
+      log.append(first, residents.resident(first).toLog(new Command.Cut().encode()));
+    }
+  }
+
+  private void forgetIfDue(Resident resident) {
+    long through = resident.worker().excessOutcomesThrough();
+    if (through > progress(resident.id()).forgottenThrough) {
+      progress(resident.id()).forgottenThrough = through;
+      log.append(resident.id(), new Command.Forget(through).encode());
     }
   }
 

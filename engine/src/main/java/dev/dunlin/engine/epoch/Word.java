@@ -7,7 +7,6 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
-import dev.dunlin.core.ShardId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.Timestamps;
 import java.time.Instant;
@@ -21,7 +20,7 @@ import java.util.stream.IntStream;
 /**
  * The word that every shard has closed an epoch.
  *
- * @param notices those logged in the epoch, by shard and then in order
+ * @param notices those logged in the epoch, by their shards' places on the ring and then in order
  * @param storedCut the last cut that every shard has on three nodes
  * @param shortages the bits of all that any owner is short of
  * @param clockMicros the median of the owners' clocks, or the earlier of the middle two
@@ -34,7 +33,7 @@ record Word(List<Bytes> notices, long storedCut, long shortages, long clockMicro
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
   /** One shard's part. Most shards are in the same state, so the trees fold those rows to a few. */
-  static List<Section> part(ShardId shard, List<Bytes> notices, long storedCut, long shortages) {
+  static List<Section> part(long firstHash, List<Bytes> notices, long storedCut, long shortages) {
     Section state =
         new Section(
             STATE,
@@ -46,7 +45,7 @@ record Word(List<Bytes> notices, long storedCut, long shortages, long clockMicro
     }
     BatchBuilder rows = new BatchBuilder(NOTICE_TYPES, notices.size());
     for (int i = 0; i < notices.size(); i++) {
-      rows.add(1, (long) shard.number(), (long) i, notices.get(i));
+      rows.add(1, firstHash, (long) i, notices.get(i));
     }
     return List.of(
         new Section(NOTICES, new Section.EveryNode(), Section.NO_FOLD, rows.build()), state);

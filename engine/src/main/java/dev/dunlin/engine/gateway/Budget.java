@@ -36,22 +36,22 @@ final class Budget {
     return rows < rowsMax && bytes < bytesMax;
   }
 
-  void take(SplitWrite.Piece piece) {
-    rows += piece.rows.length;
-    bytes += piece.command.array().length;
+  void take(Strand.Piece piece) {
+    rows += piece.rowCount();
+    bytes += piece.command().array().length;
   }
 
   /** The piece may still wait for a disk or a worker, so it counts until the cluster moves on. */
-  void abandon(SplitWrite.Piece piece) {
-    abandonedRows += piece.rows.length;
-    abandonedBytes += piece.command.array().length;
+  void abandon(Strand.Piece piece) {
+    abandonedRows += piece.rowCount();
+    abandonedBytes += piece.command().array().length;
   }
 
   /** Rows that were taken are given back once their position is finished. */
-  void saved(SplitWrite.Piece piece, long position, long admittedAtMillis) {
+  void saved(Strand.Piece piece, long position, long admittedAtMillis) {
     byPosition.merge(
         position,
-        new Saved(piece.rows.length, piece.command.array().length, admittedAtMillis),
+        new Saved(piece.rowCount(), piece.command().array().length, admittedAtMillis),
         (a, b) ->
             new Saved(
                 a.rows() + b.rows(),

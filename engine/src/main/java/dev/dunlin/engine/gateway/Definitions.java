@@ -33,10 +33,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Definitions {
   private record Pending(
-      ShardId shard,
-      Bytes command,
-      long startedAtMillis,
-      CompletableFuture<Database.Defined> result) {}
+      long hash, Bytes command, long startedAtMillis, CompletableFuture<Database.Defined> result) {}
 
   private final Desk desk;
   private final Gathers gathers;
@@ -92,10 +89,8 @@ final class Definitions {
           case Definition.Alter alter -> alter.table();
           case Definition.Drop drop -> drop.names().getFirst();
         };
-    Ring ring = desk.place().ring();
-    ShardId shard =
-        ring.roster().shards().get(ring.indexOf(Hashing.combine(0, Hashing.word(name)))).id();
-    Pending entry = new Pending(shard, command, desk.nowMillis(), result);
+    Pending entry =
+        new Pending(Hashing.combine(0, Hashing.word(name)), command, desk.nowMillis(), result);
     pending.put(ticket, entry);
     send(entry);
   }
@@ -133,7 +128,9 @@ final class Definitions {
   private void send(Pending entry) {
     Cluster cluster = desk.cluster();
     if (cluster != null) {
-      cluster.sendToOwner(entry.shard(), new Message.Append(entry.shard(), entry.command()));
+      Ring ring = desk.place().ring();
+      ShardId shard = ring.roster().shards().get(ring.indexOf(entry.hash())).id();
+      cluster.sendToOwner(shard, new Message.Append(shard, entry.command()));
     }
   }
 

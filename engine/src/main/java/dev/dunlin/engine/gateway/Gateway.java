@@ -104,13 +104,13 @@ public final class Gateway implements Database {
         result.complete(new Saved(finished, 0, new LongColumn(new long[0]), rows));
         return;
       }
-      WriteId id = write.id().orElseGet(() -> name(rows));
+      WriteId id = write.id().orElseGet(this::name);
       PendingWrite pending =
           new PendingWrite(
-              SplitWrite.of(StoredWrites.of(write, id), id, desk),
+              SplitWrite.of(StoredWrites.of(write, id), id),
               write.mutation().onlyDeletes(),
+              desk,
               result);
-
       desk.hub.execute(() -> writes.start(pending));
     });
   }
@@ -170,14 +170,8 @@ public final class Gateway implements Database {
     desk.hub.execute(() -> membership.remove(node));
   }
 
-  /**
-   * A write that takes many turns is its own producer, or the small ones that pass it would make it
-   * too old.
-   */
-  private WriteId name(Batch rows) {
-    long sequence = sequences.incrementAndGet();
-    return new WriteId(
-        rows.size() > SplitWrite.PIECE_ROWS_MAX ? producer + "-" + sequence : producer, sequence);
+  private WriteId name() {
+    return new WriteId(WriteId.dated(producer, finished), sequences.incrementAndGet());
   }
 
   private Rules rules() {

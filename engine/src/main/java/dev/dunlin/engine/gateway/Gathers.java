@@ -84,8 +84,14 @@ final class Gathers {
     return close(ticket) != null;
   }
 
-  /** A version is the same under every roster, so the answers that have come still count. */
+  /**
+   * A version is the same under every roster, so the answers that have come still count, unless
+   * their shard has split.
+   */
   void resend() {
+    open.values()
+        .forEach(
+            gather -> gather.answers.keySet().removeIf(shard -> !desk.place().ring().has(shard)));
     open.forEach(this::send);
   }
 
@@ -105,7 +111,7 @@ final class Gathers {
     }
     if (gather.answers.size() == desk.place().ring().roster().shards().size()) {
       close(answer.ticket());
-      gather.done.accept(gather.answers.values().stream().flatMap(List::stream).toList());
+      gather.done.accept(Tagged.once(gather.answers.values()));
     }
   }
 

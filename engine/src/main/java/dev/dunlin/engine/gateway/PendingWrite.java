@@ -1,14 +1,29 @@
 package dev.dunlin.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A write on its way, with the answers that have come so far. */
 final class PendingWrite {
@@ -23,11 +38,18 @@ final class PendingWrite {
     SAVING
   }
 
+  /** The errors that leave open whether rows were saved, the vaguest last. */
+  private static final List<String> DOUBTS =
+      List.of(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN);
+
   final SplitWrite split;
   final CompletableFuture<Database.Saved> result;
   final long bytes;
-  final int pieceCount;
   final boolean onlyDeletes;
+
+  /** Whether one row could be rejected and another saved. */
+  final boolean needsTrial;
+
   Phase phase = Phase.QUEUED;
 
   /** When it arrived, or a piece of it was last answered. */
@@ -36,51 +58,104 @@ final class PendingWrite {
   /** Whether its pieces have ever been sent to be saved. */
   boolean mayBeLogged;
 
-  /** The pieces that the present phase has yet to hear about. */
-  int unanswered;
+  /** Whether an answer to one of those may have been lost. */
+  boolean mayBeUnheard;
 
+  /**
+   * The strands that the present phase has yet to finish, each with its ticket if it is waiting for
+   * an answer.
+   */
+  final Map<Strand, OptionalLong> open = new LinkedHashMap<>();
+
+  private List<Strand> unsettled;
   private final long[] positions;
   private final List<Batch> returned = new ArrayList<>();
+  private @Nullable SqlException rejection;
+  private boolean hasSavedRows;
   private long rowCount;
   private long version;
 
-  PendingWrite(SplitWrite split, boolean onlyDeletes, CompletableFuture<Database.Saved> result) {
-    this.onlyDeletes = onlyDeletes;
+  /** This is the costly part of a write, so it runs on the client's thread. */
+  PendingWrite(
+      SplitWrite split, boolean onlyDeletes, Desk desk, CompletableFuture<Database.Saved> result) {
     this.split = split;
+    this.onlyDeletes = onlyDeletes;
     this.result = result;
-    positions = new long[split.rowCount()];
-    List<SplitWrite.Piece> pieces = pieces();
-    pieceCount = pieces.size();
-    long total = 0;
-    for (SplitWrite.Piece piece : pieces) {
-      total += piece.command.array().length;
+    positions = new long[split.hashes().size()];
+    int[] rows = split.rowsToSend();
+    needsTrial =
+        rows.length > 1
+            && (split.mayBeRejected()
+                || StoredWrites.mayBeTooOld(split.request(), desk.clockMicros));
+    unsettled = split.strands(rows, 0, desk.place().ring());
+    bytes = unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum();
+  }
+
+  /** Starts a phase, or starts it again. Shards may have split since the strands were made. */
+  void begin(Phase next, Ring ring) {
+    if (phase == Phase.SAVING || phase == Phase.REFUSING) {
+      unsettled = List.copyOf(open.keySet());
     }
-    bytes = total;
+    unsettled = unsettled.stream().flatMap(strand -> strand.fitTo(ring).stream()).toList();
+    phase = next;
+    mayBeLogged |= next == Phase.SAVING;
+    open.clear();
+    unsettled.forEach(
+        strand -> open.put(next == Phase.TRYING ? strand.copy() : strand, OptionalLong.empty()));
   }
 
-  /** The pieces that are not saved yet. */
-  List<SplitWrite.Piece> pieces() {
-    List<SplitWrite.Piece> pieces = new ArrayList<>();
-    split.queues().forEach(pieces::addAll);
-    return pieces;
-  }
-
-  /** Whether it is on trial, or has passed and has nothing saved yet as far as is known. */
+  /** Whether it is on trial, or has passed and has heard nothing since. */
   boolean restsOnTrial() {
     return phase == Phase.TRYING
-        || (phase == Phase.SAVING && split.needsTrial() && pieces().size() == pieceCount);
+        || (phase == Phase.SAVING && needsTrial && !hasSavedRows && rejection == null);
   }
 
-  void applied(SplitWrite.Piece piece, Outcome.Applied applied) {
-    for (int row : piece.rows) {
+  /** An outcome from before a split has the rows of other shards too. */
+  void applied(Strand strand, Outcome.Applied applied) {
+    hasSavedRows = true;
+    int[] rows = strand.advance(applied.to());
+    for (int row : rows) {
       positions[row] = applied.position();
     }
-    returned.addAll(applied.returned());
-    rowCount += applied.rowCount();
-    version = Math.max(version, applied.position());
+    version = rows.length == 0 ? version : Math.max(version, applied.position());
+    if (applied.touched().isEmpty()) {
+      rowCount += rows.length;
+      return;
+    }
+    long[] hashes = applied.touched().get().values();
+    int[] own =
+        IntStream.range(0, hashes.length).filter(row -> strand.shard.holds(hashes[row])).toArray();
+    rowCount += own.length;
+    applied.returned().ifPresent(all -> returned.add(all.gather(own, 0, own.length)));
   }
 
-  Database.Saved saved() {
+  void rejected(SqlException error) {
+    if (rejection == null || DOUBTS.indexOf(error.state()) >= DOUBTS.indexOf(rejection.state())) {
+      rejection = error;
+    }
+  }
+
+  /** What to log for a strand, once the write has failed its trial. */
+  Command refusal(NodeId gateway, long ticket, ShardId shard) {
+    return new Command.Refusal(gateway, ticket, split.id(), shard, requireNonNull(rejection));
+  }
+
+  /**
+   * Call once no strand is open. A rejection says "none of it is saved" only if no shard has said
+   * otherwise.
+   */
+  void finish() {
+    SqlException error = rejection;
+    if (error == null) {
+      result.complete(saved());
+    } else {
+      boolean isInDoubt = hasSavedRows || (mayBeUnheard && DOUBTS.contains(error.state()));
+      result.completeExceptionally(isInDoubt ? Violations.inPart(error) : error);
+    }
+  }
+
+  private Database.Saved saved() {
+    Relation.Table table = split.request().table();
     split
         .firstRows()
         .ifPresent(first -> Arrays.setAll(positions, row -> positions[(int) first.values()[row]]));
@@ -89,7 +164,7 @@ final class PendingWrite {
         rowCount,
         new LongColumn(positions),
         returned.isEmpty()
-            ? RowIds.hide(Batch.empty(split.table().types()), split.table())
+            ? RowIds.hide(Batch.empty(table.types()), table)
             : Batch.concat(returned));
   }
 }

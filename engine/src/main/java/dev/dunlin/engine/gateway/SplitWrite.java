@@ -2,74 +2,34 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.RowBytes;
-import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * A write, checked as far as its own rows allow, and cut into encoded pieces by shard. This is the
- * costly part of a write, so it runs on the client's thread.
+ * A write, checked as far as its own rows allow, with the place of each row on the ring.
  *
- * @param queues each shard's pieces, which must be applied in order
- * @param firstRows for each of the client's rows, the one that stands for it, if some were repeats
- * @param needsTrial whether one piece could be rejected after another was saved
+ * @param firstRows for each of the client's rows, the one that stands for it, if some may be
+ *     repeats
  */
 record SplitWrite(
-    Relation.Table table,
-    int rowCount,
-    List<Deque<Piece>> queues,
-    Optional<LongColumn> firstRows,
-    boolean needsTrial) {
-  static final int PIECE_ROWS_MAX = 8192;
-
-  /** A piece for each shard is on its way at once, and together they must fit in a link. */
-  private static final long PIECE_BYTES_MAX = 1 << 20;
-
-  /** Rows bound for one shard. {@code rows} are their places in the client's batch. */
-  static final class Piece {
-    final long ticket;
-    final ShardId shard;
-    final Bytes command;
-    final int[] rows;
-
-    Piece(long ticket, ShardId shard, Bytes command, int[] rows) {
-      this.ticket = ticket;
-      this.shard = shard;
-      this.command = command;
-      this.rows = rows;
-    }
-
-    /** What to log in place of this piece, once it has failed its trial. */
-    Piece refusal(long refusalTicket, SqlException error) {
-      Command.Write write = (Command.Write) Command.decode(command.array());
-      Command refusal =
-          new Command.Refusal(write.gateway(), refusalTicket, write.id(), write.slice(), error);
-      return new Piece(refusalTicket, shard, new Bytes(refusal.encode()), rows);
-    }
-  }
-
-  static SplitWrite of(Database.Write write, WriteId id, Desk desk) {
+    Database.Write request, WriteId id, LongColumn hashes, Optional<LongColumn> firstRows) {
+  static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
     Violations.checkCells(
@@ -77,67 +37,41 @@ record SplitWrite(
         rows,
         mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete);
     List<Column> key = rows.columns(write.table().primaryKey());
-    Ring ring = desk.place().ring();
+    return new SplitWrite(
+        write,
+        id,
+        new LongColumn(Hashing.hash(key, rows.size())),
+        mutation instanceof Mutation.Put ? Optional.empty() : Optional.of(findRepeats(write, key)));
+  }
+
+  /** The places of the rows to send. A row whose key came earlier is left out. */
+  int[] rowsToSend() {
+    IntStream all = IntStream.range(0, hashes.size());
+    return firstRows
+        .map(first -> all.filter(row -> first.values()[row] == row))
+        .orElse(all)
+        .toArray();
+  }
+
+  /** Sorts some rows by shard. All those before the place {@code from} are settled. */
+  List<Strand> strands(int[] rows, int from, Ring ring) {
     List<Shard> shards = ring.roster().shards();
-    long[] hashes = Hashing.hash(key, rows.size());
-    int[] shardOfRow = new int[rows.size()];
-    for (int row = 0; row < shardOfRow.length; row++) {
-      shardOfRow[row] = ring.indexOf(hashes[row]);
-    }
-    Optional<LongColumn> firstRows =
-        mutation instanceof Mutation.Put
-            ? Optional.empty()
-            : Optional.of(setRepeatsAside(write, key, shardOfRow, shards.size()));
-    Buckets buckets = new Buckets(shardOfRow, shards.size() + 1);
-    List<Deque<Piece>> queues = new ArrayList<>();
-    int pieceCount = 0;
+    int[] shardOfRow = new int[rows.length];
+    Arrays.setAll(shardOfRow, row -> ring.indexOf(hashes.values()[rows[row]]));
+    Buckets buckets = new Buckets(shardOfRow, shards.size());
+    List<Strand> strands = new ArrayList<>();
     for (int s = 0; s < shards.size(); s++) {
       if (buckets.size(s) > 0) {
-        queues.add(pieces(write, id, shards.get(s).id(), buckets.rows(s), desk));
-        pieceCount += queues.getLast().size();
+        int[] places = buckets.rows(s);
+        Arrays.setAll(places, row -> rows[places[row]]);
+        strands.add(new Strand(this, shards.get(s), places, from));
       }
     }
-    return new SplitWrite(
-        write.table(),
-        rows.size(),
-        queues,
-        firstRows,
-        pieceCount > 1
-            && (mayBeRejected(mutation) || StoredWrites.mayBeTooOld(write, desk.clockMicros)));
+    return strands;
   }
 
-  private static Deque<Piece> pieces(
-      Database.Write write, WriteId id, ShardId shard, int[] rows, Desk desk) {
-    Deque<Piece> pieces = new ArrayDeque<>(1);
-    for (int from = 0; from < rows.length; from += pieces.getLast().rows.length) {
-      Batch next =
-          write.mutation().rows().gather(rows, from, Math.min(rows.length, from + PIECE_ROWS_MAX));
-      if (RowBytes.of(next) > PIECE_BYTES_MAX) {
-        next = next.slice(0, RowBytes.endOfRun(next, 0, PIECE_BYTES_MAX));
-      }
-      int[] slice = Arrays.copyOfRange(rows, from, from + next.size());
-      Mutation part = write.mutation().withRows(next);
-      long ticket = desk.newTicket();
-      Command command =
-          new Command.Write(
-              desk.place().self(),
-              ticket,
-              id,
-              pieces.size(),
-              write.table().id(),
-              write.returning(),
-              part);
-      pieces.add(new Piece(ticket, shard, new Bytes(command.encode()), slice));
-    }
-    return pieces;
-  }
-
-  /**
-   * Moves each row whose key came earlier to the bucket {@code nowhere}, or throws if the repeat is
-   * an error.
-   */
-  private static LongColumn setRepeatsAside(
-      Database.Write write, List<Column> key, int[] shardOfRow, int nowhere) {
+  /** Throws if a repeat of a key is an error. */
+  private static LongColumn findRepeats(Database.Write write, List<Column> key) {
     Batch rows = write.mutation().rows();
     int[] first = Grouping.firstRows(key, rows.size());
     for (int row = 0; row < first.length; row++) {
@@ -154,13 +88,13 @@ record SplitWrite(
           && !rows.sameRow(row, rows, first[row])) {
         throw Violations.duplicateKey(write.table(), rows, row);
       }
-      shardOfRow[row] = nowhere;
     }
     return new LongColumn(Arrays.stream(first).asLongStream().toArray());
   }
 
-  private static boolean mayBeRejected(Mutation mutation) {
-    return switch (mutation) {
+  /** Whether a shard could reject some of its rows. */
+  boolean mayBeRejected() {
+    return switch (request.mutation()) {
       case Mutation.Put _ -> false;
       case Mutation.Insert insert -> !insert.skipConflicts();
       case Mutation.Delete delete -> Failures.mayFail(delete.condition());

@@ -7,12 +7,15 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -24,14 +27,11 @@ final class Writes {
 
   private static final long ANSWER_WAIT_MILLIS = 60_000;
 
-  /** {@code queue} holds the piece and those that follow it on its shard. */
+  /** {@code toSave} is what it takes of the budget. */
   private record Sent(
-      PendingWrite write,
-      SplitWrite.Piece piece,
-      Deque<SplitWrite.Piece> queue,
-      long sentAtMillis) {}
+      PendingWrite write, Strand strand, Optional<Strand.Piece> toSave, long sentAtMillis) {}
 
-  private record Paused(PendingWrite write, Deque<SplitWrite.Piece> queue) {}
+  private record Paused(PendingWrite write, Strand strand) {}
 
   private final Desk desk;
   private final Budget budget;
@@ -64,16 +64,17 @@ final class Writes {
     admit();
   }
 
-  /** Pieces keep their ids, so one that was logged before is not applied again. */
+  /** Pieces keep their names, so one that was logged before is not applied again. */
   void resend() {
-    for (PendingWrite write : pending) {
+    paused.clear();
+    for (PendingWrite write : List.copyOf(pending)) {
       write.movedAtMillis = desk.nowMillis();
+      write.mayBeUnheard = write.mayBeLogged;
+      if (write.phase != PendingWrite.Phase.QUEUED) {
+        // A trial may have been answered by an owner that had been voted out, from old rows.
+        begin(write, write.restsOnTrial() ? PendingWrite.Phase.TRYING : write.phase);
+      }
     }
-    // A trial may have been answered by an owner that had been voted out, from old rows.
-    List<PendingWrite> toRetry = pending.stream().filter(PendingWrite::restsOnTrial).toList();
-    toRetry.forEach(this::withdraw);
-    sent.values().forEach(this::transmit);
-    toRetry.forEach(this::beginTrial);
     admit();
   }
 
@@ -83,39 +84,19 @@ final class Writes {
   }
 
   void written(Message.Written written) {
-    Sent answered = sent.get(written.ticket());
+    Sent answered = sent.remove(written.ticket());
     if (answered == null) {
       return;
     }
     PendingWrite write = answered.write();
     write.movedAtMillis = desk.nowMillis();
     switch (written.outcome()) {
-      case Outcome.Rejected rejected -> {
-        switch (write.phase) {
-          case TRYING -> {
-            if (isDropped(rejected.error())) {
-              // No copy of it matters now, and one that some shards saved must not keep it unknown
-              // for ever.
-              fail(write, rejected.error());
-            } else {
-              beginRefusing(write, rejected.error());
-            }
-          }
-          case REFUSING -> refused(answered, rejected.error());
-          case QUEUED, SAVING -> fail(write, inPart(write, rejected.error()));
-        }
-      }
-      case Outcome.Applied _ when write.phase == PendingWrite.Phase.REFUSING ->
-          fail(
-              write,
-              unknown("some of its rows are saved, and others can never be under this name"));
-      case Outcome.Applied _ when write.phase == PendingWrite.Phase.TRYING -> passed(answered);
-      case Outcome.Passed _ -> {
-        if (write.phase == PendingWrite.Phase.TRYING) {
-          passed(answered);
-        }
-      }
+      case Outcome.Passed _ -> passed(write, answered.strand());
       case Outcome.Applied applied -> applied(answered, applied);
+      case Outcome.Rejected rejected -> {
+        answered.toSave().ifPresent(budget::abandon);
+        rejected(write, answered.strand(), rejected.error());
+      }
     }
   }
 
@@ -126,7 +107,11 @@ final class Writes {
           desk.outageOutlasts(write.movedAtMillis)
               || now - write.movedAtMillis > ANSWER_WAIT_MILLIS;
       if (givenUp) {
-        fail(write, write.mayBeLogged ? unknown("the cluster did not answer") : Desk.unavailable());
+        fail(
+            write,
+            write.mayBeLogged
+                ? Violations.unknownOutcome("the cluster did not answer")
+                : Desk.unavailable());
       } else if (write.phase == PendingWrite.Phase.QUEUED
           && desk.cluster() != null
           && now - write.movedAtMillis > ROOM_WAIT_MILLIS) {
@@ -145,119 +130,123 @@ final class Writes {
       if (!paused.isEmpty()) {
         Paused next = paused.removeFirst();
         if (outgrowsMemory(next.write(), cluster)) {
-          fail(next.write(), unknown("the cluster ran out of memory for it"));
+          fail(next.write(), Violations.unknownOutcome("the cluster ran out of memory for it"));
         } else {
-          send(next.write(), next.queue().getFirst(), next.queue());
+          send(next.write(), next.strand());
         }
       }
       if (!queued.isEmpty()) {
         PendingWrite write = queued.removeFirst();
         if (isBarred(write, cluster)) {
           fail(write, barred(cluster));
-        } else if (write.split.needsTrial()) {
-          beginTrial(write);
         } else {
-          beginSaving(write);
+          begin(write, write.needsTrial ? PendingWrite.Phase.TRYING : PendingWrite.Phase.SAVING);
         }
       }
     }
   }
 
-  private void beginTrial(PendingWrite write) {
-    write.phase = PendingWrite.Phase.TRYING;
-    write.unanswered = 0;
-    for (Deque<SplitWrite.Piece> queue : write.split.queues()) {
-      write.unanswered += queue.size();
-      Deque<SplitWrite.Piece> untried = new ArrayDeque<>(queue);
-      send(write, untried.getFirst(), untried);
-    }
-  }
-
-  /**
-   * A trial leaves no trace, and an earlier copy of the write may have passed its own. So the
-   * client is told no only once every piece's shard has logged that no copy will be applied.
-   */
-  private void beginRefusing(PendingWrite write, SqlException error) {
+  private void begin(PendingWrite write, PendingWrite.Phase phase) {
     withdraw(write);
-    write.phase = PendingWrite.Phase.REFUSING;
-    write.unanswered = write.pieceCount;
-    for (Deque<SplitWrite.Piece> queue : write.split.queues()) {
-      List<SplitWrite.Piece> refusals =
-          queue.stream().map(piece -> piece.refusal(desk.newTicket(), error)).toList();
-      queue.clear();
-      queue.addAll(refusals);
-      refusals.forEach(refusal -> send(write, refusal, queue));
-    }
+    write.begin(phase, desk.place().ring());
+    List.copyOf(write.open.keySet()).forEach(strand -> send(write, strand));
   }
 
-  private void refused(Sent answered, SqlException error) {
-    sent.remove(answered.piece().ticket);
-    if (--answered.write().unanswered == 0) {
-      fail(answered.write(), error);
-    }
-  }
-
-  private void beginSaving(PendingWrite write) {
-    write.phase = PendingWrite.Phase.SAVING;
-    write.mayBeLogged = true;
-    for (Deque<SplitWrite.Piece> queue : write.split.queues()) {
-      write.unanswered += queue.size();
-      send(write, queue.getFirst(), queue);
-    }
-  }
-
-  private void passed(Sent answered) {
-    sent.remove(answered.piece().ticket);
-    answered.queue().removeFirst();
-    if (!answered.queue().isEmpty()) {
-      send(answered.write(), answered.queue().getFirst(), answered.queue());
-    }
-    if (--answered.write().unanswered == 0) {
-      beginSaving(answered.write());
+  private void passed(PendingWrite write, Strand strand) {
+    var _ = strand.advance(strand.next(desk).to());
+    if (strand.isDone()) {
+      close(write, strand);
+    } else {
+      send(write, strand);
     }
   }
 
   private void applied(Sent answered, Outcome.Applied applied) {
     PendingWrite write = answered.write();
-    sent.remove(answered.piece().ticket);
-    budget.saved(answered.piece(), applied.position(), answered.sentAtMillis());
-    write.applied(answered.queue().removeFirst(), applied);
-    if (!answered.queue().isEmpty()) {
-      paused.add(new Paused(write, answered.queue()));
+    Strand strand = answered.strand();
+    answered
+        .toSave()
+        .ifPresent(piece -> budget.saved(piece, applied.position(), answered.sentAtMillis()));
+    write.applied(strand, applied);
+    if (strand.isDone() || write.phase == PendingWrite.Phase.REFUSING) {
+      close(write, strand);
+    } else {
+      paused.add(new Paused(write, strand));
       admit();
     }
-    if (--write.unanswered == 0) {
+  }
+
+  private void rejected(PendingWrite write, Strand strand, SqlException error) {
+    write.rejected(error);
+    if (error.state().equals(SqlState.UNDEFINED_TABLE)) {
+      // No copy of it matters now, and one that some shards saved must not keep it unknown for
+      // ever.
+      fail(write, error);
+    } else if (write.phase == PendingWrite.Phase.TRYING) {
+      // A trial leaves no trace, and an earlier copy of the write may have passed its own. So the
+      // client is told no only once every shard has logged that no copy will be applied.
+      begin(write, PendingWrite.Phase.REFUSING);
+    } else {
+      close(write, strand);
+    }
+  }
+
+  private void close(PendingWrite write, Strand strand) {
+    write.open.remove(strand);
+    if (!write.open.isEmpty()) {
+      return;
+    }
+    if (write.phase == PendingWrite.Phase.TRYING) {
+      begin(write, PendingWrite.Phase.SAVING);
+    } else {
       forget(write);
-      write.result.complete(write.saved());
+      write.finish();
     }
   }
 
-  private void send(PendingWrite write, SplitWrite.Piece piece, Deque<SplitWrite.Piece> queue) {
-    Sent entry = new Sent(write, piece, queue, desk.nowMillis());
-    sent.put(piece.ticket, entry);
-    if (write.phase == PendingWrite.Phase.SAVING) {
-      budget.take(piece);
+  private void send(PendingWrite write, Strand strand) {
+    ShardId shard = strand.shard.id();
+    if (write.phase == PendingWrite.Phase.REFUSING) {
+      long ticket = desk.newTicket();
+      Bytes refusal = new Bytes(write.refusal(desk.place().self(), ticket, shard).encode());
+      transmit(write, strand, ticket, Optional.empty(), new Message.Append(shard, refusal));
+      return;
     }
-    transmit(entry);
+    Strand.Piece piece = strand.next(desk);
+    if (write.phase == PendingWrite.Phase.TRYING) {
+      long ticket = desk.newTicket();
+      transmit(
+          write, strand, ticket, Optional.empty(), new Message.Try(shard, ticket, piece.command()));
+    } else {
+      transmit(
+          write,
+          strand,
+          piece.ticket(),
+          Optional.of(piece),
+          new Message.Append(shard, piece.command()));
+    }
   }
 
-  private void transmit(Sent entry) {
+  private void transmit(
+      PendingWrite write,
+      Strand strand,
+      long ticket,
+      Optional<Strand.Piece> toSave,
+      Message message) {
+    write.open.put(strand, OptionalLong.of(ticket));
+    sent.put(ticket, new Sent(write, strand, toSave, desk.nowMillis()));
+    toSave.ifPresent(budget::take);
     Cluster cluster = desk.cluster();
     if (cluster != null) {
-      ShardId shard = entry.piece().shard;
-      Bytes command = entry.piece().command;
-      cluster.sendToOwner(
-          shard,
-          entry.write().phase == PendingWrite.Phase.TRYING
-              ? new Message.Try(shard, command)
-              : new Message.Append(shard, command));
+      cluster.sendToOwner(strand.shard.id(), message);
     }
   }
 
   private void withdraw(PendingWrite write) {
-    for (SplitWrite.Piece piece : write.pieces()) {
-      if (sent.remove(piece.ticket) != null && write.phase == PendingWrite.Phase.SAVING) {
-        budget.abandon(piece);
+    for (OptionalLong ticket : write.open.values()) {
+      Sent unanswered = ticket.isPresent() ? sent.remove(ticket.getAsLong()) : null;
+      if (unanswered != null) {
+        unanswered.toSave().ifPresent(budget::abandon);
       }
     }
   }
@@ -275,14 +264,6 @@ final class Writes {
     heldBytes -= write.bytes;
   }
 
-  /**
-   * One piece's rejection says "none of it is saved" only if there is no other piece, or no table.
-   */
-  private static SqlException inPart(PendingWrite write, SqlException cause) {
-    boolean whole = write.pieceCount == 1 || isDropped(cause);
-    return whole ? cause : unknown(cause.getMessage()).withDetail(cause.detail());
-  }
-
   private static boolean isBarred(PendingWrite write, Cluster cluster) {
     return cluster.isShortOf(Shortage.DISK) || outgrowsMemory(write, cluster);
   }
@@ -297,16 +278,6 @@ final class Writes {
         ? new SqlException(
             SqlState.DISK_FULL, "a node's disk is nearly full, and the write was not saved")
         : Desk.outOfMemory("the write was not saved");
-  }
-
-  private static boolean isDropped(SqlException error) {
-    return error.state().equals(SqlState.UNDEFINED_TABLE);
-  }
-
-  private static SqlException unknown(String cause) {
-    return new SqlException(
-        SqlState.OUTCOME_UNKNOWN,
-        "the write may be saved in whole, in part or not at all: " + cause);
   }
 
   private static SqlException overloaded() {

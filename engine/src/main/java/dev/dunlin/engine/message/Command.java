@@ -3,6 +3,7 @@ package dev.dunlin.engine.message;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -25,6 +26,7 @@ public sealed interface Command {
   byte CUT = 5;
   byte REFUSAL = 4;
   byte TICK = 20;
+  byte FORGET = 21;
 
   /** A command that settles one piece of a write, unless an earlier one has. Its shard answers. */
   sealed interface OfPiece extends Command {
@@ -34,28 +36,44 @@ public sealed interface Command {
 
     WriteId id();
 
-    int slice();
+    /** Where the piece starts among the places of the write's rows. */
+    int from();
+
+    /** The shard that it was sent to. After a split, both halves have it in their logs. */
+    ShardId shard();
   }
 
   /**
    * One shard's piece of a write.
    *
    * @param ticket tells the gateway which piece an answer is for
-   * @param slice counts this write's pieces on this shard
+   * @param to where it ends. It has all of the shard's rows from one place up to the other
    */
   record Write(
       NodeId gateway,
       long ticket,
       WriteId id,
-      int slice,
+      int from,
+      int to,
+      ShardId shard,
       RelationId table,
       boolean returning,
       Mutation mutation)
-      implements OfPiece {}
+      implements OfPiece {
+    public static final int END = Integer.MAX_VALUE;
+  }
 
-  /** A piece has failed its trial. Once this is logged, no copy of the piece can be applied. */
-  record Refusal(NodeId gateway, long ticket, WriteId id, int slice, SqlException error)
-      implements OfPiece {}
+  /** A write has failed its trial. Once this is logged, no copy of it can start on this shard. */
+  record Refusal(NodeId gateway, long ticket, WriteId id, ShardId shard, SqlException error)
+      implements OfPiece {
+    @Override
+    public int from() {
+      return 0;
+    }
+  }
+
+  /** This shard lets go of the outcomes of the pieces that it settled up to an epoch. */
+  record Forget(long through) implements Command {}
 
   /**
    * Tells one shard the cluster's time, by which it judges the age of rows from now on, and has it
@@ -106,6 +124,10 @@ public sealed interface Command {
     return encoded[0] == TICK;
   }
 
+  static boolean isForget(byte[] encoded) {
+    return encoded[0] == FORGET;
+  }
+
   static boolean isCut(byte[] encoded) {
     return encoded[0] == CUT;
   }
@@ -122,7 +144,9 @@ public sealed interface Command {
             .id()
             .write(
                 out.writeByte(WRITE).writeInt(write.gateway().number()).writeLong(write.ticket()));
-        out.writeInt(write.slice())
+        out.writeInt(write.from())
+            .writeInt(write.to())
+            .writeInt(write.shard().number())
             .writeInt(write.table().number())
             .writeBoolean(write.returning());
         MutationCodec.write(write.mutation(), out);
@@ -130,11 +154,12 @@ public sealed interface Command {
       case Refusal refusal -> {
         out.writeByte(REFUSAL).writeInt(refusal.gateway().number()).writeLong(refusal.ticket());
         refusal.id().write(out);
-        refusal.error().write(out.writeInt(refusal.slice()));
+        refusal.error().write(out.writeInt(refusal.shard().number()));
       }
       case Define define ->
           DefinitionCodec.write(
               define.definition(), out.writeByte(DEFINE).writeLong(define.ticket()));
+      case Forget forget -> out.writeByte(FORGET).writeLong(forget.through());
       case Cut _ -> out.writeByte(CUT);
       case Tick tick ->
           out.writeByte(TICK).writeLong(tick.clockMicros()).writeList(tick.slices(), Slice::write);
@@ -158,6 +183,8 @@ public sealed interface Command {
               in.readLong(),
               WriteId.read(in),
               in.readInt(),
+              in.readInt(),
+              new ShardId(in.readInt()),
               new RelationId(in.readInt()),
               in.readBoolean(),
               MutationCodec.read(in));
@@ -166,9 +193,10 @@ public sealed interface Command {
               new NodeId(in.readInt()),
               in.readLong(),
               WriteId.read(in),
-              in.readInt(),
+              new ShardId(in.readInt()),
               SqlException.read(in));
       case DEFINE -> new Define(in.readLong(), DefinitionCodec.read(in));
+      case FORGET -> new Forget(in.readLong());
       case CUT -> new Cut();
       case TICK -> new Tick(in.readLong(), in.readList(Slice::read));
       case WATCH ->

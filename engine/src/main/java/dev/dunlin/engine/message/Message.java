@@ -21,7 +21,7 @@ public sealed interface Message {
   record Append(ShardId shard, Bytes command) implements Message {}
 
   /** Say whether this {@link Command.Write} would be rejected, and change nothing. */
-  record Try(ShardId shard, Bytes command) implements Message {}
+  record Try(ShardId shard, long ticket, Bytes command) implements Message {}
 
   /** Goes to every shard, which answers once it has finished {@code version}. */
   record Ask(NodeId gateway, long ticket, long version, Question question) implements Message {}
@@ -40,7 +40,10 @@ public sealed interface Message {
       case Append append ->
           out.writeByte(1).writeInt(append.shard().number()).writeBytes(append.command().array());
       case Try trial ->
-          out.writeByte(2).writeInt(trial.shard().number()).writeBytes(trial.command().array());
+          out.writeByte(2)
+              .writeInt(trial.shard().number())
+              .writeLong(trial.ticket())
+              .writeBytes(trial.command().array());
       case Ask ask ->
           ask.question()
               .write(
@@ -62,7 +65,7 @@ public sealed interface Message {
     byte tag = in.readByte();
     return switch (tag) {
       case 1 -> new Append(new ShardId(in.readInt()), new Bytes(in.readBytes()));
-      case 2 -> new Try(new ShardId(in.readInt()), new Bytes(in.readBytes()));
+      case 2 -> new Try(new ShardId(in.readInt()), in.readLong(), new Bytes(in.readBytes()));
       case 3 -> new Ask(new NodeId(in.readInt()), in.readLong(), in.readLong(), Question.read(in));
       case 4 -> new Written(in.readLong(), Outcome.read(in));
       case 5 -> new Answered(in.readLong(), new ShardId(in.readInt()), in.readList(Tagged::read));

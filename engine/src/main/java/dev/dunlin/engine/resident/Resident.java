@@ -1,16 +1,22 @@
 package dev.dunlin.engine.resident;
 
 import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.shard.ShardSieve;
 import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.overlay.Shard;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -24,10 +30,14 @@ import java.util.stream.Stream;
 public final class Resident {
   private record Delta(long after, long through, List<Chunk> chunks) {}
 
-  private final ShardId id;
+  final Shard range;
   final Executor thread;
   private final ShardWorker worker;
   private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
+
+  /** How far outcomes are forgotten, by the epoch whose record said so. */
+  private final NavigableMap<Long, Long> forgottenByEpoch = new TreeMap<>();
+
   private final Deque<Delta> unsaved = new ArrayDeque<>();
   volatile boolean abandoned;
   boolean isOwned;
@@ -40,14 +50,14 @@ public final class Resident {
   private long finished;
   private long savedThrough;
 
-  Resident(ShardId id, Executor thread, ShardWorker worker) {
-    this.id = id;
+  Resident(Shard range, Executor thread, ShardWorker worker) {
+    this.range = range;
     this.thread = thread;
     this.worker = worker;
   }
 
   public ShardId id() {
-    return id;
+    return range.id();
   }
 
   public ShardWorker worker() {
@@ -83,6 +93,17 @@ public final class Resident {
     return noticesByEpoch.getOrDefault(epoch, List.of());
   }
 
+  /**
+   * What to log for a notice. It gets a point of the ring, so that only one half of a shard passes
+   * it on.
+   */
+  public byte[] toLog(byte[] notice) {
+    return ByteBuffer.allocate(notice.length + Long.BYTES)
+        .put(notice)
+        .putLong(range.first())
+        .array();
+  }
+
   /** Takes the next input of the log. Nobody waits for one that is {@code replayed}. */
   public void take(byte[] command, Rules rules, boolean replayed) {
     hasRun = true;
@@ -91,8 +112,13 @@ public final class Resident {
       worker.apply(command, closed + 1, rules, replayed);
     } else if (Command.isTick(command)) {
       worker.tick(command, rules);
-    } else {
-      noticesByEpoch.computeIfAbsent(closed + 1, _ -> new ArrayList<>()).add(new Bytes(command));
+    } else if (Command.isForget(command)) {
+      long through = ((Command.Forget) Command.decode(command)).through();
+      forgottenByEpoch.merge(closed + 1, through, Math::max);
+      worker.forgetOutcomes(through);
+    } else if (range.holds(ByteBuffer.wrap(command).getLong(command.length - Long.BYTES))) {
+      Bytes notice = new Bytes(Arrays.copyOf(command, command.length - Long.BYTES));
+      noticesByEpoch.computeIfAbsent(closed + 1, _ -> new ArrayList<>()).add(notice);
     }
   }
 
@@ -128,7 +154,7 @@ public final class Resident {
       // A safe delta is on three nodes already, and its notices may be forgotten here.
       if (delta.through() > ledger.safeCut()) {
         archive.save(
-            id,
+            id(),
             delta.after(),
             delta.through(),
             Stream.concat(
@@ -136,6 +162,15 @@ public final class Resident {
                 .toList());
       }
     }
+  }
+
+  Sieve sieve(long cut, Rules rules, long resumable) {
+    Map.Entry<Long, Long> forgotten = forgottenByEpoch.floorEntry(cut);
+    if (forgotten == null) {
+      return new ShardSieve(range, rules, resumable, 0);
+    }
+    forgottenByEpoch.headMap(forgotten.getKey()).clear();
+    return new ShardSieve(range, rules, resumable, forgotten.getValue());
   }
 
   void safe(long cut) {

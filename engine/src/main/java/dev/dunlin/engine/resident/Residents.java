@@ -3,6 +3,7 @@ package dev.dunlin.engine.resident;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shards that this node owns or is the successor of, spread over its workers. Used on the hub.
+ * The shards that this node owns or is the successor of, and the halves of those that it is
+ * splitting, spread over its workers. Used on the hub.
  */
 public final class Residents {
   /** Whoever runs the owned shards under the present roster. */
@@ -109,6 +111,9 @@ public final class Residents {
       if (shard.owner().equals(self) || shard.successor().equals(Optional.of(self))) {
         shards.put(shard.id(), shard);
       }
+      if (shard.owner().equals(self) && shard.splitting()) {
+        shard.halves().forEach(half -> shards.put(half.id(), half));
+      }
     }
     residents
         .values()
@@ -137,7 +142,7 @@ public final class Residents {
     listener = runner;
   }
 
-  /** Keeps a successor's state at the newest safe cut. */
+  /** Keeps a successor's state, or that of a half, at the newest safe cut. */
   public void follow(ShardId shard, long safeCut) {
     loader.loadTo(resident(shard), safeCut);
   }
@@ -188,10 +193,15 @@ public final class Residents {
             .reduce(horizon.resumable(), Math::max);
     ledger
         .rulesAt(cut)
-        .ifPresent(rules -> archive.safe(cut, ShardWorker.liveStores(rules, resumable)));
+        .ifPresent(rules -> {
+          Map<ShardId, Sieve> sieves = new TreeMap<>();
+          owned.forEach(
+              resident -> sieves.put(resident.id(), resident.sieve(cut, rules, resumable)));
+          archive.safe(cut, sieves);
+        });
   }
 
-  private Resident resident(ShardId shard) {
+  public Resident resident(ShardId shard) {
     return requireNonNull(residents.get(shard));
   }
 
@@ -212,27 +222,34 @@ public final class Residents {
     if (old != null) {
       old.abandon();
     }
-    Executor thread = Collections.min(threads, Comparator.comparingLong(this::loadOf));
+    Executor thread = Collections.min(threads, Comparator.comparingDouble(this::loadOf));
+    Shard shard = requireNonNull(shards.get(id));
     FromWorker events = new FromWorker();
     Resident resident =
         new Resident(
-            id,
+            shard,
             thread,
             new ShardWorker(
-                requireNonNull(shards.get(id)),
-                thread,
-                task -> hub.execute(() -> events.unlessAbandoned(task)),
-                events));
+                shard, thread, task -> hub.execute(() -> events.unlessAbandoned(task)), events));
     events.resident = resident;
     residents.put(id, resident);
     return resident;
   }
 
-  private long loadOf(Executor thread) {
+  private double loadOf(Executor thread) {
     return residents.values().stream()
         .filter(resident -> resident.thread.equals(thread))
-        .mapToLong(resident -> ownedIds.contains(resident.id()) ? 4 : 1)
+        .map(resident -> requireNonNull(shards.get(resident.id())))
+        .mapToDouble(this::loadOf)
         .sum();
+  }
+
+  /** Halves will do the work of the shard that is splitting. A successor only loads. */
+  private double loadOf(Shard shard) {
+    boolean willRun =
+        !ownedIds.isEmpty()
+            && shard.owner().equals(requireNonNull(shards.get(ownedIds.getFirst())).owner());
+    return shard.splitting() ? 0 : shard.share() / (willRun ? 1 : 4);
   }
 
   private void moveHorizon() {

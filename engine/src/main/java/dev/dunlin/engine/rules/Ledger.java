@@ -75,7 +75,7 @@ public final class Ledger {
       switch (Command.decode(encoded.array())) {
         case Command.Cut _ -> cuts.add(current);
         case Command.Notice notice -> changes.add(notice);
-        case Command.OfPiece _, Command.Tick _ ->
+        case Command.OfPiece _, Command.Tick _, Command.Forget _ ->
             throw new IllegalStateException("a write came as a notice");
       }
     }

@@ -43,11 +43,6 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
         Optional.empty());
   }
 
-  /** The rows that were written or removed, for RETURNING. */
-  Batch touched() {
-    return Batch.inserts(puts.columns(), puts.size());
-  }
-
   private static Batch insert(Mutation.Insert insert, Relation.Table table, KeyedRows.Found found) {
     Batch rows = insert.rows();
     if (insert.skipConflicts()) {

@@ -6,6 +6,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Watches;
@@ -18,17 +19,22 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The recent changes of one shard's watched relations, kept for subscribers who resume. */
+/**
+ * The recent changes of one shard's watched relations, kept for subscribers who resume. Changes
+ * have no hash, so the halves of a shard each keep all that they load: see {@link Tagged#once}.
+ */
 final class History {
 
   private static final int ENTRY_OVERHEAD_BYTES = 96;
 
-  /** Relation, epoch, and the changes as bytes. */
-  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
+  /** Relation, epoch, the changes as bytes, and the shard that they are of. */
+  private static final List<Type> TYPES =
+      List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN, Type.BIGINT);
 
   /** One relation's changes in the epoch that they are tagged with. */
   record Entry(RelationId relation, Tagged changes) {}
 
+  private final ShardId shard;
   private final Deque<Entry> kept = new ArrayDeque<>();
   private final NavigableMap<Long, List<Chunk>> loadingByCut = new TreeMap<>();
   private volatile long keptBytesMax = Long.MAX_VALUE;
@@ -43,15 +49,20 @@ final class History {
   /** No change of a later version has been thrown away. The hub reads it too. */
   private volatile long lostThrough;
 
+  History(ShardId shard) {
+    this.shard = shard;
+  }
+
   /** A delta's entries as rows. The first has no changes, and says where the delta starts. */
   static Batch rows(long after, List<Entry> entries) {
-    BatchBuilder rows = new BatchBuilder(TYPES, entries.size() + 1).add(1, 0L, after, null);
+    BatchBuilder rows = new BatchBuilder(TYPES, entries.size() + 1).add(1, 0L, after, null, 0L);
     for (Entry entry : entries) {
       rows.add(
           1,
           (long) entry.relation().number(),
           entry.changes().tag(),
-          entry.changes().encodedRows());
+          entry.changes().encodedRows(),
+          (long) entry.changes().maker().orElseThrow().number());
     }
     return rows.build();
   }
@@ -65,7 +76,13 @@ final class History {
     keptBytesMax = bytes;
   }
 
-  void keep(Entry entry) {
+  Entry keep(RelationId relation, long epoch, Batch changes) {
+    Entry entry = new Entry(relation, Tagged.of(epoch, changes).madeBy(shard));
+    keep(entry);
+    return entry;
+  }
+
+  private void keep(Entry entry) {
     kept.add(entry);
     keptBytes += entry.changes().sizeBytes() + ENTRY_OVERHEAD_BYTES;
     while (keptBytes > keptBytesMax) {
@@ -124,9 +141,13 @@ final class History {
   private void keepAll(Batch rows) {
     long[] relations = ((LongColumn) rows.column(0)).values();
     long[] epochs = ((LongColumn) rows.column(1)).values();
+    long[] makers = ((LongColumn) rows.column(3)).values();
     for (int row = 0; row < rows.size(); row++) {
       if (rows.column(2).cell(row) instanceof Bytes changes) {
-        keep(new Entry(new RelationId((int) relations[row]), new Tagged(epochs[row], changes)));
+        Optional<ShardId> maker = Optional.of(new ShardId((int) makers[row]));
+        keep(
+            new Entry(
+                new RelationId((int) relations[row]), new Tagged(epochs[row], changes, maker)));
       } else {
         skipTo(epochs[row]);
       }

@@ -10,7 +10,6 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.ShardFlow;
-import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
@@ -89,9 +88,7 @@ final class Outputs {
     List<Section> sections = new ArrayList<>();
     gathered.forEach((relation, parts) -> {
       Batch changes = Batch.concat(parts);
-      History.Entry entry = new History.Entry(relation, Tagged.of(epoch, changes));
-      history.keep(entry);
-      delta.add(entry);
+      delta.add(history.keep(relation, epoch, changes));
       for (NodeId node : requireNonNull(watches.byRelation().get(relation)).pushTo()) {
         sections.add(
             new Section(relation.number(), new Section.ToNode(node), Section.NO_FOLD, changes));

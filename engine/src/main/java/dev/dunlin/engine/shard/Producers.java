@@ -11,72 +11,119 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.message.Command;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Outcome;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** How each producer's recent writes ended on one shard, so that a repeat changes nothing. */
+/**
+ * How recent writes ended on one shard, so that a repeat changes nothing. Older ones leave only a
+ * trace, in {@link Forgotten}.
+ *
+ * <p>Which pieces are remembered follows from the log's records alone, never from the shard's rows.
+ * So both halves of a shard remember the same pieces that it did.
+ */
 final class Producers {
-  static final int REMEMBERED_MAX = 10_000;
+  /** Past this, the shard asks to forget all but the last epochs. Past four times it, those too. */
+  static final long BYTES_MAX = 16L << 20;
 
-  /** Producer, sequence, slice, and the outcome as bytes. */
+  private static final long EPOCHS_SPARED = 500;
+  private static final int PIECE_OVERHEAD_BYTES = 320;
+
+  /** Epoch, producer, sequence, the piece's start, and the outcome as bytes. */
   private static final List<Type> TYPES =
-      List.of(Type.TEXT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
+      List.of(Type.BIGINT, Type.TEXT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
 
-  private record Piece(long sequence, int slice) implements Comparable<Piece> {
-    @Override
-    public int compareTo(Piece other) {
-      return sequence != other.sequence
-          ? Long.compare(sequence, other.sequence)
-          : Integer.compare(slice, other.slice);
+  private record Piece(WriteId id, int from, Bytes encodedOutcome) {
+    Outcome outcome() {
+      return Outcome.read(new WireReader(encodedOutcome.array()));
+    }
+
+    long bytes() {
+      return PIECE_OVERHEAD_BYTES + id.producer().length() + encodedOutcome.array().length;
     }
   }
 
-  private static final class Producer {
-    final NavigableMap<Piece, Outcome> outcomes = new TreeMap<>();
-    boolean hasForgotten;
+  private final Forgotten forgotten;
+  private final Map<WriteId, List<Piece>> byWrite = new HashMap<>();
+  private final NavigableMap<Long, List<Piece>> byEpoch = new TreeMap<>();
+  private BatchBuilder changes = new BatchBuilder(TYPES, 0);
+  private long bytes;
+
+  Producers(Forgotten forgotten) {
+    this.forgotten = forgotten;
   }
 
-  private final Map<String, Producer> producers = new HashMap<>();
-  private BatchBuilder changes = new BatchBuilder(TYPES, 0);
+  /** Those rows of its store that are of later epochs. */
+  static Batch after(long epoch, Batch rows) {
+    long[] epochs = ((LongColumn) rows.column(0)).values();
+    int[] kept = IntStream.range(0, epochs.length).filter(row -> epochs[row] > epoch).toArray();
+    return rows.gather(kept, 0, kept.length);
+  }
+
+  long bytes() {
+    return bytes + forgotten.bytes();
+  }
 
   /** The answer for a piece that must not be applied now, or null if it is new. */
-  @Nullable Outcome earlier(Command.OfPiece write) {
-    Producer producer = producers.get(write.id().producer());
-    if (producer == null) {
-      return null;
-    }
-    Piece piece = new Piece(write.id().sequence(), write.slice());
-    if (producer.hasForgotten && piece.compareTo(producer.outcomes.firstKey()) < 0) {
-      return new Outcome.Rejected(
-          new SqlException(
-              SqlState.VERSION_TOO_OLD,
-              "write %s:%d is too old to check whether it was saved before, and was not applied now"
-                  .formatted(write.id().producer(), write.id().sequence())));
-    }
-    return producer.outcomes.get(piece);
-  }
-
-  void remember(Command.OfPiece write, Outcome outcome) {
-    String name = write.id().producer();
-    Producer producer = producer(name);
-    Piece piece = new Piece(write.id().sequence(), write.slice());
-    producer.outcomes.put(piece, outcome);
-    note(1, name, piece, outcome);
-    if (producer.outcomes.size() > REMEMBERED_MAX) {
-      Map.Entry<Piece, Outcome> oldest = producer.outcomes.pollFirstEntry();
-      note(-1, name, oldest.getKey(), oldest.getValue());
-      if (!producer.hasForgotten) {
-        producer.hasForgotten = true;
-        // Folding cancels a forgotten outcome without trace, so a row with no outcome says it.
-        changes.add(1, name, 0L, 0L, null);
+  @Nullable Outcome earlier(WriteId id, int from) {
+    List<Piece> pieces = byWrite.getOrDefault(id, List.of());
+    for (Piece piece : pieces) {
+      if (piece.from() == from) {
+        return piece.outcome();
       }
     }
+    // The oldest are forgotten first, so what follows a remembered piece has not been forgotten.
+    if (!forgotten.mayInclude(id) || pieces.stream().anyMatch(piece -> piece.from() < from)) {
+      return null;
+    }
+    return new Outcome.Rejected(
+        new SqlException(
+                SqlState.VERSION_TOO_OLD,
+                "write %s:%d is too old to check whether it was saved before, and was not applied now"
+                    .formatted(id.producer(), id.sequence()))
+            .withDetail(
+                "If it is new, give it a higher sequence, or end its producer's name with @v and a recent version."));
+  }
+
+  void remember(WriteId id, int from, long epoch, Outcome outcome) {
+    WireWriter out = new WireWriter(32);
+    outcome.write(out);
+    Piece piece = new Piece(id, from, new Bytes(out.toBytes()));
+    add(epoch, piece);
+    changes.add(1, epoch, id.producer(), id.sequence(), (long) from, piece.encodedOutcome());
+  }
+
+  /**
+   * The epoch through which it would like to forget, or 0. Acting on that takes a logged record.
+   */
+  long excessThrough(long epoch) {
+    long through = 0;
+    long left = bytes;
+    if (bytes > BYTES_MAX) {
+      for (Map.Entry<Long, List<Piece>> oldest : byEpoch.entrySet()) {
+        if (left <= (oldest.getKey() > epoch - EPOCHS_SPARED ? 4 * BYTES_MAX : BYTES_MAX * 3 / 4)) {
+          break;
+        }
+        through = oldest.getKey();
+        left -= oldest.getValue().stream().mapToLong(Piece::bytes).sum();
+      }
+    }
+    return through;
+  }
+
+  void forget(long through) {
+    byEpoch
+        .headMap(through, true)
+        .forEach((epoch, pieces) -> pieces.forEach(piece -> forgotten.add(piece.id(), epoch)));
+    forgotten.reach(through);
+    dropForgotten();
   }
 
   void moveChangesTo(Delta delta) {
@@ -84,31 +131,46 @@ final class Producers {
       delta.add(Store.OUTCOMES.number(0), changes.build());
       changes = new BatchBuilder(TYPES, 0);
     }
+    forgotten.moveChangesTo(delta);
   }
 
-  void load(Batch rows) {
-    long[] sequences = ((LongColumn) rows.column(1)).values();
-    long[] slices = ((LongColumn) rows.column(2)).values();
+  void loadOutcomes(Batch rows) {
+    long[] epochs = ((LongColumn) rows.column(0)).values();
+    long[] sequences = ((LongColumn) rows.column(2)).values();
+    long[] starts = ((LongColumn) rows.column(3)).values();
     for (int row = 0; row < rows.size(); row++) {
-      Producer producer = producer((String) requireNonNull(rows.column(0).cell(row)));
-      Piece piece = new Piece(sequences[row], (int) slices[row]);
-      if (!(rows.column(3).cell(row) instanceof Bytes outcome)) {
-        producer.hasForgotten = true;
-      } else if (rows.weights()[row] > 0) {
-        producer.outcomes.put(piece, Outcome.read(new WireReader(outcome.array())));
-      } else {
-        producer.outcomes.remove(piece);
+      WriteId id = new WriteId((String) requireNonNull(rows.column(1).cell(row)), sequences[row]);
+      add(
+          epochs[row],
+          new Piece(id, (int) starts[row], (Bytes) requireNonNull(rows.column(4).cell(row))));
+    }
+    dropForgotten();
+  }
+
+  void loadForgotten(Batch rows) {
+    forgotten.load(rows);
+    dropForgotten();
+  }
+
+  private void add(long epoch, Piece piece) {
+    byWrite.computeIfAbsent(piece.id(), _ -> new ArrayList<>(1)).add(piece);
+    byEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(piece);
+    bytes += piece.bytes();
+  }
+
+  private void dropForgotten() {
+    Map<Long, List<Piece>> old = byEpoch.headMap(forgotten.through(), true);
+    for (List<Piece> pieces : old.values()) {
+      for (Piece piece : pieces) {
+        bytes -= piece.bytes();
+        byWrite.computeIfPresent(
+            piece.id(),
+            (_, all) -> {
+              all.remove(piece);
+              return all.isEmpty() ? null : all;
+            });
       }
     }
-  }
-
-  private Producer producer(String name) {
-    return producers.computeIfAbsent(name, _ -> new Producer());
-  }
-
-  private void note(long weight, String producer, Piece piece, Outcome outcome) {
-    WireWriter out = new WireWriter(32);
-    outcome.write(out);
-    changes.add(weight, producer, piece.sequence(), (long) piece.slice(), new Bytes(out.toBytes()));
+    old.clear();
   }
 }

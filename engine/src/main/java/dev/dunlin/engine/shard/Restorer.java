@@ -18,17 +18,19 @@ final class Restorer {
   private final ShardFlow flow;
   private final History history;
   private final Rules rules;
+  private final ShardSieve sieve;
   private final Iterator<Chunk> chunks;
   private long store;
   private Batch rows = Batch.empty(List.of());
   private int done;
 
-  /** {@code rules} are those of the cut that is being loaded. */
-  Restorer(Tables tables, ShardFlow flow, History history, Rules rules, List<Chunk> chunks) {
+  /** The sieve is that of the cut that is being loaded. */
+  Restorer(Tables tables, ShardFlow flow, History history, ShardSieve sieve, List<Chunk> chunks) {
     this.tables = tables;
     this.flow = flow;
     this.history = history;
-    this.rules = rules;
+    this.sieve = sieve;
+    rules = sieve.rules();
     this.chunks = chunks.iterator();
   }
 
@@ -38,7 +40,7 @@ final class Restorer {
     while (budgetRows > 0) {
       if (done < rows.size()) {
         Batch slice = rows.slice(done, Math.min(rows.size(), done + TURN_ROWS));
-        load(slice);
+        load(sieve.keep(store, slice));
         done += slice.size();
         budgetRows -= slice.size();
       } else if (chunks.hasNext()) {
@@ -55,7 +57,7 @@ final class Restorer {
     store = chunk.store();
     if (Store.of(store) == Store.HISTORY) {
       history.load(chunk);
-    } else if (Store.isLive(store, rules, 0)) {
+    } else if (sieve.isLive(store)) {
       rows = chunk.rows();
       done = 0;
     }
@@ -63,7 +65,8 @@ final class Restorer {
 
   private void load(Batch slice) {
     switch (Store.of(store)) {
-      case OUTCOMES -> tables.loadOutcomes(slice);
+      case OUTCOMES -> tables.producers.loadOutcomes(slice);
+      case FORGOTTEN -> tables.producers.loadForgotten(slice);
       case TABLE, TOMBSTONES, CLOCK -> tables.load(store, slice, rules.catalog());
       case OPERATOR -> flow.load(rules.plan(), Store.idOf(store), slice);
       case HISTORY -> throw new IllegalStateException("history is loaded by whole chunks");

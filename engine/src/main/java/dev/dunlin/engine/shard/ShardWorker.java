@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,14 +72,14 @@ public final class ShardWorker {
   private final Executor worker;
   private final Executor hubThread;
   private final Hub hub;
-  private final Tables tables = new Tables();
-  private final History history = new History();
+  private final Tables tables;
+  private final History history;
 
   private final Deltas deltas = new Deltas();
   private final Sent sent = new Sent();
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
-  private final Outputs outputs = new Outputs(history, flow);
-  private final Footprint footprint = new Footprint(() -> tables.bytes() + flow.bytes());
+  private final Outputs outputs;
+  private final Footprint footprint;
   private final Answers answers;
   private final Map<Long, Rules> rulesOfOpenEpochs = new HashMap<>();
   private final List<Waiting> waiting = new ArrayList<>();
@@ -95,6 +94,7 @@ public final class ShardWorker {
   private boolean advanceQueued;
   private boolean tidyQueued;
   private volatile boolean abandoned;
+  private volatile long excessOutcomesThrough;
 
   /** The newest connection, as the hub knows it. The worker's may lag. */
   private volatile @Nullable Connection newest;
@@ -104,15 +104,11 @@ public final class ShardWorker {
     this.worker = worker;
     this.hubThread = hubThread;
     this.hub = hub;
+    tables = new Tables(shard);
+    footprint = new Footprint(() -> tables.bytes() + flow.bytes());
+    history = new History(shard.id());
+    outputs = new Outputs(history, flow);
     answers = new Answers(shard.id(), tables, flow, history);
-  }
-
-  /**
-   * The stores that compaction must keep at a cut that {@code rules} govern, if subscribers may
-   * resume from version {@code resumable} on. Any thread may use it.
-   */
-  public static LongPredicate liveStores(Rules rules, long resumable) {
-    return store -> Store.isLive(store, rules, resumable);
   }
 
   /**
@@ -121,7 +117,8 @@ public final class ShardWorker {
    */
   public void load(long through, Rules rules, List<Chunk> chunks, Runnable done) {
     submit(() -> check(through > finished, "cut %d is loaded after %d", through, finished));
-    queueLoad(new Restorer(tables, flow, history, rules, chunks), done);
+    queueLoad(
+        new Restorer(tables, flow, history, new ShardSieve(shard, rules, 0, 0), chunks), done);
   }
 
   /**
@@ -170,7 +167,8 @@ public final class ShardWorker {
         return;
       }
       Outcome outcome = tables.apply(write, epoch, rules.catalog());
-      if (!replayed) {
+      // A half cannot speak for the whole. Its gateway will ask each half again.
+      if (!replayed && write.shard().equals(shard.id())) {
         reply(write.gateway(), new Message.Written(write.ticket(), outcome));
       }
     });
@@ -186,14 +184,22 @@ public final class ShardWorker {
     return tables.expiryPlan();
   }
 
-  public void tryOut(byte[] command, long clockMicros) {
+  public void tryOut(long ticket, byte[] command, long clockMicros) {
     submit(() -> {
       if (readable(command) instanceof Command.Write write) {
-        reply(
-            write.gateway(),
-            new Message.Written(write.ticket(), tables.tryOut(write, clockMicros)));
+        reply(write.gateway(), new Message.Written(ticket, tables.tryOut(write, clockMicros)));
       }
     });
+  }
+
+  /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
+  public void forgetOutcomes(long through) {
+    submit(() -> tables.producers.forget(through));
+  }
+
+  /** The epoch through which it has outcomes that it has no room for, or 0. It queues nothing. */
+  public long excessOutcomesThrough() {
+    return excessOutcomesThrough;
   }
 
   /** Ends an epoch's inputs, and starts its operators. */
@@ -207,6 +213,7 @@ public final class ShardWorker {
       Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog(), deltas.of(epoch));
       changes.forEach((table, rows) -> outputs.add(table, epoch, rows, rules));
       changes.values().forEach(rows -> footprint.addChanges(epoch, RowBytes.onHeap(rows)));
+      excessOutcomesThrough = tables.producers.excessThrough(epoch);
       feed(Routes.TABLE_STAGE, epoch);
       flow.open(epoch, rules.plan(), rules.watches().views(), changes);
       queueAdvance();

@@ -25,7 +25,9 @@ enum Store {
    */
   TOMBSTONES(5),
   /** The shard's clock, as the sum of the weights. */
-  CLOCK(6);
+  CLOCK(6),
+  /** What is left of the outcomes that are forgotten. */
+  FORGOTTEN(7);
 
   private static final int ID_BITS = 56;
   private static final List<Store> ALL = List.of(values());
@@ -61,7 +63,7 @@ enum Store {
   static boolean isLive(long number, Rules rules, long resumable) {
     return number == Chunk.NOTICES
         || switch (of(number)) {
-          case OUTCOMES, CLOCK -> true;
+          case OUTCOMES, FORGOTTEN, CLOCK -> true;
           case TABLE, TOMBSTONES -> !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));
           case HISTORY -> idOf(number) > resumable;

@@ -85,8 +85,9 @@ final class Table {
   }
 
   /** The rows that a mutation wrote or removed, with the columns that its client knows. */
-  Batch returned(Mutation mutation, Effects effects) {
-    return RowIds.hide(AddedColumns.first(effects.touched(), mutation.width()), definition);
+  Batch returned(Mutation mutation, Batch puts) {
+    Batch rows = Batch.inserts(puts.columns(), puts.size());
+    return RowIds.hide(AddedColumns.first(rows, mutation.width()), definition);
   }
 
   /** The slice that should expire next, if the table has a retention. */

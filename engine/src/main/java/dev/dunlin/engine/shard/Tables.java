@@ -4,10 +4,13 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -20,14 +23,19 @@ import java.util.function.Consumer;
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
   private final Map<RelationId, Table> tables = new TreeMap<>();
-  private final Producers producers = new Producers();
+  final Producers producers = new Producers(new Forgotten(Forgotten.PRODUCERS_MAX));
+  private final Shard shard;
   private CatalogVersion followed = CatalogVersion.EMPTY;
   private long clockMicros;
   private long savedClockMicros;
   private volatile ExpiryPlan expiryPlan = ExpiryPlan.NONE;
 
+  Tables(Shard shard) {
+    this.shard = shard;
+  }
+
   Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
-    Outcome outcome = producers.earlier(command);
+    Outcome outcome = producers.earlier(command.id(), command.from());
     if (outcome == null) {
       outcome =
           switch (command) {
@@ -35,32 +43,35 @@ final class Tables {
             case Command.Refusal refusal -> new Outcome.Rejected(refusal.error());
           };
       // Rejections are remembered too: a late copy must not succeed after the client was told no.
-      producers.remember(command, outcome);
+      producers.remember(command.id(), command.from(), epoch, outcome);
     }
     return outcome;
   }
 
   private Outcome applyNew(Command.Write write, long epoch, CatalogVersion catalog) {
     Table table;
-    Effects effects;
     try {
+      requireReached(write.id(), epoch);
       table = table(write.table(), catalog);
-      effects = table.effectsOf(write.mutation(), clockMicros);
     } catch (RuntimeException failure) {
-      // No row has changed yet. The write is logged, so a bug here would stop every later owner
-      // too.
       return new Outcome.Rejected(SqlException.of(failure));
     }
-    table.apply(effects);
-    return new Outcome.Applied(
-        epoch,
-        effects.puts().size(),
-        write.returning() ? List.of(table.returned(write.mutation(), effects)) : List.of());
+    return new KeyByKey(table, write, clockMicros).apply(shard, epoch);
+  }
+
+  private static void requireReached(WriteId id, long epoch) {
+    if (id.date().orElse(0) > epoch) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER,
+          "the producer %s is dated with a version that does not exist yet"
+              .formatted(id.producer()));
+    }
   }
 
   /** Whether a write would be rejected if it were applied now. */
   Outcome tryOut(Command.Write write, long atMicros) {
-    Outcome earlier = producers.earlier(write);
+    // Once its first piece is settled, a trial could only find the write's own rows in the way.
+    Outcome earlier = producers.earlier(write.id(), 0);
     Table table = followed.find(write.table()).isPresent() ? table(write.table(), followed) : null;
     if (earlier == null && table != null && table.knows(write.mutation())) {
       try {
@@ -122,10 +133,6 @@ final class Tables {
     }
   }
 
-  void loadOutcomes(Batch changes) {
-    producers.load(changes);
-  }
-
   void loaded(CatalogVersion catalog) {
     removeDropped(catalog);
     follow(catalog);
@@ -148,7 +155,7 @@ final class Tables {
   }
 
   long bytes() {
-    return tables.values().stream().mapToLong(Table::bytes).sum();
+    return producers.bytes() + tables.values().stream().mapToLong(Table::bytes).sum();
   }
 
   void removeDropped(CatalogVersion catalog) {

@@ -28,9 +28,7 @@ final class Chains {
     List<Chunk> disturbed = new ArrayList<>();
     for (List<Chunk> same : stores) {
       Chunk first = same.getFirst();
-      // Unfolded, an outcome's two rows keep their order, as all equal rows do in a real chain.
-      if (first.sumCount() == Section.NO_FOLD
-          || (form == 1 && Store.of(first.store()) == Store.OUTCOMES)) {
+      if (first.sumCount() == Section.NO_FOLD) {
         disturbed.addAll(same);
         continue;
       }

@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.Allowance;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Ledger;
@@ -84,7 +88,12 @@ final class Incarnation implements ShardWorker.Hub {
     }
     List<byte[]> writes = script.writes(epoch, index);
     if (inputsTaken < writes.size()) {
-      worker.apply(writes.get(inputsTaken++), epoch, rules(epoch), false);
+      byte[] command = writes.get(inputsTaken++);
+      if (Command.decode(command) instanceof Command.Forget(long through)) {
+        worker.forgetOutcomes(through);
+      } else {
+        worker.apply(command, epoch, rules(epoch), false);
+      }
     } else {
       worker.close(++closed, rules(epoch), ledger.isCut(epoch));
       inputsTaken = 0;
@@ -119,7 +128,7 @@ final class Incarnation implements ShardWorker.Hub {
   public void reply(NodeId gateway, Message.Reply reply) {
     switch (reply) {
       case Message.Written written ->
-          observations.see(written.outcome().toString(), "outcome", written.ticket());
+          observations.see(encoded(written.outcome()), "outcome", written.ticket());
       case Message.Answered answered ->
           requireNonNull(asked.remove(answered.ticket())).accept(reply);
       case Message.Failed failed -> requireNonNull(asked.remove(failed.ticket())).accept(reply);
@@ -143,7 +152,7 @@ final class Incarnation implements ShardWorker.Hub {
     long resumable = random.nextInt(3) == 0 ? random.nextLong(cut + 1) : 0;
     expiredThrough = Math.max(expiredThrough, resumable);
     LongPredicate isLive =
-        random.nextBoolean() ? ShardWorker.liveStores(rules(cut), resumable) : _ -> true;
+        random.nextBoolean() ? store -> Store.isLive(store, rules(cut), resumable) : _ -> true;
     List<Chunk> chunks =
         Chains.disturb(
             chain.subMap(loaded, false, cut, true).values().stream()
@@ -224,6 +233,12 @@ final class Incarnation implements ShardWorker.Hub {
     worker.ask(
         new Message.Ask(Script.GATEWAY, lastAsk, version, question),
         new Allowance(Long.MAX_VALUE, _ -> true));
+  }
+
+  private static Bytes encoded(Outcome outcome) {
+    WireWriter out = new WireWriter();
+    outcome.write(out);
+    return new Bytes(out.toBytes());
   }
 
   private static Object sum(Stream<Tagged> parts) {

@@ -76,14 +76,18 @@ class RecoveryTest {
                 RandomPlans.TABLES.getFirst(),
                 false,
                 new Mutation.Put(row));
-    int perEpoch = Producers.REMEMBERED_MAX / 10;
+    int perEpoch = 100;
     for (long epoch = 0; epoch < 11; epoch++) {
       LongStream.range(epoch * perEpoch, (epoch + 1) * perEpoch).forEach(write);
+      if (epoch == 5) {
+        script.logEverywhere(new Command.Forget(2));
+      }
       script.notice(new Command.Cut());
       script.closeEpoch();
     }
-    script.closeEpoch();
-    // After the last cut come repeats of the newest write that is forgotten, and of the next.
+    script
+        .closeEpoch(); // After the last cut come repeats of the newest write that is forgotten, and
+    // of the next.
     write.accept(perEpoch - 1);
     write.accept(perEpoch);
     script.closeEpoch();

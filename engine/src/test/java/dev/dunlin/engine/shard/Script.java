@@ -133,9 +133,24 @@ final class Script {
         writes
             .getLast()
             .get(shard)
-            .add(new Command.Write(GATEWAY, nextTicket++, id, 0, table, returning, piece).encode());
+            .add(
+                new Command.Write(
+                        GATEWAY,
+                        nextTicket++,
+                        id,
+                        0,
+                        Command.Write.END,
+                        ring.roster().shards().get(shard).id(),
+                        table,
+                        returning,
+                        piece)
+                    .encode());
       }
     }
+  }
+
+  void logEverywhere(Command command) {
+    writes.getLast().forEach(log -> log.add(command.encode()));
   }
 
   void closeEpoch() {

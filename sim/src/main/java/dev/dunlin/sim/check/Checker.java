@@ -81,6 +81,11 @@ public final class Checker {
     Roster first = rosters.putIfAbsent(roster.number(), roster);
     if (first == null) {
       tally("rosters");
+      Roster before = rosters.getOrDefault(roster.number() - 1, roster);
+      tallies.merge("splits", (long) roster.shards().size() - before.shards().size(), Long::sum);
+      if (roster.shards().size() > before.shards().size()) {
+        tallies.put("runs with a split", 1L);
+      }
     } else {
       Invariant.ONE_ROSTER_FOR_EACH_NUMBER.require(
           first.equals(roster),

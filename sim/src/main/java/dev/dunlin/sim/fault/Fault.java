@@ -30,6 +30,9 @@ public enum Fault {
   /** A machine is lost for good, and an operator later removes it. */
   DESTROY,
   JOIN,
+
+  /** Several nodes join at once, so that shards split. */
+  GROW,
   DRAIN,
   /** One node of five or more fails, and stays so until the cluster serves without it. */
   OUTAGE

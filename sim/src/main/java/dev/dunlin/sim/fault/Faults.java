@@ -26,6 +26,9 @@ public final class Faults {
   private static final Delay LASTING = new Delay(4_000_000, 8, 20_000_000);
   private static final Delay PAUSE = new Delay(3_000_000, 20, 80_000_000);
 
+  /** A larger cluster would only make its run slow. */
+  private static final int GROWING_NODES_MAX = 7;
+
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final Network network;
@@ -100,6 +103,9 @@ public final class Faults {
         return lose(fault, one);
       }
       case JOIN -> cluster.addMachine();
+      case GROW -> {
+        return grow();
+      }
       case DRAIN -> {
         return drain(one);
       }
@@ -126,7 +132,7 @@ public final class Faults {
 
   private boolean isCovered(Fault fault) {
     return switch (fault) {
-      case BREAK_LINK, ECHO, FULL_DISK, JOIN -> true;
+      case BREAK_LINK, ECHO, FULL_DISK, JOIN, GROW -> true;
       case CRASH_ONE, CRASH_SEVERAL, CRASH_ALL -> !losses.isMajorityTight();
       default -> !losses.isMajorityTight() && !losses.isGroupTight();
     };
@@ -300,6 +306,17 @@ public final class Faults {
         losses.addFlaw(machine, drive, file);
       }
     }
+  }
+
+  private boolean grow() {
+    int count = cluster.machines().size();
+    if (count > GROWING_NODES_MAX) {
+      return false;
+    }
+    for (int added = random.nextInt(2, count + 1); added > 0; added--) {
+      cluster.addMachine();
+    }
+    return true;
   }
 
   private boolean drain(Machine machine) {

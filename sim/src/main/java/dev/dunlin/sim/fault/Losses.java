@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -104,6 +105,15 @@ final class Losses {
         .orElseThrow();
   }
 
+  private Set<Machine> inheritedHolders(ShardId shard) {
+    return new HashSet<>(
+        shard.lineage().stream()
+            .map(holders::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(Set.of()));
+  }
+
   private void note(Roster roster) {
     if (roster.number() <= rosterNumber) {
       return;
@@ -121,7 +131,7 @@ final class Losses {
     for (Shard shard : roster.shards()) {
       for (NodeId node : shard.holders()) {
         holders
-            .computeIfAbsent(shard.id(), _ -> new HashSet<>())
+            .computeIfAbsent(shard.id(), this::inheritedHolders)
             .add(cluster.machine(roster, node));
       }
     }

@@ -68,7 +68,10 @@ public final class Rosters {
     text.add("|");
     for (Shard shard : roster.shards()) {
       StringJoiner nodes =
-          new StringJoiner(",", shard.id().number() + ":", shard.active() ? "" : "(waits)");
+          new StringJoiner(
+              ",",
+              shard.id().number() + ":",
+              (shard.active() ? "" : "(waits)") + (shard.splitting() ? "(splitting)" : ""));
       for (NodeId node : shard.holders()) {
         nodes.add(
             (shard.group().contains(node) ? "" : "/")

@@ -1,0 +1,119 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Mutation;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rows of one write that belong to one shard. They go in pieces, one after another.
+ *
+ * <p>A piece is named by a run of places in the client's batch, which no split changes. A shard
+ * that has settled a piece with the same start says where that one ended, and the strand goes on
+ * from there. So a repeat may be cut in another way than the first copy was.
+ */
+final class Strand {
+  private static final int PIECE_ROWS_MAX = 8192;
+
+  /** A piece for each shard is on its way at once, and together they must fit in a link. */
+  private static final long PIECE_BYTES_MAX = 1 << 20;
+
+  /** The strand's rows from some place up to {@code to}. */
+  record Piece(long ticket, int to, int rowCount, Bytes command) {}
+
+  final Shard shard;
+  private final SplitWrite write;
+
+  /** Places in the client's batch, rising. */
+  private final int[] rows;
+
+  /** Those that are encoded already, by their starts. */
+  private final Map<Integer, Piece> pieces = new HashMap<>(2);
+
+  private int from;
+  private int doneCount;
+
+  Strand(SplitWrite write, Shard shard, int[] rows, int from) {
+    this.write = write;
+    this.shard = shard;
+    this.rows = rows;
+    this.from = from;
+  }
+
+  /** One that goes its own way from here. */
+  Strand copy() {
+    Strand copy = new Strand(write, shard, rows, from);
+    copy.doneCount = doneCount;
+    copy.pieces.putAll(pieces);
+    return copy;
+  }
+
+  /** Encodes all its pieces ahead of time, and says how many bytes they take. */
+  long encode(Desk desk) {
+    long bytes = 0;
+    for (Strand ahead = copy(); !ahead.isDone(); ) {
+      Piece piece = ahead.next(desk);
+      pieces.put(ahead.from, piece);
+      bytes += piece.command().array().length;
+      var _ = ahead.advance(piece.to());
+    }
+    return bytes;
+  }
+
+  boolean isDone() {
+    return doneCount == rows.length;
+  }
+
+  Piece next(Desk desk) {
+    return pieces.computeIfAbsent(from, _ -> cut(desk));
+  }
+
+  /** The rows before this place are settled. Returns the places of those that were not before. */
+  int[] advance(int to) {
+    pieces.remove(from);
+    from = to;
+    int first = doneCount;
+    while (doneCount < rows.length && rows[doneCount] < to) {
+      doneCount++;
+    }
+    return Arrays.copyOfRange(rows, first, doneCount);
+  }
+
+  /** What is left of it, by the shards of a later ring. */
+  List<Strand> fitTo(Ring ring) {
+    return ring.has(shard.id())
+        ? List.of(this)
+        : write.strands(Arrays.copyOfRange(rows, doneCount, rows.length), from, ring);
+  }
+
+  private Piece cut(Desk desk) {
+    Mutation mutation = write.request().mutation();
+    Batch next =
+        mutation.rows().gather(rows, doneCount, Math.min(rows.length, doneCount + PIECE_ROWS_MAX));
+    if (RowBytes.of(next) > PIECE_BYTES_MAX) {
+      next = next.slice(0, RowBytes.endOfRun(next, 0, PIECE_BYTES_MAX));
+    }
+    int end = doneCount + next.size();
+    int to = end == rows.length ? Command.Write.END : rows[end];
+    long ticket = desk.newTicket();
+    Command command =
+        new Command.Write(
+            desk.place().self(),
+            ticket,
+            write.id(),
+            from,
+            to,
+            shard.id(),
+            write.request().table().id(),
+            write.request().returning(),
+            mutation.withRows(next));
+    return new Piece(ticket, to, next.size(), new Bytes(command.encode()));
+  }
+}

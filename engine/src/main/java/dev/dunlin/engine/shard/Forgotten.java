@@ -1,0 +1,175 @@
+package dev.dunlin.engine.shard;
+
+import com.carrotsearch.hppc.LongLongHashMap;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What a shard still knows of the writes whose outcomes it has let go: enough never to take one for
+ * new.
+ *
+ * <p>It keeps each producer's highest forgotten sequence, by a hash of its name. With too many
+ * producers, some give way to a <em>floor</em>. Dated producers go by their dates, the oldest
+ * first, which never stops a new one. The others go by their sequences, the lowest first, and a new
+ * one must then start above the floor.
+ */
+final class Forgotten {
+  /** At 16 bytes each, in tables that are at least three eighths full. */
+  static final int PRODUCERS_MAX = 750_000;
+
+  /** Date, producer's hash and sequence. A negative date is one of those below. */
+  private static final List<Type> TYPES = Collections.nCopies(3, Type.BIGINT);
+
+  private static final long UNDATED = -1;
+  private static final long FLOORS = -2;
+
+  // What stands in for a producer in the rows of the floors.
+  private static final long EPOCH_FLOOR = 0;
+  private static final long DATE_FLOOR = 1;
+  private static final long SEQUENCE_FLOOR = 2;
+
+  /** What a date costs, counted in producers. */
+  private static final int DATE_COST = 8;
+
+  private final int producersMax;
+  private final NavigableMap<Long, LongLongHashMap> byDate = new TreeMap<>();
+  private BatchBuilder changes = new BatchBuilder(TYPES, 0);
+
+  Forgotten(int producersMax) {
+    this.producersMax = producersMax;
+  }
+
+  /** The last epoch whose outcomes are forgotten. */
+  long through() {
+    return highest(FLOORS, EPOCH_FLOOR);
+  }
+
+  long bytes() {
+    return byDate.values().stream().mapToLong(LongLongHashMap::ramBytesAllocated).sum();
+  }
+
+  boolean mayInclude(WriteId id) {
+    if (byDate.isEmpty()) {
+      return false;
+    }
+    long date = id.date().orElse(UNDATED);
+    return id.sequence() <= highest(date, hash(id))
+        || (date == UNDATED
+            ? id.sequence() <= highest(FLOORS, SEQUENCE_FLOOR)
+            : date <= highest(FLOORS, DATE_FLOOR));
+  }
+
+  /**
+   * Takes a write that was settled in an epoch. If it was dated later, it was rejected for that.
+   */
+  void add(WriteId id, long epoch) {
+    long date = id.date().orElse(UNDATED);
+    if (date <= epoch && !mayInclude(id)) {
+      raise(date, hash(id), id.sequence());
+    }
+  }
+
+  /** All writes up to an epoch have been added. */
+  void reach(long epoch) {
+    raise(FLOORS, EPOCH_FLOOR, epoch);
+    LongLongHashMap undated = table(UNDATED);
+    if (undated.size() > producersMax) {
+      long[] sequences = undated.values().toArray();
+      Arrays.sort(sequences);
+      raise(FLOORS, SEQUENCE_FLOOR, sequences[sequences.length - producersMax * 3 / 4 - 1]);
+      dropUnderFloors(changes);
+    }
+    long room = producersMax / 4;
+    for (Map.Entry<Long, LongLongHashMap> dated : byDate.tailMap(0L, true).reversed().entrySet()) {
+      room -= DATE_COST + dated.getValue().size();
+      if (room < 0) {
+        raise(FLOORS, DATE_FLOOR, dated.getKey());
+        dropUnderFloors(changes);
+        return;
+      }
+    }
+  }
+
+  void moveChangesTo(Delta delta) {
+    if (changes.size() > 0) {
+      delta.add(Store.FORGOTTEN.number(0), changes.build());
+      changes = new BatchBuilder(TYPES, 0);
+    }
+  }
+
+  /** Every number only rises, so the order does not matter. Deletes serve only compaction. */
+  void load(Batch rows) {
+    long[] dates = ((LongColumn) rows.column(0)).values();
+    long[] producers = ((LongColumn) rows.column(1)).values();
+    long[] sequences = ((LongColumn) rows.column(2)).values();
+    boolean hasRaisedFloor = false;
+    for (int row = 0; row < rows.size(); row++) {
+      long date = dates[row];
+      if (rows.weights()[row] > 0
+          && sequences[row] > highest(date, producers[row])
+          && !isUnderFloor(date, sequences[row])) {
+        table(date).put(producers[row], sequences[row]);
+        hasRaisedFloor |= date == FLOORS && producers[row] != EPOCH_FLOOR;
+      }
+    }
+    if (hasRaisedFloor) {
+      dropUnderFloors(new BatchBuilder(TYPES, 0));
+    }
+  }
+
+  /** Two names with one hash can only make a write seem too old. */
+  private static long hash(WriteId id) {
+    return id.producer().chars().asLongStream().reduce(0, Hashing::combine);
+  }
+
+  private long highest(long date, long producer) {
+    LongLongHashMap table = byDate.get(date);
+    return table == null ? Long.MIN_VALUE : table.getOrDefault(producer, Long.MIN_VALUE);
+  }
+
+  private LongLongHashMap table(long date) {
+    return byDate.computeIfAbsent(date, _ -> new LongLongHashMap());
+  }
+
+  private void raise(long date, long producer, long sequence) {
+    long before = highest(date, producer);
+    if (sequence > before) {
+      if (before != Long.MIN_VALUE) {
+        changes.add(-1, date, producer, before);
+      }
+      changes.add(1, date, producer, sequence);
+      table(date).put(producer, sequence);
+    }
+  }
+
+  private boolean isUnderFloor(long date, long sequence) {
+    return date == UNDATED
+        ? sequence <= highest(FLOORS, SEQUENCE_FLOOR)
+        : date >= 0 && date <= highest(FLOORS, DATE_FLOOR);
+  }
+
+  private void dropUnderFloors(BatchBuilder deletes) {
+    byDate.forEach((date, table) -> {
+      if (date != UNDATED && !isUnderFloor(date, 0)) {
+        return;
+      }
+      // The tables' own order differs from one process to the next.
+      for (long producer : Arrays.stream(table.keys().toArray()).sorted().toArray()) {
+        if (isUnderFloor(date, table.get(producer))) {
+          deletes.add(-1, date, producer, table.remove(producer));
+        }
+      }
+    });
+    byDate.values().removeIf(LongLongHashMap::isEmpty);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Violations;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a piece to a table, each key whatever becomes of the others. After a split, each half
+ * replays only its own rows of the piece, and must come to what the whole shard did.
+ */
+final class KeyByKey {
+  private final Table table;
+  private final Command.Write write;
+  private final long clockMicros;
+  private final List<Integer> key;
+  private final List<Batch> puts = new ArrayList<>(1);
+  private @Nullable SqlException error;
+
+  KeyByKey(Table table, Command.Write write, long clockMicros) {
+    this.table = table;
+    this.write = write;
+    this.clockMicros = clockMicros;
+    key = table.definition().primaryKey();
+  }
+
+  Outcome apply(Shard shard, long epoch) {
+    Batch all = write.mutation().rows();
+    Batch rows = write.shard().equals(shard.id()) ? all : within(all, shard::holds);
+    if (rows.isEmpty()) {
+      return new Outcome.Applied(epoch, write.to(), Optional.empty(), Optional.empty());
+    }
+    apply(rows);
+    if (error != null) {
+      return new Outcome.Rejected(all.size() == 1 ? error : Violations.inPart(error));
+    }
+    Batch touched = Batch.concat(puts);
+    return new Outcome.Applied(
+        epoch,
+        write.to(),
+        write.returning() || touched.size() != rows.size()
+            ? Optional.of(new LongColumn(hashes(touched)))
+            : Optional.empty(),
+        write.returning()
+            ? Optional.of(table.returned(write.mutation(), touched))
+            : Optional.empty());
+  }
+
+  /** A piece has passed its trial, so it seldom has to be halved to find the keys that fail. */
+  private void apply(Batch rows) {
+    Effects effects;
+    try {
+      effects = table.effectsOf(write.mutation().withRows(rows), clockMicros);
+    } catch (RuntimeException failure) {
+      // No row has changed yet. The write is logged, so a bug here would stop every later owner
+      // too.
+      long[] hashes = Arrays.stream(hashes(rows)).distinct().sorted().toArray();
+      if (hashes.length > 1) {
+        long middle = hashes[hashes.length / 2];
+        apply(within(rows, hash -> hash < middle));
+        apply(within(rows, hash -> hash >= middle));
+      } else if (error == null) {
+        error = SqlException.of(failure);
+      }
+      return;
+    }
+    table.apply(effects);
+    puts.add(effects.puts());
+  }
+
+  private long[] hashes(Batch rows) {
+    return Hashing.hash(rows.columns(key), rows.size());
+  }
+
+  private Batch within(Batch rows, LongPredicate holds) {
+    return Hashing.within(rows, rows.columns(key), holds);
+  }
+}
