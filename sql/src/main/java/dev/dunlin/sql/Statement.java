@@ -62,7 +62,11 @@ public sealed interface Statement {
       fields.add(new Field("_query_version", Type.INTEGER, false));
       fields.add(new Field("_op", Type.TEXT, false));
       // A progress row has no values.
-      relation.fields().forEach(field -> fields.add(new Field(field.name(), field.type(), true)));
+      for (Field field : relation.fields()) {
+        // A later query version may give a wide NUMERIC another scale.
+        Type type = field.type().heldAsLong() ? field.type() : Type.of(field.type().kind());
+        fields.add(new Field(field.name(), type, true));
+      }
       return Optional.of(fields);
     }
   }

@@ -27,12 +27,14 @@ public final class Checker {
 
   private final History history;
   private final Verdicts verdicts = new Verdicts();
+  private final QueryVersions queryVersions;
 
   /** The highest version that had been acknowledged by each time. */
   private final NavigableMap<Long, Long> acknowledged = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
   private Checker(History history) {
     this.history = history;
+    queryVersions = new QueryVersions(history, verdicts);
     for (Event.Write write : history.saved()) {
       acknowledged.put(
           write.answered(), Math.max(write.version(), acknowledged.lastEntry().getValue()));
@@ -49,7 +51,7 @@ public final class Checker {
         Query.all(Query.Kind.TABLE).stream()
             .map(table -> new Ledger(table, history, verdicts))
             .toList();
-    new ResultCheck(history, verdicts).compare(ledgers);
+    new ResultCheck(history, checker.queryVersions, verdicts).compare(ledgers);
     checker.checkWrites();
     checker.checkReads();
     checker.checkFeeds();
@@ -93,8 +95,9 @@ public final class Checker {
           "%s read version %d of %s on node %d"
               .formatted(read.client(), read.version(), read.query(), read.node());
       rises(seen, read.client(), read.version(), read.version(), read.answered(), what);
-      if (read.query().kind() == Query.Kind.VIEW) {
-        checkQueryVersion(read.queryVersion(), read.answered(), what);
+      if (read.query().kind() == Query.Kind.VIEW && !read.rows().isEmpty()) {
+        queryVersions.checkLabel(
+            read.query(), read.version(), read.queryVersion(), read.answered(), what);
       }
       if (!read.warning().isEmpty()) {
         verdicts.expect(
@@ -119,7 +122,7 @@ public final class Checker {
       String what = one.client() + " was given version " + one.version();
       rises(seen, one.client(), one.version(), one.version() + 1, one.at(), what);
       if (one.query().kind() == Query.Kind.VIEW) {
-        checkQueryVersion(one.queryVersion(), one.at(), what);
+        queryVersions.checkLabel(one.query(), one.version(), one.queryVersion(), one.at(), what);
       }
     }
   }
@@ -134,14 +137,6 @@ public final class Checker {
         at,
         () -> what + ", when it needed at least " + floor);
     floors.put(client, nextFloor);
-  }
-
-  /** No view is replaced in a run. */
-  private void checkQueryVersion(long queryVersion, long at, String what) {
-    if (queryVersion != 1) {
-      verdicts.breach(
-          Promise.VIEWS_CHANGE_EVERYWHERE, at, what + " with query version " + queryVersion);
-    }
   }
 
   private void checkAnswers() {

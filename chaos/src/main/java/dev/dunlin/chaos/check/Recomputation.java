@@ -56,7 +56,7 @@ final class Recomputation implements AutoCloseable {
     }
   }
 
-  Map<Long, Digest> digests(Query query, List<Long> versions) throws SQLException {
+  Map<Long, Digest> digests(Query query, long floor, List<Long> versions) throws SQLException {
     Map<Long, Digest> digests = new HashMap<>();
     versions.forEach(version -> digests.put(version, new Digest(0, 0)));
     String hash = SEED + "::BIGINT";
@@ -75,7 +75,7 @@ final class Recomputation implements AutoCloseable {
           ResultSet result =
               statement.executeQuery(
                   "SELECT v, count(*), sum(%s)::BIGINT FROM (SELECT v, %s FROM %s) GROUP BY v"
-                      .formatted(hash, String.join(", ", steps), answers(query, some)))) {
+                      .formatted(hash, String.join(", ", steps), answers(query, floor, some)))) {
         while (result.next()) {
           digests.put(result.getLong(1), new Digest(result.getLong(2), result.getLong(3)));
         }
@@ -85,10 +85,11 @@ final class Recomputation implements AutoCloseable {
   }
 
   /** How some rows differ from the right answer. */
-  String difference(Query query, long version, List<? extends List<?>> rows) throws SQLException {
+  String difference(Query query, long floor, long version, List<? extends List<?>> rows)
+      throws SQLException {
     String sql =
         "SELECT coalesce(COLUMNS(q.*), %d) FROM %s"
-            .formatted(Query.NULL, answers(query, List.of(version)));
+            .formatted(Query.NULL, answers(query, floor, List.of(version)));
     return Answer.query(database, sql)
         .differenceOf(rows.stream().<List<@Nullable Object>>map(ArrayList::new).toList())
         .orElse("only the digests differ");
@@ -100,7 +101,7 @@ final class Recomputation implements AutoCloseable {
   }
 
   /** A FROM list that pairs each of some rising versions v with the query's rows q at it. */
-  private static String answers(Query query, List<Long> versions) {
+  private static String answers(Query query, long floor, List<Long> versions) {
     List<String> relations = new ArrayList<>();
     for (Query table : Query.all(Query.Kind.TABLE)) {
       relations.add(
@@ -109,14 +110,14 @@ final class Recomputation implements AutoCloseable {
                   table.sqlName(), table.columnList(), versions.getLast(), versions.getFirst()));
     }
     for (Query view : Query.all(Query.Kind.VIEW)) {
-      if (query.select().contains(view.sqlName())) {
+      if (query.select(floor).contains(view.sqlName())) {
         relations.add(
             "%s (%s) AS NOT MATERIALIZED (%s)"
-                .formatted(view.sqlName(), view.columnList(), view.select()));
+                .formatted(view.sqlName(), view.columnList(), view.select(floor)));
       }
     }
     return "unnest(%s::BIGINT[]) versions (v), LATERAL (WITH %s %s) q (%s)"
-        .formatted(versions, String.join(", ", relations), query.select(), query.columnList());
+        .formatted(versions, String.join(", ", relations), query.select(floor), query.columnList());
   }
 
   private void load(Ledger ledger) throws SQLException {

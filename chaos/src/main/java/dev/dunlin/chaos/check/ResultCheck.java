@@ -13,7 +13,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Compares every read, and every version that a view's subscriber held, with DuckDB's answer. */
@@ -25,9 +27,11 @@ final class ResultCheck {
       String what, long at, long version, Digest digest, Supplier<List<? extends List<?>>> rows) {}
 
   private final Verdicts verdicts;
+  private final QueryVersions queryVersions;
   private final Map<Query, List<Result>> results = new EnumMap<>(Query.class);
 
-  ResultCheck(History history, Verdicts verdicts) {
+  ResultCheck(History history, QueryVersions queryVersions, Verdicts verdicts) {
+    this.queryVersions = queryVersions;
     this.verdicts = verdicts;
     history.feeds().forEach(this::follow);
     for (Event.Read read : history.all(Event.Read.class)) {
@@ -46,21 +50,27 @@ final class ResultCheck {
     long known = ledgers.stream().mapToLong(Ledger::knownThrough).min().orElseThrow();
     try (Recomputation reference = new Recomputation(ledgers)) {
       for (Map.Entry<Query, List<Result>> entry : results.entrySet()) {
-        compare(
-            reference,
-            entry.getKey(),
+        Query query = entry.getKey();
+        Map<Long, List<Result>> byFloor =
             entry.getValue().stream()
                 .filter(result -> result.version() <= known)
                 .sorted(Comparator.comparingLong(Result::version))
-                .toList());
+                .collect(
+                    Collectors.groupingBy(
+                        result -> queryVersions.floorAt(query, result.version()),
+                        TreeMap::new,
+                        Collectors.toList()));
+        for (Map.Entry<Long, List<Result>> some : byFloor.entrySet()) {
+          compare(reference, query, some.getKey(), some.getValue());
+        }
       }
     }
   }
 
-  private void compare(Recomputation reference, Query query, List<Result> given)
+  private void compare(Recomputation reference, Query query, long floor, List<Result> given)
       throws SQLException {
     Map<Long, Digest> right =
-        reference.digests(query, given.stream().map(Result::version).distinct().toList());
+        reference.digests(query, floor, given.stream().map(Result::version).distinct().toList());
     Promise promise =
         query.kind() == Query.Kind.TABLE
             ? Promise.SAVED_IS_KEPT
@@ -71,7 +81,7 @@ final class ResultCheck {
       if (!result.digest().equals(right.get(result.version()))) {
         String how =
             wrong++ < EXPLAINED_MAX
-                ? ": " + reference.difference(query, result.version(), result.rows().get())
+                ? ": " + reference.difference(query, floor, result.version(), result.rows().get())
                 : "";
         verdicts.breach(
             promise,

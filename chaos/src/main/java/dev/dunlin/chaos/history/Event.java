@@ -43,6 +43,7 @@ public sealed interface Event {
    * An answer to a SELECT. A client's reads carry their version from one session to the next.
    *
    * @param waits whether it was read in the mode that waits for every saved write
+   * @param queryVersion 0 if the answer had no row to carry it
    * @param warning what came with the answer, or nothing
    */
   record Read(
@@ -71,6 +72,13 @@ public sealed interface Event {
 
   /** A view was created or dropped, and then a node was asked whether it exists. */
   record Probe(int node, String view, long at, boolean wasCreated, boolean exists)
+      implements Event {}
+
+  /** A view was replaced, and its author was told this position. */
+  record Replaced(Query view, long floor, long at, long version) implements Event {}
+
+  /** A row of {@code dunlin.query_versions} on one node. */
+  record QueryVersion(int node, Query view, long at, long number, long firstVersion, String sql)
       implements Event {}
 
   /** An error for a request that was good. */

@@ -3,6 +3,7 @@ package dev.dunlin.chaos.history;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -48,6 +49,26 @@ public enum Query {
       SELECT * FROM (SELECT merchant, total, row_number() OVER (ORDER BY total DESC, merchant) AS place
       FROM dunlin_chaos_spend) ranked WHERE place <= 5\
       """),
+  /** This and the next two get new query versions all through a run. */
+  ABOVE(
+      Kind.VIEW,
+      1,
+      "merchant, n, total",
+      "SELECT merchant, count(*), sum(amount) FROM dunlin_chaos_payments WHERE amount >= {floor} GROUP BY merchant"),
+  LEADING(
+      Kind.VIEW,
+      0,
+      "merchants, n, most",
+      "SELECT count(*), sum(n), max(total) FROM dunlin_chaos_above"),
+  JOINED(
+      Kind.VIEW,
+      1,
+      "tier, n, total",
+      """
+      SELECT c.tier, count(*), sum(p.amount)
+      FROM dunlin_chaos_payments p JOIN dunlin_chaos_cards c ON c.id = p.card WHERE p.amount >= {floor} GROUP BY c.tier\
+      """),
+
   /** A view beside its table, which agree only if both are read at one version. */
   ACROSS(
       Kind.ONE_OFF,
@@ -60,6 +81,11 @@ public enum Query {
 
   /** How a history holds SQL's NULL. */
   public static final long NULL = -1;
+
+  /** A view's query versions differ in this number. The first has 0. */
+  public static final List<Long> FLOORS = List.of(0L, 10L, 2_500L, 5_000L, 9_000L);
+
+  private static final String FLOOR = "{floor}";
 
   /** How the cluster comes by a query's rows. */
   public enum Kind {
@@ -106,8 +132,21 @@ public enum Query {
     return columns;
   }
 
-  public String select() {
-    return select;
+  public String select(long floor) {
+    return select.replace(FLOOR, Long.toString(floor));
+  }
+
+  /** The view whose replacement changes this one: itself, or one that it reads. */
+  public Optional<Query> changesWith() {
+    return Arrays.stream(values())
+        .filter(view ->
+            view.select.contains(FLOOR) && (view == this || select.contains(view.sqlName())))
+        .findFirst();
+  }
+
+  public String replace(long floor) {
+    return "CREATE OR REPLACE MATERIALIZED VIEW %s (%s) AS %s"
+        .formatted(sqlName(), columns, select(floor));
   }
 
   /** The statement that creates this table or view under a name. It may be repeated. */
@@ -115,6 +154,7 @@ public enum Query {
     return kind == Kind.TABLE
         ? "CREATE TABLE IF NOT EXISTS %s (%s BIGINT, PRIMARY KEY (id))"
             .formatted(name, columns.replace(",", " BIGINT,"))
-        : "CREATE MATERIALIZED VIEW IF NOT EXISTS %s (%s) AS %s".formatted(name, columns, select);
+        : "CREATE MATERIALIZED VIEW IF NOT EXISTS %s (%s) AS %s"
+            .formatted(name, columns, select(0));
   }
 }

@@ -29,7 +29,8 @@ final class Definer implements Client {
 
   @Override
   public void run() throws InterruptedException {
-    List<Query> shapes = Query.all(Query.Kind.VIEW);
+    List<Query> shapes =
+        Query.all(Query.Kind.VIEW).stream().filter(view -> view.changesWith().isEmpty()).toList();
     try (session) {
       while (!stage.isStopping()) {
         Query shape = shapes.get(random.nextInt(shapes.size()));

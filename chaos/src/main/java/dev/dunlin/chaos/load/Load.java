@@ -100,6 +100,7 @@ public final class Load implements AutoCloseable {
                 for (Query query : Query.values()) {
                   last.set(new Reader(stage, session, random).readFresh(query));
                 }
+                new Replacer(stage, session, random).listVersions();
               }
             });
     if (!reading.join(Patience.LIMIT)) {
@@ -178,6 +179,9 @@ public final class Load implements AutoCloseable {
     clients.put(
         "cards", new BatchWriter(stage, "cards", patient, Query.CARDS, rate * 0.02, nextRandom()));
     clients.put("definer", new Definer(stage, patient, nextRandom()));
+    for (String name : List.of("replacer-0", "replacer-1")) {
+      clients.put(name, new Replacer(stage, new Session(stage, name, nextRandom()), nextRandom()));
+    }
     for (int i = 0; i < SQL_CLIENTS_OF_A_KIND; i++) {
       clients.put("plain-" + i, new PlainWriter(stage, "plain-" + i, nextRandom()));
       clients.put("named-" + i, new NamedWriter(stage, "named-" + i, nextRandom()));

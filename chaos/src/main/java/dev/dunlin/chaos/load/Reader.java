@@ -67,7 +67,7 @@ final class Reader implements Client {
     String sql =
         query.kind() == Query.Kind.ONE_OFF
             ? "SELECT q.*, t._version, t._query_version FROM (%s) q (%s), %s t"
-                .formatted(query.select(), query.columnList(), Query.TOTALS.sqlName())
+                .formatted(query.select(0), query.columnList(), Query.TOTALS.sqlName())
             : "SELECT *, _version, _query_version FROM " + name;
     int width = query.columns().size();
     try (Statement statement = session.open().createStatement()) {
@@ -99,7 +99,7 @@ final class Reader implements Client {
               sent,
               answered,
               version,
-              rows.isEmpty() ? 1 : rows.getFirst().getLast(),
+              rows.isEmpty() ? 0 : rows.getFirst().getLast(),
               warning == null ? "" : String.valueOf(warning.getMessage()),
               rows.stream().map(row -> row.subList(0, width)).toList());
       session.saw(version);

@@ -60,6 +60,10 @@ final class Session implements AutoCloseable {
     return node;
   }
 
+  long version() {
+    return minVersion;
+  }
+
   void saw(long version) {
     minVersion = Math.max(minVersion, version);
   }

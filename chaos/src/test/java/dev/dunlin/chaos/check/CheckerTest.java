@@ -175,6 +175,38 @@ class CheckerTest {
   }
 
   @Test
+  void aResultOfTheQueryVersionBeforeOrWithItsLabel() throws SQLException {
+    replaceAt(30);
+    events.add(above(20, 1, 7, 1, 40));
+    events.add(above(30, 2, 7, 1, 40));
+    assertBroken();
+    events.set(events.size() - 1, above(30, 2, 7, 2, 45));
+    assertBroken(Promise.RESULTS_EQUAL_RECOMPUTATION);
+    events.set(events.size() - 1, above(30, 1, 7, 1, 40));
+    assertBroken(Promise.VIEWS_CHANGE_EVERYWHERE);
+  }
+
+  @Test
+  void aNodeThatSwitchedElsewhere() throws SQLException {
+    replaceAt(30);
+    events.add(new Event.QueryVersion(1, Query.ABOVE, SECOND, 2, 31, Query.ABOVE.select(10)));
+    assertBroken(Promise.VIEWS_CHANGE_EVERYWHERE);
+  }
+
+  @Test
+  void aDependentThatDidNotSwitch() throws SQLException {
+    replaceAt(30);
+    events.removeLast();
+    assertThat(assertBroken(Promise.VIEWS_CHANGE_EVERYWHERE)).contains("LEADING did not switch");
+  }
+
+  @Test
+  void aReplaceThatWasReportedAndLost() throws SQLException {
+    events.add(new Event.Replaced(Query.ABOVE, 10, SECOND, 30));
+    assertBroken(Promise.VIEWS_CHANGE_EVERYWHERE);
+  }
+
+  @Test
   void aWriteSavedThroughANodeThatIsCutOff() throws SQLException {
     events.add(new Event.Fault("cut", third.sent() - 1, third.answered() - 1, false, List.of(0)));
     assertBroken();
@@ -200,6 +232,27 @@ class CheckerTest {
   void aCrash() throws SQLException {
     events.add(new Event.Breach(Promise.NODES_DO_NOT_CRASH, SECOND, "node 1 ended"));
     assertBroken(Promise.NODES_DO_NOT_CRASH);
+  }
+
+  private void replaceAt(long version) {
+    events.add(new Event.Replaced(Query.ABOVE, 10, SECOND, version));
+    for (Query view : List.of(Query.ABOVE, Query.LEADING)) {
+      events.add(new Event.QueryVersion(0, view, SECOND, 2, version, view.select(10)));
+    }
+  }
+
+  private static Event.Read above(long version, long queryVersion, long... row) {
+    return new Event.Read(
+        "other",
+        0,
+        Query.ABOVE,
+        false,
+        8 * SECOND,
+        9 * SECOND,
+        version,
+        queryVersion,
+        "",
+        List.of(Arrays.stream(row).boxed().toList()));
   }
 
   /** Gives what the checker said. */

@@ -59,7 +59,10 @@ public record Prepared(
   }
 
   static void checkSameTypes(Optional<List<Field>> described, Optional<List<Field>> given) {
-    if (!types(described).equals(types(given))) {
+    List<Field> was = described.orElse(List.of());
+    List<Field> now = given.orElse(List.of());
+    if (was.size() != now.size()
+        || !IntStream.range(0, was.size()).allMatch(c -> describes(was.get(c), now.get(c)))) {
       throw new SqlException(SqlState.NOT_SUPPORTED, "cached plan must not change result type");
     }
   }
@@ -88,7 +91,13 @@ public record Prepared(
     return portal.result();
   }
 
-  private static List<PgType> types(Optional<List<Field>> fields) {
-    return fields.orElse(List.of()).stream().map(field -> PgType.of(field.type())).toList();
+  /**
+   * A driver rounds to the scale that it was told, if it was told one. Precisions are inferred, and
+   * may differ.
+   */
+  private static boolean describes(Field was, Field now) {
+    return was.name().equals(now.name())
+        && PgType.of(was.type()) == PgType.of(now.type())
+        && (was.type().precision() == Type.ANY || was.type().scale() == now.type().scale());
   }
 }
