@@ -1,8 +1,12 @@
 package dev.dunlin.bench;
 
+import dev.dunlin.bench.churn.Changer;
+import dev.dunlin.bench.churn.Churn;
+import dev.dunlin.bench.churn.ChurnFigures;
 import dev.dunlin.bench.load.Figures;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
+import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.client.NodeInfo;
 import java.io.IOException;
@@ -22,18 +26,26 @@ public record Bench(Workload workload, Trial trial, boolean findsRate, Optional<
   /**
    * {@code coresMax} caps the nodes' own count of their cores, for nodes that share one machine.
    */
-  public Report run(List<String> contacts, int coresMax, Path scratch, Consumer<String> log)
+  public Report run(
+      List<String> contacts, Churn churn, int coresMax, Path scratch, Consumer<String> log)
       throws IOException, InterruptedException {
     try (Testbed testbed = new Testbed(contacts, workload, scratch, log)) {
       List<NodeInfo> nodes = testbed.nodes();
       testbed.prepare();
+      Optional<Changer> changer =
+          workload.scenario() == Scenario.CHURN
+              ? Optional.of(testbed.startChanges(churn, trial.warmUp()))
+              : Optional.empty();
       RateSearch.Runner runner = next -> runOne(testbed, next, log);
       Figures figures = findsRate ? RateSearch.search(trial, runner) : runner.run(trial);
+      Optional<ChurnFigures> changes =
+          changer.isPresent() ? Optional.of(changer.get().finish()) : Optional.empty();
       if (trace.isPresent()) {
         testbed.writeTrace(trace.get());
       }
       int cores = Math.min(coresMax, nodes.stream().mapToInt(NodeInfo::cores).sum());
-      return new Report(workload, trial.limit(), nodes.size(), cores, figures, testbed.check());
+      return new Report(
+          workload, trial.limit(), nodes.size(), cores, figures, changes, testbed.check());
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.dunlin.bench;
 
 import dev.dunlin.bench.check.CheckResult;
+import dev.dunlin.bench.churn.ChurnFigures;
+import dev.dunlin.bench.churn.Phase;
 import dev.dunlin.bench.load.Figures;
 import dev.dunlin.bench.load.Waits;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -10,17 +12,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A run's figures and verdict, for people and for scripts. */
 public record Report(
-    Workload workload, Duration limit, int nodes, int cores, Figures figures, CheckResult check) {
+    Workload workload,
+    Duration limit,
+    int nodes,
+    int cores,
+    Figures figures,
+    Optional<ChurnFigures> churn,
+    CheckResult check) {
   /** A rate counts as sustained only over so long. */
   private static final int FULL_SECONDS = 120;
 
   public boolean passed() {
-    return figures.isSustained() && check.isRight();
+    return figures.isSustained()
+        && check.isRight()
+        && churn.stream().allMatch(changes -> changes.problems().isEmpty());
   }
 
   public String text() {
@@ -53,6 +64,7 @@ public record Report(
     lines.add(waits("  revision to result", figures.revisions()));
     lines.add(waits("  new event to result", figures.newEvents()));
     lines.add(waits("  acknowledgment", figures.acknowledgments()));
+    churn.ifPresent(changes -> lines.addAll(describe(changes)));
     lines.add(line("refused", "%.4f%%", 100 * figures.refusedShare()));
     lines.add(
         line(
@@ -122,6 +134,7 @@ public record Report(
     putWaits(root.putObject("revision_freshness_ms"), figures.revisions());
     putWaits(root.putObject("new_event_freshness_ms"), figures.newEvents());
     putWaits(root.putObject("acknowledgment_ms"), figures.acknowledgments());
+    churn.ifPresent(changes -> putChurn(root.putObject("churn"), changes));
     ObjectNode checked =
         root.putObject("check")
             .put("views", check.views())
@@ -129,6 +142,7 @@ public record Report(
             .put("subscribed_views", check.subscribedViews())
             .put("sampled_views", check.sampledViews())
             .put("inexact_views", check.inexactViews())
+            .put("switches", check.switches())
             .put("rows_compared", check.rowsCompared());
     check.positions().forEach(checked.putArray("positions")::add);
     check.problems().forEach(checked.putArray("problems")::add);
@@ -148,6 +162,9 @@ public record Report(
     if (figures.seconds() < FULL_SECONDS) {
       caveats.add("shorter than the " + FULL_SECONDS + " s that a recorded figure needs");
     }
+    if (churn.filter(changes -> changes.kills().isEmpty()).isPresent()) {
+      caveats.add("no node was killed, as the churn scenario would have it");
+    }
     if (!workload.scale().isFull()) {
       caveats.add(
           String.format(
@@ -164,6 +181,42 @@ public record Report(
               figures.cpuSeconds() / figures.seconds()));
     }
     return caveats;
+  }
+
+  private static List<String> describe(ChurnFigures churn) {
+    List<String> lines = new ArrayList<>();
+    lines.add(waits("  create to live", churn.creates()));
+    lines.add(waits("  replace to live", churn.replaces()));
+    lines.add(
+        line(
+            "query changes",
+            "%,d added, %,d replaced, %,d dropped, %,d skipped as too many were under way",
+            churn.creates().count(),
+            churn.replaces().count(),
+            churn.drops(),
+            churn.skipped()));
+    if (!churn.kills().isEmpty()) {
+      lines.add(
+          line(
+              "kills",
+              "%d of the nodes each, in a replace's phases %s",
+              churn.nodesKilled(),
+              churn.kills().stream().map(Phase::label).toList()));
+    }
+    churn.problems().forEach(problem -> lines.add(line("FAILED", "%s", problem)));
+    return lines;
+  }
+
+  private static void putChurn(ObjectNode node, ChurnFigures churn) {
+    node.put("added", churn.creates().count())
+        .put("replaced", churn.replaces().count())
+        .put("dropped", churn.drops())
+        .put("skipped", churn.skipped())
+        .put("nodes_killed", churn.nodesKilled());
+    putWaits(node.putObject("create_to_live_ms"), churn.creates());
+    putWaits(node.putObject("replace_to_live_ms"), churn.replaces());
+    churn.kills().stream().map(Phase::label).forEach(node.putArray("kills")::add);
+    churn.problems().forEach(node.putArray("problems")::add);
   }
 
   private static void putWaits(ObjectNode node, Waits waits) {

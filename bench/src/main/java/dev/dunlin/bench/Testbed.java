@@ -5,6 +5,9 @@ import dev.dunlin.bench.check.ChangeRecord;
 import dev.dunlin.bench.check.CheckResult;
 import dev.dunlin.bench.check.CheckedViews;
 import dev.dunlin.bench.check.InputRecord;
+import dev.dunlin.bench.check.QueryHistory;
+import dev.dunlin.bench.churn.Changer;
+import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.load.Audience;
 import dev.dunlin.bench.load.Driver;
 import dev.dunlin.bench.load.Figures;
@@ -23,10 +26,12 @@ import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.Saved;
 import dev.dunlin.client.Subscriber;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -55,6 +60,7 @@ public final class Testbed implements AutoCloseable {
   private final Audience audience = new Audience();
   private final Sender sender;
   private final Driver driver;
+  private Optional<Changer> changer = Optional.empty();
 
   /** Creates the tables. {@code scratch} is an empty folder, which the caller removes. */
   public Testbed(List<String> contacts, Workload workload, Path scratch, Consumer<String> log)
@@ -103,6 +109,14 @@ public final class Testbed implements AutoCloseable {
     report(startNanos, "%,d subscribers got their snapshots", subscribed.size());
   }
 
+  /**
+   * Changes queries from now on, until {@link Changer#finish}, which must come before the check.
+   */
+  Changer startChanges(Churn churn, Duration warmUp) {
+    changer = Optional.of(new Changer(churn, workload, checked, addresses, warmUp, log));
+    return changer.get();
+  }
+
   public Figures run(Trial trial) throws InterruptedException {
     return driver.run(trial, audience);
   }
@@ -121,13 +135,15 @@ public final class Testbed implements AutoCloseable {
             .distinct()
             .boxed()
             .toList();
+    List<StandingQuery> added = changer.map(Changer::added).orElse(List.of());
     List<RelationInfo> views =
-        checked.stream().map(query -> readers.describe(query.name())).toList();
+        Lists.concat(checked, added).stream().map(query -> readers.describe(query.name())).toList();
     long startNanos = System.nanoTime();
     List<String> live = Census.addresses(sender.addresses());
     CheckResult result =
-        new AnswerCheck(position -> connectForReading(live, position), views, changes)
-            .run(inputs, workload.queries().queries(), positions, scratch);
+        new AnswerCheck(
+                position -> connectForReading(live, position), views, changes, readHistory(live))
+            .run(inputs, Lists.concat(workload.queries().queries(), added), positions, scratch);
     report(startNanos, "recomputed the answers from %,d inputs with DuckDB", sender.rowsSaved());
     return result;
   }
@@ -161,11 +177,22 @@ public final class Testbed implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    changer.ifPresent(Changer::close);
     sender.close();
     readers.close();
     inputs.close();
     for (ChangeRecord record : changes) {
       record.close();
+    }
+  }
+
+  private QueryHistory readHistory(List<String> nodes) {
+    try {
+      return changer.isEmpty()
+          ? QueryHistory.NONE
+          : QueryHistory.read(nodes, changer.get().replacements());
+    } catch (SQLException e) {
+      throw new BenchException("could not list the query versions", e);
     }
   }
 

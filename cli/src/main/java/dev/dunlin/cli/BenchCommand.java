@@ -2,6 +2,7 @@ package dev.dunlin.cli;
 
 import dev.dunlin.bench.Bench;
 import dev.dunlin.bench.Report;
+import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -58,8 +59,25 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "steady, hot-root or storm. Default: steady.")
+      description = "steady, hot-root, storm or churn. Default: steady.")
   String scenario = "steady";
+
+  @Option(
+      names = "--change-every",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      defaultValue = "1s",
+      description = "In churn, the time between query changes. Default: 1s.")
+  Duration changeGap;
+
+  @Option(
+      names = "--kill-every",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      defaultValue = "60s",
+      description =
+          "In churn, the time between kills of 5%% of the nodes, or 0 for none. With --connect there are none. Default: 60s.")
+  Duration killGap;
 
   @Option(
       names = "--rate",
@@ -130,6 +148,7 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Bench bench = readOptions();
+    Churn churn = readChurn();
     Report report;
     try (Scratch scratch = new Scratch(cluster.directory, this::log)) {
       if (connect == null) {
@@ -145,6 +164,7 @@ final class BenchCommand implements Callable<Integer> {
         report =
             bench.run(
                 local.addresses(),
+                churn.withNodes(new LocalNodes(local)),
                 Runtime.getRuntime().availableProcessors(),
                 scratch.folder(),
                 this::log);
@@ -152,6 +172,7 @@ final class BenchCommand implements Callable<Integer> {
         report =
             bench.run(
                 connect.stream().map(Address::toString).toList(),
+                churn,
                 Integer.MAX_VALUE,
                 scratch.folder(),
                 this::log);
@@ -181,6 +202,14 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
+  private Churn readChurn() {
+    try {
+      return new Churn(changeGap, killGap, Optional.empty());
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+
   private QuerySet readQueries() throws IOException {
     QuerySet all = QuerySet.named(Objects.requireNonNullElse(set, count == null ? "core" : "full"));
     if (queries != null) {
@@ -196,5 +225,24 @@ final class BenchCommand implements Callable<Integer> {
   private void log(String line) {
     spec.commandLine().getErr().println(line);
     spec.commandLine().getErr().flush();
+  }
+
+  private record LocalNodes(LocalCluster cluster) implements Churn.Nodes {
+    @Override
+    public List<String> addresses() {
+      return cluster.addresses();
+    }
+
+    @Override
+    public void kill(String address) {
+      cluster.members().stream()
+          .filter(node -> node.address().toString().equals(address))
+          .forEach(NodeProcess::kill);
+    }
+
+    @Override
+    public void restart() throws IOException, InterruptedException {
+      cluster.restart();
+    }
   }
 }

@@ -62,6 +62,24 @@ class BenchCommandTest {
   }
 
   @Test
+  void queriesChangeAndANodeRestartsInAReplace() throws IOException {
+    Outcome bench =
+        run(
+            "bench --count 30 --scenario churn --change-every 100ms --kill-every 6s --for 5s --dir "
+                + directory
+                + SMALL_CLUSTER
+                + SMALL_RUN);
+    // Three nodes cannot serve while one is down, so the rate need not have been sustained.
+    JsonNode report = JsonMapper.shared().readTree(bench.out());
+    assertThat(report.get("answers_right").asBoolean()).as(bench.toString()).isTrue();
+    assertThat(report.at("/churn/problems")).isEmpty();
+    assertThat(report.at("/churn/kills")).hasSize(1);
+    assertThat(report.at("/churn/added").asInt()).isPositive();
+    assertThat(report.at("/check/switches").asInt()).isPositive();
+    assertNothingIsLeft();
+  }
+
+  @Test
   void aRunningClusterKeepsItsOwnTablesAndAPlantedRowIsCaught() throws Exception {
     Path folder = directory.resolve("cluster");
     assertThat(run("cluster start --dir " + folder + SMALL_CLUSTER).exit()).isZero();
@@ -97,13 +115,22 @@ class BenchCommandTest {
   @Test
   void badOptionsAreRefusedBeforeAnythingStarts() {
     Map.of(
-            "bench --rate 10 --scenario churn", "the churn scenario is not supported",
-            "bench --rate 10 --set most", "choose core or full",
-            "bench --rate 10 --count 3001", "from 1 to 3000",
-            "bench --rate 10 --for soon", "not a span of time",
-            "bench --rate 10 --cards 5", "more than 20 cards",
-            "bench --rate 0", "the rate must be",
-            "bench", "give a --rate")
+            "bench --rate 10 --scenario calm",
+            "there is no scenario",
+            "bench --rate 10 --change-every 0",
+            "must be above zero",
+            "bench --rate 10 --set most",
+            "choose core or full",
+            "bench --rate 10 --count 3001",
+            "from 1 to 3000",
+            "bench --rate 10 --for soon",
+            "not a span of time",
+            "bench --rate 10 --cards 5",
+            "more than 20 cards",
+            "bench --rate 0",
+            "the rate must be",
+            "bench",
+            "give a --rate")
         .forEach((command, message) -> {
           Outcome outcome = run(command);
           assertThat(outcome.exit()).as(command).isEqualTo(2);

@@ -10,14 +10,17 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Compares what a cluster answered with what DuckDB computes from the recorded inputs. */
 public final class AnswerCheck {
   private static final int SELECTED_ROWS_MAX = 200_000;
   private static final int THREADS = 4;
+  private static final int SWITCHES_CHECKED_MAX = 10;
 
   /** Opens a connection to the cluster on which reads see at least this position. */
   public interface Cluster {
@@ -35,12 +38,21 @@ public final class AnswerCheck {
     }
   }
 
+  /** Where a subscriber was taken from one query version to the next. */
+  private record Switch(ChangeRecord changes, long position) {}
+
   private final Cluster cluster;
   private final List<RelationInfo> views;
   private final List<ChangeRecord> subscribers;
+  private final QueryHistory history;
 
   /** {@code subscribers} follow some of {@code views}. */
-  public AnswerCheck(Cluster cluster, List<RelationInfo> views, List<ChangeRecord> subscribers) {
+  public AnswerCheck(
+      Cluster cluster,
+      List<RelationInfo> views,
+      List<ChangeRecord> subscribers,
+      QueryHistory history) {
+    this.history = history;
     this.cluster = cluster;
     this.views = views;
     this.subscribers = subscribers;
@@ -53,7 +65,9 @@ public final class AnswerCheck {
   public CheckResult run(
       InputRecord inputs, List<StandingQuery> queries, List<Long> positions, Path folder)
       throws InterruptedException {
-    List<String> problems = new ArrayList<>();
+    List<String> problems = new ArrayList<>(history.problems());
+    subscribers.forEach(changes -> wrongLabel(changes).ifPresent(problems::add));
+    List<Switch> switches = switchesBefore(positions.getLast());
     List<Finding> findings = new ArrayList<>();
     try (Reference reference = new Reference(folder)) {
       long reordered = reference.load(inputs, queries);
@@ -62,8 +76,14 @@ public final class AnswerCheck {
             reordered
                 + " inputs got an earlier position than one sent before them for the same key");
       }
+      for (Switch one : switches) {
+        for (long position : List.of(one.position() - 1, one.position())) {
+          moveTo(reference, position);
+          findings.add(checkSubscriber(reference, one.changes(), position));
+        }
+      }
       for (long position : positions) {
-        reference.moveTo(position);
+        moveTo(reference, position);
         findings.addAll(
             Parallel.map(
                 "could not check a subscriber",
@@ -71,6 +91,7 @@ public final class AnswerCheck {
                 THREADS,
                 changes -> checkSubscriber(reference, changes, position)));
       }
+      reference.define(history.at(Long.MAX_VALUE));
       findings.addAll(
           Parallel.map(
               "could not read a view",
@@ -79,7 +100,7 @@ public final class AnswerCheck {
               view -> checkSelect(reference, view, positions.getLast())));
     } catch (SQLException e) {
       return CheckResult.impossible("DuckDB failed: " + e.getMessage());
-    } catch (BenchException e) {
+    } catch (BenchException | IOException e) {
       return CheckResult.impossible(String.valueOf(e.getMessage()));
     }
     findings.forEach(finding -> finding.problem().ifPresent(problems::add));
@@ -90,8 +111,42 @@ public final class AnswerCheck {
         countViews(findings, finding -> !finding.sample().isWhole()),
         countViews(findings, Finding::isInexact),
         positions,
+        switches.size(),
         findings.stream().mapToLong(Finding::rows).sum(),
         problems);
+  }
+
+  private void moveTo(Reference reference, long position) throws SQLException {
+    reference.moveTo(position);
+    reference.define(history.at(position));
+  }
+
+  /** A few, evenly spread over the run. */
+  private List<Switch> switchesBefore(long end) {
+    List<Switch> all =
+        subscribers.stream()
+            .flatMap(changes ->
+                history.of(changes.sample().view().name()).headMap(end).keySet().stream()
+                    .filter(position -> position > changes.labels().firstKey())
+                    .map(position -> new Switch(changes, position)))
+            .sorted(Comparator.comparingLong(Switch::position))
+            .toList();
+    int count = Math.min(all.size(), SWITCHES_CHECKED_MAX);
+    return IntStream.range(0, count).mapToObj(i -> all.get(i * all.size() / count)).toList();
+  }
+
+  private Optional<String> wrongLabel(ChangeRecord changes) {
+    String view = changes.sample().view().name();
+    return changes.labels().entrySet().stream()
+        .filter(label -> label.getValue() != history.numberAt(view, label.getKey()))
+        .findFirst()
+        .map(label ->
+            "%s, as subscribed at position %d, had query version %d, not %d"
+                .formatted(
+                    view,
+                    label.getKey(),
+                    label.getValue(),
+                    history.numberAt(view, label.getKey())));
   }
 
   private static int countViews(List<Finding> findings, Predicate<Finding> test) {

@@ -10,6 +10,9 @@ import dev.dunlin.core.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** What one subscriber was given. As that grows large, ever fewer of the view's keys are kept. */
@@ -17,6 +20,10 @@ public final class ChangeRecord implements Closeable {
   private static final int ROWS_MAX = 500_000;
 
   private final Spool spool;
+
+  /** The first and the last version that came under each query version, with that number. */
+  private final NavigableMap<Long, Integer> labels = new TreeMap<>();
+
   private KeySample sample;
   private long rowsInSample;
 
@@ -26,6 +33,14 @@ public final class ChangeRecord implements Closeable {
   }
 
   public synchronized void add(Changes changes) throws IOException {
+    Map.Entry<Long, Integer> last = labels.lastEntry();
+    Map.Entry<Long, Integer> lastButOne = last == null ? null : labels.lowerEntry(last.getKey());
+    if (lastButOne != null
+        && lastButOne.getValue() == changes.queryVersion()
+        && last.getValue() == changes.queryVersion()) {
+      labels.pollLastEntry();
+    }
+    labels.put(changes.version(), changes.queryVersion());
     Batch rows = changes.rows();
     if (rows.isEmpty()) {
       return;
@@ -40,6 +55,10 @@ public final class ChangeRecord implements Closeable {
     for (rowsInSample += kept.length; rowsInSample > ROWS_MAX; rowsInSample /= 2) {
       sample = sample.halved();
     }
+  }
+
+  synchronized NavigableMap<Long, Integer> labels() {
+    return new TreeMap<>(labels);
   }
 
   synchronized KeySample sample() {

@@ -12,6 +12,7 @@ import java.util.Locale;
  * @param subscribedViews those of them whose subscribers were checked at each of {@code positions}
  * @param sampledViews those of them that were too large, and had a sample of their keys compared
  * @param inexactViews those of them with a column that DuckDB computes in floating point
+ * @param switches the replaces at which a subscriber was checked too, just before and just after
  * @param problems what was wrong, or why nothing could be checked
  */
 public record CheckResult(
@@ -21,12 +22,13 @@ public record CheckResult(
     int sampledViews,
     int inexactViews,
     List<Long> positions,
+    int switches,
     long rowsCompared,
     List<String> problems) {
   private static final int PROBLEMS_SHOWN = 5;
 
   public static CheckResult impossible(String why) {
-    return new CheckResult(0, 0, 0, 0, 0, List.of(), 0, List.of(why));
+    return new CheckResult(0, 0, 0, 0, 0, List.of(), 0, 0, List.of(why));
   }
 
   public boolean isRight() {
@@ -48,6 +50,9 @@ public record CheckResult(
       lines.add(
           "%d views by SELECT (%d not empty), and %d subscribers at positions %s"
               .formatted(views, viewsWithRows, subscribedViews, positions));
+    }
+    if (switches > 0) {
+      lines.add("subscribers checked on both sides of a replace: " + switches);
     }
     if (sampledViews > 0) {
       lines.add(

@@ -90,10 +90,14 @@ final class Reference implements AutoCloseable {
       reordered += closeReplacedRows(table);
     }
     moveTo(0);
-    for (StandingQuery query : queries) {
-      Jdbc.execute(database, "CREATE VIEW " + query.name() + " AS " + query.select());
-    }
+    define(queries);
     return reordered;
+  }
+
+  void define(List<StandingQuery> queries) throws SQLException {
+    for (StandingQuery query : queries) {
+      Jdbc.execute(database, "CREATE OR REPLACE VIEW " + query.name() + " AS " + query.select());
+    }
   }
 
   void moveTo(long position) throws SQLException {

@@ -1,11 +1,19 @@
 package dev.dunlin.bench.load;
 
+import java.time.Duration;
+import java.util.Collection;
 import org.HdrHistogram.Histogram;
 
 /** A distribution of waits, in milliseconds. */
 public record Waits(long count, double p50, double p99, double p999, double max) {
   static Histogram newHistogram() {
     return new Histogram(3);
+  }
+
+  public static Waits of(Collection<Duration> waits) {
+    Histogram ticks = newHistogram();
+    waits.forEach(wait -> ticks.recordValue(wait.toNanos() / Timeline.TICK_NANOS));
+    return of(ticks);
   }
 
   /** From a histogram of {@link Timeline#TICK_NANOS ticks}. */

@@ -10,7 +10,10 @@ public enum Scenario {
   HOT_ROOT,
 
   /** Cards with many payments are corrected. */
-  STORM;
+  STORM,
+
+  /** Queries are added, replaced and dropped, and nodes restart meanwhile. */
+  CHURN;
 
   public static Scenario named(String name) {
     for (Scenario scenario : values()) {
@@ -19,9 +22,7 @@ public enum Scenario {
       }
     }
     throw new IllegalArgumentException(
-        name.equals("churn")
-            ? "the churn scenario is not supported: it needs CREATE OR REPLACE of a running view"
-            : "there is no scenario \"" + name + "\": choose steady, hot-root or storm");
+        "there is no scenario \"" + name + "\": choose steady, hot-root, storm or churn");
   }
 
   public String label() {

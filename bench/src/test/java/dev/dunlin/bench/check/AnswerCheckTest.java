@@ -161,7 +161,8 @@ class AnswerCheckTest {
             case SELECT_REPEATED_ROW -> right + ", " + right;
             default -> right;
           };
-      return new AnswerCheck(_ -> holding(selected), List.of(VIEW), List.of(changes))
+      return new AnswerCheck(
+              _ -> holding(selected), List.of(VIEW), List.of(changes), QueryHistory.NONE)
           .run(inputs, List.of(QUERY), List.of(1L, 2L, 3L), scratch);
     }
   }

@@ -185,8 +185,7 @@ class GeneratorTest {
             QuerySet.parse("file", "-- a; b\ncreate materialized view V as SELECT ';--', 1-2")
                 .queries())
         .containsExactly(new StandingQuery("v", "SELECT ';--', 1-2"));
-    assertThatThrownBy(() -> Scenario.named("churn"))
-        .hasMessageContaining("churn scenario is not supported");
+    assertThatThrownBy(() -> Scenario.named("calm")).hasMessageContaining("there is no scenario");
   }
 
   private static Generator generator(Scenario scenario, long seed) {
