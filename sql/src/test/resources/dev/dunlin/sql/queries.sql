@@ -189,3 +189,5 @@ SELECT id, (x + 1, x) NOT IN (SELECT greatest(c.x, 0), c.y FROM c WHERE c.x IS N
 SELECT id, (SELECT count(*) IN (SELECT 0) FROM b WHERE b.x = a.x) FROM a
 SELECT 16777217 UNION ALL SELECT 1::real UNION ALL SELECT 1::float8
 SELECT id, x = ANY ('{1, 2,NULL}'), x <> ALL ('{}'), x = ANY (NULL), x <> ALL ('{"3"}'::bigint[]) FROM a
+SELECT var_pop(DISTINCT v), round(stddev(DISTINCT v), 6), variance(DISTINCT v::float8)::real FROM (VALUES (2), (-2), (2), (0), (NULL), (4)) s (v)
+SELECT k, var_pop(v), stddev(v), var_samp(DISTINCT v) FROM (VALUES (1, 'NaN'::float8), (2, 'Infinity'), (2, 0), (3, 1), (3, 1)) s (k, v) GROUP BY k

@@ -148,14 +148,23 @@ final class Aggregates {
 
     /** From exact sums, because the difference of two rounded ones can lose every digit. */
     private Expr spread(Expr value) {
-      if (distinct) {
-        throw SqlException.notSupported(name + "(DISTINCT ...)");
+      if (!isFloat(value)) {
+        return spread(exact(value), count(value));
       }
-      Expr each = exact(isFloat(value) ? Casts.explicit(value, Type.DOUBLE) : value);
-      Expr count = exact(count(value));
+      Expr wide = Casts.explicit(value, Type.DOUBLE);
+      Expr zero = Literals.bigint(0);
+      // NaN for the values that NUMERIC cannot hold, any of which makes the result NaN.
+      Expr taint = apply("*", wide, zero);
+      Expr finite = apply(Ops.CASE, apply(Ops.NOT_EQUAL, taint, zero), zero, wide);
+      // A cast keeps 15 digits, which would make distinct values the same.
+      Expr each = exact(distinct ? Casts.explicit(finite, Type.TEXT) : finite);
+      return apply("+", Casts.explicit(spread(each, count(value)), Type.DOUBLE), sum(taint));
+    }
+
+    private Expr spread(Expr each, Expr howMany) {
+      Expr count = exact(howMany);
       Expr total = sum(each);
-      Expr numerator =
-          apply("-", apply("*", count, sum(apply("*", each, each))), apply("*", total, total));
+      Expr numerator = apply("-", apply("*", count, sumOfSquares(each)), apply("*", total, total));
       Expr freedom = name.endsWith("_pop") ? count : apply("-", count, Literals.bigint(1));
       Expr zero = Literals.bigint(0);
       Expr denominator = apply("nullif", apply("*", count, freedom), zero);
@@ -164,8 +173,17 @@ final class Aggregates {
           name.startsWith("stddev")
               ? apply("round", apply("sqrt", variance), apply("scale", variance))
               : variance;
-      Expr shown = apply(Ops.CASE, apply(Ops.EQUAL, variance, zero), exact(zero), result);
-      return isFloat(value) ? Casts.explicit(shown, Type.DOUBLE) : shown;
+      return apply(Ops.CASE, apply(Ops.EQUAL, variance, zero), exact(zero), result);
+    }
+
+    private Expr sumOfSquares(Expr each) {
+      if (!distinct) {
+        return sum(apply("*", each, each));
+      }
+      // A number and its negative have one square, so each sign is summed apart.
+      Expr above = apply(Ops.GREATEST, each, Literals.bigint(0));
+      Expr below = apply(Ops.LEAST, each, Literals.bigint(0));
+      return apply("+", sum(apply("*", above, above)), sum(apply("*", below, below)));
     }
 
     private Expr extreme(Kind kind, Expr value) {
