@@ -5,6 +5,7 @@ import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an expression for people to read, as in EXPLAIN. Column 0 of the input is {@code #0}. */
@@ -12,12 +13,17 @@ public final class ExprText {
   private ExprText() {}
 
   public static String describe(Expr expression) {
+    return describe(expression, index -> "#" + index);
+  }
+
+  /** With a name for each column of the input. */
+  public static String describe(Expr expression, IntFunction<String> names) {
     return switch (expression) {
-      case Expr.Input input -> "#" + input.index();
+      case Expr.Input input -> names.apply(input.index());
       case Expr.Parameter parameter -> "$" + (parameter.index() + 1);
       case Expr.ReadVersion _ -> "_version";
       case Expr.Literal literal -> describe(literal.type(), literal.cell());
-      case Expr.Call call -> describeCall(call);
+      case Expr.Call call -> describeCall(call, names);
     };
   }
 
@@ -32,9 +38,10 @@ public final class ExprText {
     return Types.isExact(type) ? text : "'" + text.replace("'", "''") + "'";
   }
 
-  private static String describeCall(Expr.Call call) {
+  private static String describeCall(Expr.Call call, IntFunction<String> names) {
     String name = call.function();
-    List<String> parts = call.arguments().stream().map(ExprText::describe).toList();
+    List<String> parts =
+        call.arguments().stream().map(argument -> describe(argument, names)).toList();
     return switch (name) {
       case Ops.AND, Ops.OR -> "(" + String.join(" " + Texts.upper(name) + " ", parts) + ")";
       case Ops.NOT -> "(NOT " + parts.getFirst() + ")";

@@ -37,6 +37,7 @@ public final class Violations {
    * counts in a row of negative weight, or in any row if {@code keysOnly}.
    */
   public static void checkCells(Relation.Table table, Batch rows, boolean keysOnly) {
+    RowLimit.check(table, rows);
     for (int c = 0; c < table.fields().size(); c++) {
       byte[] marks = rows.column(c).marks();
       boolean inKey = table.primaryKey().contains(c);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
-import java.util.ArrayList;
+import dev.dunlin.testkit.Mutations;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -12,41 +12,6 @@ import org.junit.jupiter.api.Test;
 
 /** Damaged statements may be refused, but only with a SqlException. */
 class FuzzTest {
-  private static final List<String> ODD =
-      List.of(
-          "'",
-          "\"",
-          "$$",
-          "$1",
-          "$2",
-          "$0",
-          "/*",
-          "\\",
-          "😀",
-          "\0",
-          ";",
-          "*",
-          "(",
-          ")",
-          "NULL",
-          "DEFAULT",
-          "_version",
-          "''",
-          "\"\"",
-          "1e999999999999",
-          "99999999999999999999",
-          "-1",
-          "0",
-          "E'\\u12'",
-          "E'\\xff'",
-          "E'\\UFFFFFFFF'",
-          "ALL",
-          "DISTINCT",
-          "(SELECT)",
-          "(SELECT x FROM a)",
-          "count(*)",
-          "rank() OVER ()");
-
   private static final List<String> OF_SESSIONS =
       List.of(
           "COPY a (id, x) FROM STDIN WITH CSV HEADER DELIMITER ',' FORCE NOT NULL x",
@@ -67,14 +32,14 @@ class FuzzTest {
                 Stream.of("queries.sql", "errors.sql", "writes.sql", "unsupported.sql")
                     .flatMap(file -> Scripts.lines(file).stream()),
                 OF_SESSIONS.stream())
-            .map(sql -> List.of(sql.split(" |(?=[(),])|(?<=\\()", -1)))
+            .map(Mutations::words)
             .toList();
     long first = Long.getLong("seed", 1);
     int bound = 0;
     int count = Integer.getInteger("statements", 40_000);
     for (long seed = first; seed < first + count; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      String sql = damaged(corpus, random);
+      String sql = Mutations.statement(corpus, random);
       try {
         for (ParsedStatement statement : Sql.parse(sql)) {
           Binder.describe(statement, BindContext.of(catalog), List.of());
@@ -90,29 +55,5 @@ class FuzzTest {
       }
     }
     assertThat(bound).as("statements that got through the binder").isGreaterThan(count / 50);
-  }
-
-  private static String damaged(List<List<String>> corpus, SplittableRandom random) {
-    List<String> words = new ArrayList<>(pick(corpus, random));
-    for (int edits = 1 + random.nextInt(2); edits > 0 && !words.isEmpty(); edits--) {
-      int at = random.nextInt(words.size());
-      List<String> other = pick(corpus, random);
-      switch (random.nextInt(6)) {
-        case 0 -> words.remove(at);
-        case 1 -> words.set(at, pick(ODD, random));
-        case 2 -> words.set(at, pick(words, random));
-        case 3 -> words.add(at, pick(other, random));
-        case 4 -> words.set(at, pick(other, random));
-        default -> {
-          words.subList(at, words.size()).clear();
-          words.addAll(other.subList(random.nextInt(other.size()), other.size()));
-        }
-      }
-    }
-    return String.join(" ", words);
-  }
-
-  private static <T> T pick(List<T> choices, SplittableRandom random) {
-    return choices.get(random.nextInt(choices.size()));
   }
 }

@@ -160,6 +160,8 @@ class JdbcTest {
   void aPreparedStatementNeverGivesRowsOfAnotherShape() throws Exception {
     try (Connection db = CLUSTER.connect(0, "&prepareThreshold=1");
         Connection other = CLUSTER.connect(0)) {
+      // Outside a transaction the driver would prepare it again by itself.
+      db.setAutoCommit(false);
       run(other, "CREATE TABLE reshaped (id INT PRIMARY KEY)");
       PreparedStatement select = db.prepareStatement("SELECT * FROM reshaped");
       select.execute();
@@ -237,5 +239,16 @@ class JdbcTest {
       rows.add(row.toString());
     }
     return rows;
+  }
+
+  @Test
+  void aPreparedStatementFollowsANewColumn() throws Exception {
+    try (Connection db = CLUSTER.connect(0, "&prepareThreshold=1")) {
+      run(db, "CREATE TABLE growing (id INT PRIMARY KEY); INSERT INTO growing VALUES (1)");
+      PreparedStatement all = db.prepareStatement("SELECT * FROM growing");
+      assertThat(rows(all.executeQuery())).containsExactly("1");
+      run(db, "ALTER TABLE growing ADD COLUMN n INT DEFAULT 7");
+      assertThat(rows(all.executeQuery())).containsExactly("1|7");
+    }
   }
 }

@@ -64,6 +64,16 @@ class PsqlTest {
   }
 
   @Test
+  void describesATablesOptionsAndChecks() throws Exception {
+    psql(
+        "CREATE TABLE log (at TIMESTAMP NOT NULL, n INT CHECK (n > 0)) WITH (event_time = 'at', retention = '36 hours')");
+    assertThat(psql("\\d+ log"))
+        .contains(
+            "\"log_n_check\" CHECK ((n > 0))", "Options: event_time=at, retention=1 day 12:00:00")
+        .doesNotContain("pkey");
+  }
+
+  @Test
   void copiesFilesBothWays(@TempDir Path folder) throws Exception {
     Path in = Files.writeString(folder.resolve("in.csv"), "id,name\n2,\"b,c\"\n1,\n");
     Path out = folder.resolve("out.csv");

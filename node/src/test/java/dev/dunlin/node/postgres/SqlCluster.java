@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.dunlin.node.TestCluster;
+import dev.dunlin.plan.Catalog;
 import java.io.File;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -39,6 +40,10 @@ final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
     } finally {
       Files.delete(folder);
     }
+  }
+
+  Catalog catalog() {
+    return cluster.database(0).catalog();
   }
 
   int port(int node) {

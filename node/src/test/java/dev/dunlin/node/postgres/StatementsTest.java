@@ -209,4 +209,21 @@ class StatementsTest {
       assertThat(stateOf(db, "EXECUTE put (1, 1)")).isEqualTo("26000");
     }
   }
+
+  @Test
+  void rowsAndConstantsOverTheirLimitsAreRefusedAndNothingIsSaved() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(db, "CREATE TABLE long_rows (id INT PRIMARY KEY, a TEXT, b TEXT)");
+      String half = "'" + "x".repeat(9 << 20) + "'";
+      assertThat(
+              stateOf(
+                  db, "INSERT INTO long_rows VALUES (1, '', ''), (2, " + half + ", " + half + ")"))
+          .isEqualTo("54000");
+      run(db, "INSERT INTO long_rows VALUES (3, " + half + ")");
+      assertThat(stateOf(db, "UPDATE long_rows SET b = a WHERE id = 3")).isEqualTo("54000");
+      assertThat(stateOf(db, "VALUES " + "(repeat('x', 1000000)), ".repeat(5000) + "('')"))
+          .isEqualTo("54000");
+      assertThat(rows(db, "SELECT id, b FROM long_rows")).containsExactly("3|null");
+    }
+  }
 }

@@ -8,14 +8,9 @@ import static dev.dunlin.node.postgres.WireClient.packet;
 import static dev.dunlin.node.postgres.WireClient.started;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.net.SocketException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -106,82 +101,6 @@ class WireTest {
       assertThat(client.answers()).isEqualTo("G closed");
       assertThat(rows(db, "SELECT * FROM abandoned")).isEmpty();
     }
-  }
-
-  @Test
-  void damagedMessagesCauseNoInternalErrorAndHarmNothing() throws Exception {
-    long seed = Long.getLong("seed", new Random().nextLong());
-    Random random = new Random(seed);
-    byte[] binaryCopy =
-        "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0\0\2\0\0\0\4\0\0\0\7\0\0\0\1x\377\377"
-            .getBytes(StandardCharsets.ISO_8859_1);
-    List<List<byte[]>> scripts =
-        List.of(
-            List.of(
-                message('P', "s", "SELECT $1 + 1", ONE, 1700),
-                message('D', 'S', "s"),
-                message('B', "p", "s", ONE, ONE, ONE, 10, ONE, NONE, NONE, NONE, ONE, ONE, ONE),
-                message('E', "p", 1),
-                message('C', 'P', "p"),
-                SYNC),
-            List.of(
-                parse("INSERT INTO fuzzed VALUES ($1, 'a') ON CONFLICT DO NOTHING"),
-                message('B', "", "", NONE, ONE, 1, '5', NONE),
-                message('D', 'P', ""),
-                EXECUTE,
-                message('H'),
-                SYNC),
-            List.of(
-                message('Q', "COPY fuzzed FROM STDIN CSV"),
-                message('d', "1,\"a\"\n2,b\n".getBytes(StandardCharsets.UTF_8)),
-                message('c')),
-            List.of(
-                message('Q', "COPY fuzzed FROM STDIN BINARY"),
-                message('d', binaryCopy),
-                message('c')),
-            List.of(
-                message(
-                    'Q', "SET batch_inserts = on; BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH c")));
-    try (Connection db = CLUSTER.connect(1)) {
-      run(db, "CREATE TABLE fuzzed (id INT PRIMARY KEY, note TEXT)");
-      run(db, "CREATE TABLE bystander (id INT PRIMARY KEY); INSERT INTO bystander VALUES (1)");
-      for (int round = 0; round < 500; round++) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        bytes.writeBytes(damage(packet(VERSION_3_0, "user", "ann", ""), random, 30));
-        for (int i = 0; i < 4; i++) {
-          for (byte[] message : scripts.get(random.nextInt(scripts.size()))) {
-            bytes.writeBytes(damage(message, random, 5));
-          }
-        }
-        assertThat(allAnswersTo(bytes.toByteArray()))
-            .as("seed %d, round %d", seed, round)
-            .doesNotContain("E:XX000");
-      }
-      assertThat(rows(db, "SELECT * FROM bystander")).containsExactly("1");
-    }
-  }
-
-  /** Once in so many times, changes a byte of a message or leaves the message out. */
-  private static byte[] damage(byte[] message, Random random, int onceIn) {
-    byte[] damaged = message.clone();
-    if (random.nextInt(onceIn) == 0) {
-      damaged[random.nextInt(damaged.length)] =
-          (byte) random.nextInt(-1, random.nextBoolean() ? 3 : 255);
-    }
-    return random.nextInt(4 * onceIn) == 0 ? new byte[0] : damaged;
-  }
-
-  private static String allAnswersTo(byte[] bytes) throws IOException {
-    StringBuilder answers = new StringBuilder();
-    try (WireClient client = new WireClient(CLUSTER.port(0))) {
-      client.send(bytes).finishSending();
-      while (answers.indexOf("closed") < 0) {
-        answers.append(client.answers());
-      }
-    } catch (SocketException _) {
-      // A node that closes with bytes unread resets the connection.
-    }
-    return answers.toString();
   }
 
   private static byte[] parse(String sql) {

@@ -7,6 +7,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
+import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.Statement;
@@ -63,7 +64,7 @@ public record Prepared(
     List<Field> now = given.orElse(List.of());
     if (was.size() != now.size()
         || !IntStream.range(0, was.size()).allMatch(c -> describes(was.get(c), now.get(c)))) {
-      throw new SqlException(SqlState.NOT_SUPPORTED, "cached plan must not change result type");
+      throw new SqlException(SqlState.NOT_SUPPORTED, Backend.RESULT_TYPE_CHANGED);
     }
   }
 

@@ -1,10 +1,15 @@
 package dev.dunlin.serve.system;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprText;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.sql.syntax.Names;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -76,6 +81,38 @@ final class Describing {
             SCHEMA,
             Names.quoteIfNeeded(table.name()),
             keyList(table));
+  }
+
+  /** As {@code name=value}. */
+  static List<String> options(Relation relation) {
+    List<String> options = new ArrayList<>();
+    if (relation instanceof Relation.Table table) {
+      table
+          .options()
+          .revision()
+          .ifPresent(column -> options.add("revision=" + table.fields().get(column).name()));
+      table
+          .options()
+          .retention()
+          .ifPresent(kept -> {
+            options.add("event_time=" + table.fields().get(kept.column()).name());
+            options.add(
+                "retention="
+                    + TextFormat.format(Type.INTERVAL, Timestamps.between(kept.micros(), 0)));
+          });
+    }
+    return options;
+  }
+
+  static List<TableOptions.Check> checks(Relation relation) {
+    return relation instanceof Relation.Table table ? table.options().checks() : List.of();
+  }
+
+  static String checkText(Relation table, TableOptions.Check check) {
+    return "CHECK ("
+        + ExprText.describe(
+            check.condition(), column -> Names.quoteIfNeeded(table.fields().get(column).name()))
+        + ")";
   }
 
   static @Nullable String definition(Relation relation) {

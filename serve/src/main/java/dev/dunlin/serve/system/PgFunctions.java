@@ -47,13 +47,7 @@ record PgFunctions(PostgresCatalog of) {
                       of.owner(new References(of).cast("regclass").orElseThrow().apply(view))
                           .map(Describing::definition)
                           .orElse(null));
-          case "pg_get_constraintdef" ->
-              unary(
-                  Sort.TEXT,
-                  oid ->
-                      of.owner(oid)
-                          .map(table -> "PRIMARY KEY " + Describing.keyList(table))
-                          .orElse(null));
+          case "pg_get_constraintdef" -> unary(Sort.TEXT, this::constraintDefinition);
           case "pg_get_indexdef" -> strict(Sort.TEXT, this::indexDefinition);
           case "pg_relation_is_publishable" -> unary(Sort.BOOLEAN, _ -> false);
           case "current_schemas" ->
@@ -86,6 +80,13 @@ record PgFunctions(PostgresCatalog of) {
         .map(type -> Types.fullName(type.modified(modifier)))
         .or(() -> PgType.elementOf((int) Cells.number(oid)).map(type -> type.sqlName() + "[]"))
         .orElse("-");
+  }
+
+  private @Nullable String constraintDefinition(Object oid) {
+    return Optional.ofNullable(of.checks().get(Cells.number(oid)))
+        .map(PostgresCatalog.Check::text)
+        .or(() -> of.owner(oid).map(table -> "PRIMARY KEY " + Describing.keyList(table)))
+        .orElse(null);
   }
 
   /** With a column's number, just that column. */

@@ -33,7 +33,14 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
       case "pg_attribute" -> attributes();
       case "pg_attrdef" -> of.relations(Relation.Kind.TABLE).forEach(this::defaults);
       case "pg_index" -> of.keyed().forEach(this::index);
-      case "pg_constraint" -> of.keyed().forEach(this::constraint);
+      case "pg_constraint" -> {
+        of.keyed()
+            .forEach(table ->
+                constraint(Describing.constraintOid(table), Describing.keyName(table), "p", table)
+                    .set("conindid", Describing.indexOid(table))
+                    .set("conkey", keyNumbers(table)));
+        of.checks().forEach((oid, check) -> constraint(oid, check.name(), "c", check.table()));
+      }
       case "pg_type" -> Arrays.stream(PgType.values()).forEach(this::type);
       case "pg_am" ->
           rows.add().set("oid", HASH_METHOD_OID).set("amname", "hash").set("amtype", "i");
@@ -105,6 +112,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
 
   private void classes() {
     for (Relation relation : of.catalog().relations()) {
+      List<String> options = Describing.options(relation);
       String kind =
           switch (relation.kind()) {
             case TABLE -> "r";
@@ -112,7 +120,9 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
             case VIEW -> "v";
           };
       addClass(Describing.oid(relation), relation.name(), kind, relation.fields().size())
-          .set("relhasindex", Describing.hasPrimaryKey(relation));
+          .set("relhasindex", Describing.hasPrimaryKey(relation))
+          .set("relchecks", Describing.checks(relation).size())
+          .set("reloptions", options.isEmpty() ? null : options);
     }
     for (Relation table : of.keyed()) {
       addClass(Describing.indexOid(table), Describing.keyName(table), "i", keyNumbers(table).size())
@@ -187,15 +197,13 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
             "indisunique", "indisprimary", "indimmediate", "indisvalid", "indisready", "indislive");
   }
 
-  private void constraint(Relation table) {
-    rows.add()
-        .set("oid", Describing.constraintOid(table))
-        .set("conname", Describing.keyName(table))
+  private CatalogRows constraint(long oid, String name, String kind, Relation table) {
+    return rows.add()
+        .set("oid", oid)
+        .set("conname", name)
         .set("connamespace", SCHEMA_OID)
-        .set("contype", "p")
+        .set("contype", kind)
         .set("conrelid", Describing.oid(table))
-        .set("conindid", Describing.indexOid(table))
-        .set("conkey", keyNumbers(table))
         .flag("convalidated", "conislocal");
   }
 

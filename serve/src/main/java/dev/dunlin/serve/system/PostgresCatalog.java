@@ -3,10 +3,12 @@ package dev.dunlin.serve.system;
 import dev.dunlin.core.Field;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.inspect.Cells;
 import dev.dunlin.sql.inspect.SystemCatalog;
 import dev.dunlin.sql.syntax.Names;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,9 @@ public final class PostgresCatalog implements SystemCatalog {
   private final Login login;
   private final Supplier<Map<String, String>> settings;
   private @Nullable Catalog catalog;
+  private @Nullable Map<Long, Check> checks;
+
+  record Check(Relation table, String name, String text) {}
 
   /** {@code source} is asked only if the statement needs to know of relations. */
   public PostgresCatalog(
@@ -94,6 +99,21 @@ public final class PostgresCatalog implements SystemCatalog {
   /** The relation that an OID stands for, or whose key's index or constraint it does. */
   Optional<Relation> owner(Object oid) {
     return Describing.id(Cells.number(oid)).flatMap(id -> catalog().find(id));
+  }
+
+  /** Every CHECK constraint, by its OID. */
+  Map<Long, Check> checks() {
+    if (checks == null) {
+      checks = new LinkedHashMap<>();
+      for (Relation table : catalog().relations()) {
+        for (TableOptions.Check check : Describing.checks(table)) {
+          checks.put(
+              (long) Integer.MAX_VALUE - checks.size(),
+              new Check(table, check.name(), Describing.checkText(table, check)));
+        }
+      }
+    }
+    return checks;
   }
 
   Login login() {

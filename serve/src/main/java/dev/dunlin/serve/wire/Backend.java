@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes messages to a client. They gather here until a flush, and can be taken back till then. */
 public final class Backend {
+  public static final String RESULT_TYPE_CHANGED = "cached plan must not change result type";
+
   private static final int FIRST_BYTES = 512;
   private static final int SEND_BYTES = 64 << 10;
 
@@ -204,6 +206,8 @@ public final class Backend {
   private void report(char type, String severity, SqlException error) {
     begin(type).putField('S', severity).putField('V', severity).putField('C', error.state());
     putField('M', error.getMessage()).putField('D', error.detail()).putField('W', error.context());
+    // By this name the JDBC driver knows to prepare its statement again.
+    putField('R', error.getMessage().equals(RESULT_TYPE_CHANGED) ? "RevalidateCachedQuery" : "");
     putField('P', error.position() > 0 ? Integer.toString(error.position()) : "");
     putByte(0).end();
   }

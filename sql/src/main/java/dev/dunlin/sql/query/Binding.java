@@ -168,6 +168,8 @@ public final class Binding {
     if (Marks.isError(value.mark(0))) {
       throw Marks.exception(value.mark(0));
     }
-    return Optional.of(new Expr.Literal(constant.type(), value.cell(0)));
+    Expr.Literal result = new Expr.Literal(constant.type(), value.cell(0));
+    symbols.complexity().check(result);
+    return Optional.of(result);
   }
 }

@@ -92,7 +92,8 @@ public final class ExpressionBinder {
 
   public Expr bind(OperandContext node) {
     return switch (node) {
-      case NumberContext number -> Literals.number(number.getStart(), false);
+      case NumberContext number ->
+          binding.made(node, () -> Literals.number(number.getStart(), false));
       case QuotedContext quoted -> quoted(quoted.string());
       case KeywordValueContext keyword -> keyword(keyword);
       case ColumnContext column -> scope.column(column.name(), binding);
@@ -249,7 +250,7 @@ public final class ExpressionBinder {
   private Expr signed(SignedContext node) {
     // As one literal, -2147483648 is an INTEGER.
     return node.sign.getText().equals("-") && node.operand() instanceof NumberContext number
-        ? Literals.number(number.getStart(), true)
+        ? binding.made(node, () -> Literals.number(number.getStart(), true))
         : call(node.sign, node.sign.getText(), bind(node.operand()));
   }
 

@@ -1,15 +1,18 @@
 package dev.dunlin.sql.relational;
 
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.RowLimit;
 import dev.dunlin.sql.syntax.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -22,6 +25,8 @@ public final class Complexity {
   /** The engine puts more steps around one whose condition or key can fail. */
   private static final int LEVELS_TO_CARRY_ERRORS = 3;
 
+  private static final int SHORT_CONSTANT_MAX = 64;
+
   private record Extent(long size, int depth) {
     static final Extent LEAF = new Extent(1, 1);
   }
@@ -31,6 +36,8 @@ public final class Complexity {
 
   private final IdentityHashMap<Expr, Extent> calls = new IdentityHashMap<>();
   private final IdentityHashMap<Rel, Shape> plans = new IdentityHashMap<>();
+  private final Set<Object> longConstants = Collections.newSetFromMap(new IdentityHashMap<>());
+  private long constantCharacters;
   private long work;
 
   /** Counts one unit of the binder's own work. */
@@ -40,6 +47,26 @@ public final class Complexity {
 
   public void check(Expr expression) {
     measure(expression);
+    if (expression instanceof Expr.Call call) {
+      call.arguments().forEach(this::countConstant);
+    } else {
+      countConstant(expression);
+    }
+  }
+
+  /** A cell that is passed from one expression to another counts once. */
+  private void countConstant(Expr expression) {
+    if (expression instanceof Expr.Literal(Type _, Object cell)) {
+      int length = RowLimit.characters(cell);
+      if (length > SHORT_CONSTANT_MAX && longConstants.add(cell)) {
+        constantCharacters += length;
+        Limits.checkSize(
+            constantCharacters,
+            Limits.CONSTANT_CHARACTERS_MAX,
+            "the statement",
+            "characters in its constants");
+      }
+    }
   }
 
   void check(Rel plan) {

@@ -23,6 +23,9 @@ public final class Limits {
   /** Of all the expressions of a plan together. */
   public static final int PLAN_SIZE_MAX = 2_000_000;
 
+  /** Of the constants that a statement has or computes. A few words can make a million. */
+  public static final int CONSTANT_CHARACTERS_MAX = 80 << 20;
+
   public static final int COLUMNS_MAX = Alteration.COLUMNS_MAX;
 
   private Limits() {}
