@@ -23,6 +23,12 @@ final class Compaction {
   /** All stores together may hold this many times what one may. */
   private static final int PILES_HELD = 4;
 
+  /**
+   * How many times its own length a slice is followed by rest. All shards fall due at about the
+   * same time, so only a compaction that is far behind may take half of a core.
+   */
+  private static final int LEISURELY_REST = 7;
+
   private enum Phase {
     /** Reads the indexes, to learn how many partitions each store needs. */
     MEASURING,
@@ -46,6 +52,7 @@ final class Compaction {
   private final DeltaWriter output;
   private final String spillFile;
   private final long pileBytesMax;
+  private final int restFactor;
   private final NavigableMap<Long, Pile> piles = new TreeMap<>();
   private final Deque<Pile> spilled = new ArrayDeque<>();
   private Phase phase = Phase.MEASURING;
@@ -65,6 +72,7 @@ final class Compaction {
     scan = new ChunkScan(host.disk, inputs, isLiveStore, 0);
     output = new DeltaWriter(host, chain.files);
     spillFile = chain.files.create(ShardFiles.Kind.SPILL);
+    restFactor = timesDue(chain, cut, host.settings) >= 2 ? 1 : LEISURELY_REST;
     pileBytesMax = EXPANSION * host.settings.partitionBytes();
   }
 
@@ -77,10 +85,13 @@ final class Compaction {
       return false;
     }
     long mixedThrough = chain.mixedThrough();
-    return (0 < mixedThrough && mixedThrough <= cut)
-        || chain.weightThrough(cut, settings.deltaChargeBytes())
-            >= Math.max(
-                settings.compactionFloorBytes(), settings.compactionGrowth() * chain.baseBytes());
+    return (0 < mixedThrough && mixedThrough <= cut) || timesDue(chain, cut, settings) >= 1;
+  }
+
+  private static long timesDue(Chain chain, long cut, CheckpointSettings settings) {
+    return chain.weightThrough(cut, settings.deltaChargeBytes())
+        / Math.max(
+            settings.compactionFloorBytes(), settings.compactionGrowth() * chain.baseBytes());
   }
 
   void step() {
@@ -105,8 +116,7 @@ final class Compaction {
     if (phase == Phase.OVER) {
       return;
     }
-    // A rest as long as the slice leaves half of a core to the rest of the node.
-    long restMillis = host.loop.nowMillis() - startMillis;
+    long restMillis = restFactor * (host.loop.nowMillis() - startMillis);
     long writtenBytes = output.length() + host.disk.size(spillFile);
     // Syncs bound the disk's queue, and the spill can be read only after one.
     if (writtenBytes - syncedBytes > pileBytesMax || (phase != before && !spilled.isEmpty())) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Takes the next steps towards even loads, empty draining nodes, and no owner that is stopping. A
@@ -43,7 +44,14 @@ final class Balance {
       return moving;
     }
     List<Draft.Group> free = draft.groups.stream().filter(group -> !group.splitting).toList();
-    free.forEach(this::goOnWithMove);
+    // Each roster holds everyone up for a moment, so a leaving owner's shards all go in one.
+    Set<NodeId> waiting =
+        free.stream()
+            .filter(group -> draft.isLeaving(group.owner()))
+            .filter(group -> group.successor != null && !isReady(group, group.successor))
+            .map(Draft.Group::owner)
+            .collect(Collectors.toSet());
+    free.forEach(group -> goOnWithMove(group, waiting.contains(group.owner())));
     free.forEach(this::moveOwnerWithinGroup);
     free.forEach(this::moveOwnerElsewhere);
     free.forEach(this::moveReplica);
@@ -66,21 +74,25 @@ final class Balance {
         && (taker + group.weight - 1L) * takers.size() < total;
   }
 
-  private void goOnWithMove(Draft.Group group) {
+  private void goOnWithMove(Draft.Group group, boolean mustWait) {
     NodeId heir = group.successor;
     if (heir == null) {
       return;
     }
     if (gains(group, heir)) {
       plan(group, heir);
-      if (group.complete.contains(heir)
-          && !interrupted.contains(heir)
-          && warm.contains(new Facts.Replica(group.id(), heir))) {
+      if (!mustWait && isReady(group, heir)) {
         group.makeOwner(heir);
       }
     } else if (!draft.wantsStandby() || draft.isLeaving(heir)) {
       group.successor = null;
     }
+  }
+
+  private boolean isReady(Draft.Group group, NodeId heir) {
+    return group.complete.contains(heir)
+        && !interrupted.contains(heir)
+        && warm.contains(new Facts.Replica(group.id(), heir));
   }
 
   private void moveOwnerWithinGroup(Draft.Group group) {
