@@ -3,6 +3,7 @@ package dev.dunlin.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.NodeOptions;
 import dev.dunlin.node.RunningNode;
@@ -80,6 +81,12 @@ final class NodeCommand implements Callable<Integer> {
   private long checkpointMillis = Settings.DEFAULT.checkpointMillis();
 
   @Option(
+      names = "--build-slices",
+      paramLabel = "N",
+      description = "For tests: build every view in this many steps, however small its tables are.")
+  private @Nullable Integer buildSlices;
+
+  @Option(
       names = "--standby",
       description = "Keep each shard's state in memory on a second node too. Founders must agree.")
   private @Nullable Boolean standby;
@@ -111,7 +118,11 @@ final class NodeCommand implements Callable<Integer> {
             Optional.ofNullable(gridWidth),
             Optional.ofNullable(standby),
             Optional.ofNullable(diskReserveMegabytes).map(megabytes -> (long) megabytes << 20),
-            Settings.DEFAULT.withEpochMillis(epochMillis).withCheckpointMillis(checkpointMillis));
+            Settings.DEFAULT
+                .withEpochMillis(epochMillis)
+                .withCheckpointMillis(checkpointMillis)
+                .withBuilds(
+                    buildSlices == null ? BuildSettings.DEFAULT : BuildSettings.slow(buildSlices)));
     try (RunningNode node = RunningNode.start(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::handOver, "handover"));
       node.awaitLeaving();

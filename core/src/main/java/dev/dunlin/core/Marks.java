@@ -57,6 +57,7 @@ public final class Marks {
     {SqlState.INVALID_ESCAPE, "LIKE pattern must not end with escape character"},
     {SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence"},
     {SqlState.LIMIT_EXCEEDED, TOO_MANY_COPIES},
+    {SqlState.SUSPENDED, "the view is being suspended, because its query has run away"},
   };
 
   private Marks() {}
@@ -91,6 +92,11 @@ public final class Marks {
 
   public static byte tooManyCopies() {
     return error(new SqlException(SqlState.LIMIT_EXCEEDED, TOO_MANY_COPIES));
+  }
+
+  /** Stands in for all the changes of a view that has stopped. No value ever has this mark. */
+  public static byte halted() {
+    return error(SqlState.SUSPENDED);
   }
 
   public static SqlException exception(byte errorMark) {

@@ -51,6 +51,10 @@ public final class SqlState {
   public static final String LIMIT_EXCEEDED = "54000";
 
   public static final String TOO_MANY_COLUMNS = "54011";
+
+  /** A view has run away, and takes no more input. */
+  public static final String SUSPENDED = "55000";
+
   public static final String CANCELED = "57014";
 
   /** Refused because the cluster cannot be reached. None of the write is saved. */

@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An epoch that is open on one shard. The arrays are by stage. */
@@ -12,6 +13,8 @@ final class Epoch {
   final long number;
   final SharedPlan plan;
   final Watchers watchers;
+  private final Fills fillsBefore;
+  private final Map<Integer, List<Handout>> handoutsByStage;
   final Map<RelationId, Batch> tableChanges;
 
   /** What each stage has been sent, from its delivery until it begins. */
@@ -22,10 +25,17 @@ final class Epoch {
   private int stagesLeft;
 
   @SuppressWarnings("unchecked") // An array of lists cannot be made with its type argument.
-  Epoch(long number, SharedPlan plan, Watchers watchers, Map<RelationId, Batch> tableChanges) {
+  Epoch(
+      long number,
+      SharedPlan before,
+      SharedPlan plan,
+      Watchers watchers,
+      Map<RelationId, Batch> tableChanges) {
     this.number = number;
     this.plan = plan;
     this.watchers = watchers;
+    fillsBefore = before.fills();
+    handoutsByStage = Handout.between(before, plan);
     this.tableChanges = tableChanges;
     delivered = (List<Section>[]) new List<?>[plan.stageLimit()];
     delivered[Stage.TABLES] = List.of();
@@ -35,6 +45,24 @@ final class Epoch {
       upstreamLeft[stage.number()] = stage.upstreamCount();
     }
     stagesLeft = plan.stages().size();
+  }
+
+  List<Handout> handouts(int stage) {
+    return handoutsByStage.getOrDefault(stage, List.of());
+  }
+
+  /** Whether a build may bring an operator rows in this epoch. */
+  boolean fills(int operator) {
+    return has(fillsBefore.filling(), operator) || has(plan.fills().filling(), operator);
+  }
+
+  /** Whether an operator lacked input before this epoch, so that no earlier version can be read. */
+  boolean wasUnready(int operator) {
+    return has(fillsBefore.unready(), operator);
+  }
+
+  private static boolean has(Set<Integer> operators, int operator) {
+    return !operators.isEmpty() && operators.contains(operator);
   }
 
   Outbox outbox(int stage) {

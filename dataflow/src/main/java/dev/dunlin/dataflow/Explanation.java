@@ -68,7 +68,7 @@ final class Explanation {
       text.add("route " + Stage.routeInto(operator.stage()));
       text.add("lane " + operator.inlets().getFirst().firstLane());
     }
-    int readers = node.viewCount() + node.feeds().values().size();
+    int readers = node.viewCount() + node.allFeeds().size();
     return (readers > 1 ? text.add("shared by " + readers) : text).toString();
   }
 

@@ -6,23 +6,22 @@ import static java.util.Objects.requireNonNull;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
-import dev.dunlin.dataflow.StagePass.Addition;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Schedules one shard's stages. A new plan is a barrier: the shard finishes every earlier epoch,
- * and then switches, so all state always belongs to one plan.
+ * Schedules one shard's stages. A plan with other operators or readers is a barrier: the shard
+ * finishes every earlier epoch, and then switches, so all state always belongs to one plan.
  */
 final class Flow implements ShardFlow {
   private static final int TURN_ROWS = 16_384;
@@ -32,7 +31,10 @@ final class Flow implements ShardFlow {
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
   private final Map<RelationId, Running> tables = new TreeMap<>();
   private final Sweeper sweeper = new Sweeper();
+  private final Halts halts = new Halts();
   private SharedPlan plan = new Graph().plan();
+  private SharedPlan lastOpenedPlan = plan;
+  private SharedPlan finishedPlan = plan;
   private List<Cursor> cursors = List.of();
   private @Nullable Watchers watchers;
   private long lastOpened;
@@ -42,7 +44,6 @@ final class Flow implements ShardFlow {
   private static final class Cursor {
     final Stage stage;
 
-    final List<Addition> additions = new ArrayList<>();
     long epoch;
     @Nullable StagePass pass;
 
@@ -67,7 +68,8 @@ final class Flow implements ShardFlow {
     if (watchers == null || !watchers.isFor(shared, watched)) {
       watchers = new Watchers(shared, watched);
     }
-    open.add(new Epoch(epoch, shared, watchers, Map.copyOf(tableChanges)));
+    open.add(new Epoch(epoch, lastOpenedPlan, shared, watchers, Map.copyOf(tableChanges)));
+    lastOpenedPlan = shared;
   }
 
   @Override
@@ -83,7 +85,12 @@ final class Flow implements ShardFlow {
   @Override
   public void load(Plan cutPlan, long store, Batch rows) {
     adopt((SharedPlan) cutPlan);
-    operators.get(Intake.operatorOf(store)).holder.load(Intake.partOf(store), rows);
+    int operator = Intake.operatorOf(store);
+    if (Intake.partOf(store) == Intake.HALT_PART) {
+      Arrays.stream(Halts.numbers(rows)).forEach(epoch -> halts.add(operator, epoch));
+    } else {
+      operators.get(operator).holder.load(Intake.partOf(store), rows);
+    }
   }
 
   @Override
@@ -102,9 +109,9 @@ final class Flow implements ShardFlow {
     int idle = 0;
     while (!open.isEmpty() && budgetRows > 0) {
       if (!isCurrent(open.getFirst())) {
-        switchTo(open.getFirst());
+        switchTo(open.getFirst().plan, open.getFirst().number);
       } else if (idle == cursors.size()) {
-        return false;
+        break;
       }
       turn = (turn + 1) % cursors.size();
       Cursor cursor = cursors.get(turn);
@@ -120,7 +127,7 @@ final class Flow implements ShardFlow {
         finish(cursor, pass.epoch());
       }
     }
-    return budgetRows <= 0;
+    return budgetRows <= 0 || prepareArcs();
   }
 
   @Override
@@ -130,9 +137,21 @@ final class Flow implements ShardFlow {
       return false;
     }
     Running operator = operators.get(viewPlan.tail().source());
+    checkReadable(viewPlan, version);
     sweeper.catchUp(operator, version);
     operator.timeline.scan(version, batch -> viewPlan.derive(batch, rows));
     return true;
+  }
+
+  @Override
+  public boolean isSuspended(RelationId view) {
+    return plan.suspension(view).isPresent();
+  }
+
+  @Override
+  public Survey survey(boolean measure) {
+    return Survey.of(
+        finishedPlan, lastOpened - open.size(), operators, halts, prepareArcs(), measure);
   }
 
   @Override
@@ -149,6 +168,32 @@ final class Flow implements ShardFlow {
     return bytes;
   }
 
+  /**
+   * Shards that ran one epoch before and after a split may have halted differently in it. Then no
+   * version that they all have is known.
+   */
+  private void checkReadable(ViewPlan view, long version) {
+    long lacking = halts.firstEpochOf(view.tail().source());
+    Suspension suspension = view.suspension().orElse(null);
+    if (suspension != null) {
+      lacking = Math.min(lacking, suspension.since());
+      lacking = suspension.keepsRows() && lacking == suspension.lastVersion() + 1 ? lacking : 0;
+    }
+    if (version >= lacking) {
+      throw Marks.exception(Marks.halted());
+    }
+  }
+
+  /** Does a little for the scans that are under way, and says whether more is left. */
+  private boolean prepareArcs() {
+    for (int source : plan.fills().cursors().keySet()) {
+      if (operators.get(source).holder.prepareArcs()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private @Nullable StagePass begin(Cursor cursor) {
     Epoch epoch = findEpoch(cursor.epoch);
     if (epoch == null || !isCurrent(epoch)) {
@@ -160,8 +205,8 @@ final class Flow implements ShardFlow {
       return null;
     }
     epoch.delivered[stage] = null;
-    StagePass pass = new StagePass(epoch, operators, sweeper, shard);
-    pass.accept(sections);
+    StagePass pass = new StagePass(epoch, operators, sweeper, halts, shard);
+    pass.accept(stage, sections);
     if (stage == Stage.TABLES && !epoch.tableChanges.isEmpty()) {
       tables.forEach((id, table) -> {
         Batch changes = epoch.tableChanges.get(id);
@@ -170,8 +215,7 @@ final class Flow implements ShardFlow {
         }
       });
     }
-    cursor.additions.forEach(pass::build);
-    cursor.additions.clear();
+    epoch.handouts(stage).forEach(pass::handOut);
     return pass;
   }
 
@@ -181,80 +225,56 @@ final class Flow implements ShardFlow {
     epoch.finish(cursor.stage, shard);
     if (epoch.isFinished()) {
       open.removeFirst();
+      finishedPlan = epoch.plan;
       shard.epochFinished(epoch.number);
     }
   }
 
   /** Switches to a plan and builds nothing: what the builds put into state is loaded. */
-  @SuppressWarnings("ReferenceEquality") // A plan is the same object until it changes.
   private void adopt(SharedPlan next) {
     check(open.isEmpty(), "a load while an epoch is open");
-    if (next != plan) {
-      switchTo(new Epoch(lastOpened, next, new Watchers(next, Set.of()), Map.of()));
-      cursors.forEach(cursor -> cursor.additions.clear());
+    if (!next.hasOperatorsOf(plan)) {
+      switchTo(next, lastOpened);
     }
+    lastOpenedPlan = next;
+    finishedPlan = next;
   }
 
-  private void switchTo(Epoch epoch) {
-    Map<Integer, Cursor> byStage = new LinkedHashMap<>();
-    for (Stage stage : epoch.plan.stages()) {
-
-      byStage.put(stage.number(), new Cursor(stage, epoch.number));
-    }
-
-    cursors = List.copyOf(byStage.values());
-    Map<Integer, List<ViewPlan>> newViews =
-        epoch.plan.views().notIn(plan.views()).stream()
-            .collect(Collectors.groupingBy(view -> view.tail().source()));
-    epoch
-        .plan
-        .nodes()
+  private void switchTo(SharedPlan next, long epoch) {
+    cursors = next.stages().stream().map(stage -> new Cursor(stage, epoch)).toList();
+    next.nodes()
         .compareWith(
             plan.nodes(),
             (before, after) -> {
               if (after == null) {
                 remove(requireNonNull(before).operator());
-                return;
+              } else if (before == null) {
+                add(after, epoch);
+              } else {
+                operators.get(after.operator().number()).node = after;
               }
-              List<ViewPlan> views = newViews.getOrDefault(after.operator().number(), List.of());
-              requireNonNull(byStage.get(after.operator().stage()))
-                  .additions
-                  .add(update(before, after, views, epoch));
             });
-    plan = epoch.plan;
+    plan = next;
   }
 
-  private Addition update(@Nullable Node before, Node after, List<ViewPlan> views, Epoch epoch) {
-    Running operator =
-        before == null ? add(after, epoch.number) : operators.get(after.operator().number());
-    operator.node = after;
-    IntTrie<Feed> oldFeeds = before == null ? new IntTrie<>() : before.feeds();
-    List<Feed> replaced =
-        oldFeeds.notIn(after.feeds()).stream()
-            .filter(feed -> epoch.plan.nodes().find(feed.target()) != null)
-            .toList();
-    return new Addition(operator, after.feeds().notIn(oldFeeds), replaced, views);
-  }
-
-  private Running add(Node node, long epoch) {
+  private void add(Node node, long epoch) {
     Running operator = new Running(node, epoch, shard);
     operators.put(operator.number, operator);
     if (node.operator().step() instanceof Step.Table table) {
       tables.put(table.scan().relation(), operator);
     }
-    return operator;
   }
 
   private void remove(Operator operator) {
     sweeper.untrack(operators.remove(operator.number()));
+    halts.remove(operator.number());
     if (operator.step() instanceof Step.Table table) {
       tables.remove(table.scan().relation());
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A plan is the same object until it changes.
   private boolean isCurrent(Epoch epoch) {
-    return epoch.plan == plan;
+    return epoch.plan.hasOperatorsOf(plan);
   }
 
   private @Nullable Epoch findEpoch(long number) {

@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.match.Terms;
@@ -9,11 +11,13 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -28,13 +32,40 @@ final class Graph implements Normaliser.Operators {
   private final Stages stages = new Stages();
   private final Inlets inlets = new Inlets();
   private final Terms terms = new Terms();
+  private final Map<RelationId, List<Integer>> primaryKeys = new HashMap<>();
+  private final Cursors cursors = new Cursors();
+  private final SortedSet<RelationId> onTrial = new TreeSet<>();
+  private final SortedSet<Integer> multiplying = new TreeSet<>();
   private IntTrie<Node> nodes = new IntTrie<>();
   private IntTrie<ViewPlan> views = new IntTrie<>();
   private int nextOperator;
   private int nextFeed;
 
   SharedPlan plan() {
-    return new SharedPlan(nodes, views, inlets.byLane(), stages.list(), nextOperator);
+    return new SharedPlan(
+        nodes,
+        views,
+        inlets.byLane(),
+        stages.list(),
+        nextOperator,
+        cursors.plan(nodes, nextOperator, onTrial),
+        new TreeSet<>(multiplying));
+  }
+
+  Cursors cursors() {
+    return cursors;
+  }
+
+  IntTrie<Node> nodes() {
+    return nodes;
+  }
+
+  IntTrie<ViewPlan> views() {
+    return views;
+  }
+
+  void setPrimaryKey(RelationId table, List<Integer> key) {
+    primaryKeys.put(table, key);
   }
 
   @Override
@@ -55,8 +86,12 @@ final class Graph implements Normaliser.Operators {
       return view.arms();
     }
     // A table may have gained columns. Its one operator gives all that it has by then.
-    Step.Table first = tables.computeIfAbsent(scan.relation(), _ -> new Step.Table(scan));
-    return List.of(Arm.of(share(first).source(), Ops.identity(scan.types())));
+    List<Type> ids =
+        requireNonNull(primaryKeys.get(scan.relation())).isEmpty() ? RowIds.TYPES : List.of();
+    Rel.Scan stored = new Rel.Scan(scan.relation(), Step.concat(ids, scan.types()));
+    Step.Table first = tables.computeIfAbsent(scan.relation(), _ -> new Step.Table(stored));
+    List<Expr> columns = Ops.identity(stored.types());
+    return List.of(Arm.of(share(first).source(), columns.subList(ids.size(), columns.size())));
   }
 
   @Override
@@ -64,15 +99,48 @@ final class Graph implements Normaliser.Operators {
     return nodes.get(operator).operator().step();
   }
 
+  /** Adds a view, or puts it in place of the one with its id. */
   void addView(ViewPlan view) {
+    ViewPlan old = views.find(view.id().number());
     views = views.with(view.id().number(), view);
     update(nodes.get(view.tail().source()).withMoreViews(1));
+    if (old != null) {
+      update(nodes.get(old.tail().source()).withMoreViews(-1));
+    }
+    if (view.suspension().isEmpty()
+        && nodes.get(view.tail().source()).operator().lineage().amplified()) {
+      onTrial.add(view.id());
+    }
   }
 
   void removeView(RelationId id) {
     ViewPlan view = views.get(id.number());
     views = views.without(id.number());
     update(nodes.get(view.tail().source()).withMoreViews(-1));
+    endTrial(id);
+  }
+
+  /** Says whether the view was on trial. */
+  boolean endTrial(RelationId view) {
+    return onTrial.remove(view);
+  }
+
+  void moveCursor(int source, long to) {
+    Node node = nodes.find(source);
+    for (Tap tap : node == null ? List.<Tap>of() : cursors.move(node, to)) {
+      if (tap.retiring()) {
+        disconnect(List.of(tap.feed()));
+      } else {
+        update(nodes.get(source).with(tap.feed()));
+      }
+    }
+  }
+
+  /** Cuts an operator off from its sources and from sharing. It feeds no other. */
+  void freeze(int number) {
+    Node node = nodes.get(number);
+    update(node.withOperator(node.operator().frozen()));
+    release(node.operator());
   }
 
   /**
@@ -89,7 +157,7 @@ final class Graph implements Normaliser.Operators {
     for (int number : candidates) {
       Operator operator = nodes.get(number).operator();
       Step.Aggregate merged = ((Step.Aggregate) operator.step()).merge(wanted);
-      if (family(operator).hasRoomFor(merged.calls())) {
+      if (family(operator).hasRoomFor(merged.calls()) && !isTapped(operator)) {
         return extend(operator, merged);
       }
     }
@@ -101,15 +169,40 @@ final class Graph implements Normaliser.Operators {
   /**
    * Gives an aggregate's idle calls some work, by replacing its feeds. A shard sends what the
    * sources hold through the new feeds and takes it back through the old ones, which leaves exactly
-   * the new measures.
+   * the new measures. Each row goes over whole, so the old measures are right all along.
    */
   private Operator extend(Operator old, Step.Aggregate step) {
     List<Feed> feeds = taggedFeeds(family(old).input(step), old.number(), old.inlets().getFirst());
-    Operator operator = new Operator(old.number(), step, old.stage(), old.inlets(), feeds);
+    Operator operator = old.withInput(step, Step.concat(feeds, retire(old.feeds())));
     nodes = nodes.with(old.number(), nodes.get(old.number()).withOperator(operator));
     connect(feeds);
-    disconnect(old.feeds());
+    disconnect(old.feeds().stream().filter(feed -> !isTap(feed)).toList());
     return operator;
+  }
+
+  /** Turns into taps, and gives, those of these feeds that cannot take their rows back at once. */
+  private List<Feed> retire(List<Feed> feeds) {
+    List<Feed> slow = feeds.stream().filter(feed -> isConnected(feed) && needsTap(feed)).toList();
+    slow.forEach(feed -> update(nodes.get(feed.source()).with(cursors.newTap(feed, true))));
+    return slow;
+  }
+
+  private boolean isTapped(Operator target) {
+    return target.feeds().stream().anyMatch(this::isTap);
+  }
+
+  private boolean isTap(Feed feed) {
+    return nodes.get(feed.source()).taps().find(feed.number()) != null;
+  }
+
+  /** A feed that has retired stays in its target's list. */
+  private boolean isConnected(Feed feed) {
+    Node source = nodes.find(feed.source());
+    return source != null && (isTap(feed) || source.feeds().find(feed.number()) != null);
+  }
+
+  private boolean needsTap(Feed feed) {
+    return cursors.needsTap(nodes.get(feed.source()).operator());
   }
 
   private static Family family(Operator aggregate) {
@@ -118,47 +211,54 @@ final class Graph implements Normaliser.Operators {
 
   private Operator create(Step step) {
     Operator operator = place(nextOperator++, step);
-    nodes = nodes.with(operator.number(), new Node(operator, new IntTrie<>(), 0));
+    nodes = nodes.with(operator.number(), new Node(operator));
     connect(operator.feeds());
+    if (operator.lineage().multiplies()) {
+      multiplying.add(operator.number());
+    }
     return operator;
   }
 
   private Operator place(int number, Step step) {
     Set<Integer> upstream = upstream(step);
-
+    Lineage lineage =
+        Lineage.of(
+            step,
+            source -> nodes.get(source).operator().lineage(),
+            table -> requireNonNull(primaryKeys.get(table)));
     return switch (step) {
       case Step.Table _, Step.Constants _ ->
-          new Operator(number, step, Stage.TABLES, List.of(), List.of());
+          new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());
       case Step.Join join -> {
         int stage = stages.acquire(upstream, number);
         Inlet left = inlets.acquireJoinSide(stage, number, 0, join.leftKey());
         Inlet right = inlets.acquireJoinSide(stage, number, 1, join.rightKey());
         List<Feed> feeds =
             Step.concat(feeds(join.left(), number, left), feeds(join.right(), number, right));
-        yield new Operator(number, step, stage, List.of(left, right), feeds);
+        yield new Operator(number, step, lineage, stage, List.of(left, right), feeds);
       }
       case Step.Aggregate aggregate -> {
         Family family = inlets.familyFor(stages.acquire(upstream, Stages.NO_JOIN), aggregate);
-        yield member(number, step, family, family.input(aggregate));
+        yield member(number, step, lineage, family, family.input(aggregate));
       }
       case Step.Partitioned rows -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
         Family family =
             Family.ofRows(stage, Arm.types(rows.input()), rows.rel().partition().size());
-        yield member(number, step, family, rows.input());
+        yield member(number, step, lineage, family, rows.input());
       }
       case Step.Keep keep -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
         Family family = Family.ofRows(stage, step.types(), step.types().size());
-        yield member(number, step, family, keep.input());
+        yield member(number, step, lineage, family, keep.input());
       }
     };
   }
 
-  private Operator member(int number, Step step, Family family, List<Arm> input) {
+  private Operator member(int number, Step step, Lineage lineage, Family family, List<Arm> input) {
     Inlet inlet = inlets.acquire(family);
     return new Operator(
-        number, step, family.stage(), List.of(inlet), taggedFeeds(input, number, inlet));
+        number, step, lineage, family.stage(), List.of(inlet), taggedFeeds(input, number, inlet));
   }
 
   /** Rows that travel with those of a family start with their operator's number. */
@@ -186,11 +286,20 @@ final class Graph implements Normaliser.Operators {
   /** Stores a node whose readers have changed, or frees it if it has none. */
   private void update(Node node) {
     Operator operator = node.operator();
-    if (node.viewCount() > 0 || !node.feeds().isEmpty()) {
+    if (node.viewCount() > 0 || node.hasFeeds()) {
       nodes = nodes.with(operator.number(), node);
+      cursors.changed(node);
       return;
     }
     nodes = nodes.without(operator.number());
+    cursors.removed(operator.number());
+    if (!operator.isFrozen()) {
+      release(operator);
+    }
+  }
+
+  private void release(Operator operator) {
+    multiplying.remove(operator.number());
     if (operator.step() instanceof Step.Aggregate aggregate) {
       aggregatesByInput.computeIfPresent(
           aggregate.input(),
@@ -215,16 +324,17 @@ final class Graph implements Normaliser.Operators {
   private void connect(List<Feed> feeds) {
     for (Feed feed : feeds) {
       Node source = nodes.get(feed.source());
-      update(source.withFeeds(source.feeds().with(feed.number(), feed)));
+      update(needsTap(feed) ? source.with(cursors.newTap(feed, false)) : source.with(feed));
     }
   }
 
   private void disconnect(List<Feed> feeds) {
     for (Feed feed : feeds) {
-      terms.release(feed.conditions());
-      terms.release(feed.columns());
-      Node source = nodes.get(feed.source());
-      update(source.withFeeds(source.feeds().without(feed.number())));
+      if (isConnected(feed)) {
+        terms.release(feed.conditions());
+        terms.release(feed.columns());
+        update(nodes.get(feed.source()).without(feed));
+      }
     }
   }
 

@@ -5,14 +5,13 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.match.Fanout;
-import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.AggregateState;
 import dev.dunlin.operators.Aggregation;
-import dev.dunlin.operators.JoinState;
 import dev.dunlin.operators.OneOff;
 import dev.dunlin.operators.PartitionedState;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowBag;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One operator's state on one shard. */
-sealed interface Holder {
+interface Holder {
   /** Takes some of an epoch's input, which has no effect before {@link #advance}. */
   void add(int part, Batch rows);
 
@@ -30,27 +29,40 @@ sealed interface Holder {
    */
   boolean advance(Consumer<Batch> changes);
 
-  /** The rows before the input that was added since the last epoch. */
-  void snapshot(long epoch, Consumer<Batch> rows);
+  /**
+   * The rows whose {@link Lineage#arcColumns} hash onto an arc, before the input that was added
+   * since the last epoch. It costs about as much as those rows.
+   */
+  void snapshot(long epoch, Arc arc, Consumer<Batch> rows);
+
+  /** Does a little of what a first snapshot of an arc would have to, and says if more is left. */
+  default boolean prepareArcs() {
+    return false;
+  }
+
+  /** No snapshot of an arc is in sight. */
+  default void endArcs() {}
 
   /** Takes input of epochs that are over, in any order, and gives no changes. */
   default void load(int part, Batch rows) {
     throw new IllegalStateException("this operator stores no input");
   }
 
+  /** Ends a load. */
+  default void loaded() {}
+
   /** About how much memory its own state holds. */
   default long bytes() {
     return 0;
   }
 
-  /** Ends a load. */
-  default void loaded() {}
-
   static Holder of(Operator operator, ShardFlow.Shard shard) {
+    List<Integer> arcColumns = operator.lineage().arcColumns();
     return switch (operator.step()) {
-      case Step.Table table -> new Table(table.scan().relation(), shard);
-      case Step.Constants constants -> new Constants(constants.values(), shard.holds(0));
-      case Step.Join join -> new Join(join);
+      case Step.Table table -> new Table(table.scan().relation(), arcColumns, shard);
+      case Step.Constants constants ->
+          new Constants(constants.values(), arcColumns, shard.holds(0));
+      case Step.Join join -> new JoinHolder(join, operator.lineage());
       case Step.Aggregate _ -> {
         Aggregation aggregation = ((Inlet.Partials) operator.inlets().getFirst()).atRoot();
         boolean holdsEmptyKey = shard.holds(Hashing.combine(0, operator.number()));
@@ -64,12 +76,14 @@ sealed interface Holder {
   /** A table, whose input is its changes. The shard has applied them already. */
   final class Table implements Holder {
     private final RelationId table;
+    private final List<Integer> key;
     private final ShardFlow.Shard shard;
     private @Nullable Batch changed;
     private int given;
 
-    Table(RelationId table, ShardFlow.Shard shard) {
+    Table(RelationId table, List<Integer> key, ShardFlow.Shard shard) {
       this.table = table;
+      this.key = key;
       this.shard = shard;
     }
 
@@ -92,16 +106,16 @@ sealed interface Holder {
     }
 
     @Override
-    public void snapshot(long epoch, Consumer<Batch> rows) {
-      shard.scanTable(table, epoch, rows);
+    public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
+      shard.scanTable(table, epoch, arc, rows);
       if (changed != null) {
-        rows.accept(changed.negate());
+        rows.accept(arc.select(changed, key).negate());
       }
     }
   }
 
   /** Rows that have always been there. */
-  record Constants(Rel.Values values, boolean held) implements Holder {
+  record Constants(Rel.Values values, List<Integer> columns, boolean held) implements Holder {
     @Override
     public void add(int part, Batch rows) {
       throw new IllegalStateException("constants have no input");
@@ -113,80 +127,56 @@ sealed interface Holder {
     }
 
     @Override
-    public void snapshot(long epoch, Consumer<Batch> rows) {
+    public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
       if (held) {
-        OneOff.run(values, (_, _) -> {}).forEach(rows);
+        OneOff.run(values, (_, _) -> {}).forEach(batch -> rows.accept(arc.select(batch, columns)));
       }
     }
   }
 
-  /** A join, whose parts are its sides. */
-  final class Join implements Holder {
-    private final JoinState state;
-    private List<List<Batch>> sides = noInput();
-    private boolean begun;
+  /** State that keeps an epoch's input aside, and then takes all of it in one call. */
+  abstract class Buffered implements Holder {
+    private final List<Added> input = new ArrayList<>();
 
-    Join(Step.Join join) {
-      state =
-          new JoinState(
-              Arm.types(join.left()),
-              Arm.types(join.right()),
-              join.kind(),
-              join.leftKey(),
-              join.rightKey(),
-              join.nullsMatch(),
-              join.condition());
+    private record Added(int part, Batch rows) {}
+
+    abstract void take(int part, Batch rows, Consumer<Batch> changes);
+
+    /** Gives the changes that {@link #take} has not. */
+    void flush(Consumer<Batch> changes) {}
+
+    @Override
+    public final void add(int part, Batch rows) {
+      input.add(new Added(part, rows));
     }
 
     @Override
-    public void add(int part, Batch rows) {
-      sides.get(part).add(rows);
-    }
-
-    @Override
-    public void load(int part, Batch rows) {
-      state.load(part == 0, rows);
-    }
-
-    @Override
-    public boolean advance(Consumer<Batch> changes) {
-      if (!begun) {
-        state.begin(sides.getFirst(), sides.getLast());
-        sides = noInput();
+    public final boolean advance(Consumer<Batch> changes) {
+      for (Added added : input) {
+        take(added.part(), added.rows(), changes);
       }
-      begun = state.advance(changes);
-      return begun;
-    }
-
-    @Override
-    public void snapshot(long epoch, Consumer<Batch> rows) {
-      state.snapshot(rows);
-    }
-
-    @Override
-    public long bytes() {
-      return state.bytes();
-    }
-
-    private static List<List<Batch>> noInput() {
-      return List.of(new ArrayList<>(), new ArrayList<>());
+      input.clear();
+      flush(changes);
+      return false;
     }
   }
 
   /** An aggregate's groups. */
-  final class Groups implements Holder {
+  final class Groups extends Buffered {
     private final AggregateState state;
-    private final List<Added> input = new ArrayList<>();
-
-    private record Added(int part, Batch rows) {}
 
     Groups(AggregateState state) {
       this.state = state;
     }
 
     @Override
-    public void add(int part, Batch rows) {
-      input.add(new Added(part, rows));
+    void take(int part, Batch rows, Consumer<Batch> changes) {
+      state.add(part, rows);
+    }
+
+    @Override
+    void flush(Consumer<Batch> changes) {
+      state.flush(changes);
     }
 
     @Override
@@ -200,18 +190,8 @@ sealed interface Holder {
     }
 
     @Override
-    public boolean advance(Consumer<Batch> changes) {
-      for (Added added : input) {
-        state.add(added.part(), added.rows());
-      }
-      input.clear();
-      state.flush(changes);
-      return false;
-    }
-
-    @Override
-    public void snapshot(long epoch, Consumer<Batch> rows) {
-      state.snapshot(rows);
+    public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
+      state.snapshot(arc, rows);
     }
 
     @Override
@@ -221,17 +201,21 @@ sealed interface Holder {
   }
 
   /** The partitions of a rank, window or repeat. */
-  final class Partitions implements Holder {
+  final class Partitions extends Buffered {
     private final PartitionedState state;
-    private final List<Batch> input = new ArrayList<>();
 
     Partitions(PartitionedState state) {
       this.state = state;
     }
 
     @Override
-    public void add(int part, Batch rows) {
-      input.add(rows);
+    void take(int part, Batch rows, Consumer<Batch> changes) {
+      state.add(rows);
+    }
+
+    @Override
+    void flush(Consumer<Batch> changes) {
+      state.flush(changes);
     }
 
     @Override
@@ -240,16 +224,8 @@ sealed interface Holder {
     }
 
     @Override
-    public boolean advance(Consumer<Batch> changes) {
-      input.forEach(state::add);
-      input.clear();
-      state.flush(changes);
-      return false;
-    }
-
-    @Override
-    public void snapshot(long epoch, Consumer<Batch> rows) {
-      state.snapshot(rows);
+    public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
+      state.snapshot(arc, rows);
     }
 
     @Override
@@ -259,17 +235,17 @@ sealed interface Holder {
   }
 
   /** Rows that are kept as they are. */
-  final class Bag implements Holder {
+  final class Bag extends Buffered {
     private final RowBag state;
-    private final List<Batch> input = new ArrayList<>();
 
     Bag(List<Type> types) {
       state = new RowBag(types);
     }
 
     @Override
-    public void add(int part, Batch rows) {
-      input.add(rows);
+    void take(int part, Batch rows, Consumer<Batch> changes) {
+      state.add(rows);
+      changes.accept(rows);
     }
 
     @Override
@@ -278,18 +254,8 @@ sealed interface Holder {
     }
 
     @Override
-    public boolean advance(Consumer<Batch> changes) {
-      for (Batch rows : input) {
-        state.add(rows);
-        changes.accept(rows);
-      }
-      input.clear();
-      return false;
-    }
-
-    @Override
-    public void snapshot(long epoch, Consumer<Batch> rows) {
-      state.scan(rows);
+    public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
+      state.scan(arc, rows);
     }
 
     @Override

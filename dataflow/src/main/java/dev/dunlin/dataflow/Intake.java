@@ -19,6 +19,10 @@ import java.util.Map;
  */
 public final class Intake {
   private static final int PART_BITS = 24;
+
+  /** The part of a halted operator that holds the first epoch which it lacks. */
+  static final int HALT_PART = (1 << PART_BITS) - 1;
+
   private static final int FOLD_ROWS_MIN = 8192;
 
   /** A family's rows wait until each member has about this many, within limits. */
@@ -82,6 +86,10 @@ public final class Intake {
     if (lane.newRows >= Math.max(FOLD_ROWS_MIN, lane.foldedRows)) {
       enqueue(lane);
     }
+  }
+
+  void addHalt(int operator, long firstEpoch) {
+    sink.accept(store(operator, HALT_PART), 0, Halts.row(firstEpoch));
   }
 
   /** Nothing more will be added, so {@link #advance} is to give all rows. */

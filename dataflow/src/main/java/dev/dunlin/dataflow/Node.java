@@ -1,28 +1,78 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.dataflow.match.Fanout;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.store.Arc;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An operator with what reads it, in one version of the plan. */
 final class Node {
+  /** Taps that have the same arc as this one, wherever the cursor is. */
+  record Bundle(Tap like, Fanout<Inlet> fanout) {}
+
   private final Operator operator;
   private final IntTrie<Feed> feeds;
+  private final IntTrie<Tap> taps;
   private final int viewCount;
   private @Nullable Fanout<Inlet> fanout;
+  private @Nullable List<Bundle> bundles;
 
-  Node(Operator operator, IntTrie<Feed> feeds, int viewCount) {
+  Node(Operator operator) {
+    this(operator, new IntTrie<>(), new IntTrie<>(), 0);
+  }
+
+  private Node(Operator operator, IntTrie<Feed> feeds, IntTrie<Tap> taps, int viewCount) {
     this.operator = operator;
     this.feeds = feeds;
+    this.taps = taps;
     this.viewCount = viewCount;
+  }
+
+  /** Some operators, and all that their rows reach. */
+  static NavigableSet<Integer> downstream(IntTrie<Node> nodes, Collection<Integer> operators) {
+    NavigableSet<Integer> found = new TreeSet<>(operators);
+    // An operator is newer than its sources.
+    for (Integer at = found.ceiling(0); at != null; at = found.higher(at)) {
+      nodes.get(at).allFeeds().forEach(feed -> found.add(feed.target()));
+    }
+    return found;
   }
 
   Operator operator() {
     return operator;
   }
 
-  /** The feeds that leave it. */
+  /** The feeds that carry all its rows. */
   IntTrie<Feed> feeds() {
     return feeds;
+  }
+
+  /** The other feeds that leave it, by their numbers. */
+  IntTrie<Tap> taps() {
+    return taps;
+  }
+
+  List<Feed> allFeeds() {
+    return Step.concat(feeds.values(), taps.values().stream().map(Tap::feed).toList());
+  }
+
+  boolean hasFeeds() {
+    return !feeds.isEmpty() || !taps.isEmpty();
+  }
+
+  /** The rows that a feed carries when the cursor is here. */
+  Arc arcOf(Feed feed, long cursor) {
+    Tap tap = taps.find(feed.number());
+    if (tap != null) {
+      return tap.arcAt(cursor);
+    }
+    return feeds.find(feed.number()) == null ? Arc.EMPTY : Arc.WHOLE;
   }
 
   /** The views that are read from its state. */
@@ -30,16 +80,27 @@ final class Node {
     return viewCount;
   }
 
-  Node withFeeds(IntTrie<Feed> others) {
-    return new Node(operator, others, viewCount);
+  Node with(Feed feed) {
+    int number = feed.number();
+    return new Node(operator, feeds.with(number, feed), taps.without(number), viewCount);
   }
 
-  Node withOperator(Operator extended) {
-    return new Node(extended, feeds, viewCount);
+  Node with(Tap tap) {
+    int number = tap.feed().number();
+    return new Node(operator, feeds.without(number), taps.with(number, tap), viewCount);
+  }
+
+  Node without(Feed feed) {
+    int number = feed.number();
+    return new Node(operator, feeds.without(number), taps.without(number), viewCount);
+  }
+
+  Node withOperator(Operator changed) {
+    return new Node(changed, feeds, taps, viewCount);
   }
 
   Node withMoreViews(int more) {
-    return new Node(operator, feeds, viewCount + more);
+    return new Node(operator, feeds, taps, viewCount + more);
   }
 
   /** Built by the first shard that has rows for it: many versions never see any. */
@@ -48,5 +109,23 @@ final class Node {
       fanout = Feed.fanout(feeds.values());
     }
     return fanout;
+  }
+
+  synchronized List<Bundle> bundles() {
+    if (bundles == null) {
+      bundles =
+          taps.values().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      tap -> List.of(tap.start(), tap.retiring()),
+                      LinkedHashMap::new,
+                      Collectors.toList()))
+              .values()
+              .stream()
+              .map(alike ->
+                  new Bundle(alike.getFirst(), Feed.fanout(alike.stream().map(Tap::feed).toList())))
+              .toList();
+    }
+    return bundles;
   }
 }

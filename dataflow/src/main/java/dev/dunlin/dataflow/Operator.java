@@ -8,4 +8,18 @@ import java.util.List;
  *
  * @param inlets one for each of the step's inputs
  */
-record Operator(int number, Step step, int stage, List<Inlet> inlets, List<Feed> feeds) {}
+record Operator(
+    int number, Step step, Lineage lineage, int stage, List<Inlet> inlets, List<Feed> feeds) {
+  Operator withInput(Step extended, List<Feed> others) {
+    return new Operator(number, extended, lineage, stage, inlets, others);
+  }
+
+  /** The operator with the state that it has, and no more input. */
+  Operator frozen() {
+    return new Operator(number, step, lineage, Stage.TABLES, inlets, List.of());
+  }
+
+  boolean isFrozen() {
+    return feeds.isEmpty() && !inlets.isEmpty();
+  }
+}

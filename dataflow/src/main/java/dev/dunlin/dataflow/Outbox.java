@@ -25,6 +25,10 @@ final class Outbox {
     }
   }
 
+  void add(Section section) {
+    lanes.computeIfAbsent(section.lane(), _ -> new Lane(section)).add(section.rows());
+  }
+
   List<Section> sections() {
     waiting.values().forEach(rows -> convert(rows.inlet(), rows.pile()));
     List<Section> sections = new ArrayList<>(lanes.size());
@@ -39,9 +43,7 @@ final class Outbox {
 
   private void convert(Inlet inlet, Pile pile) {
     if (pile.rowCount > 0) {
-      for (Section section : inlet.sections(pile.take())) {
-        lanes.computeIfAbsent(section.lane(), _ -> new Lane(section)).add(section.rows());
-      }
+      inlet.sections(pile.take()).forEach(this::add);
     }
   }
 

@@ -2,7 +2,10 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 
@@ -10,9 +13,32 @@ import java.util.function.LongPredicate;
 public interface Plan {
   /**
    * The stage that gives a view's changes: a number from 0, which many views share, and which stays
-   * the same for as long as the view exists.
+   * the same until the view is suspended.
    */
   int stageOf(RelationId view);
+
+  /**
+   * Whether a view that is not suspended has all its rows from this plan's epoch on. Once it has,
+   * it keeps them, but this may be false again while later views build on its operators.
+   */
+  boolean isBuilt(RelationId view);
+
+  /** The share of its input that a view has, from 0 to 1, by the scan that is furthest behind. */
+  double progress(RelationId view);
+
+  Optional<Suspension> suspension(RelationId view);
+
+  /** Whether new views take a table's rows a slice at a time. */
+  boolean isLarge(RelationId table);
+
+  /** The scans that builds wait for. */
+  List<Scan> scans();
+
+  /** Whether it has a join that can multiply rows. Without one, no view can run away. */
+  boolean hasAmplified();
+
+  /** Those of some operators that this plan has, and all that their rows reach. */
+  Set<Integer> downstream(Collection<Integer> operators);
 
   /** A view's operators and routes, and what it shares, as lines of text. */
   List<String> explain(RelationId view, Function<RelationId, String> tableName);

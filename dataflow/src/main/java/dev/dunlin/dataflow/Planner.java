@@ -2,17 +2,47 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Relation;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Builds the one plan that all standing queries share. Every node has one, gives it the same calls
  * in the same order, and so gets the same plans.
  */
 public interface Planner {
-  /** Adds a view. All that it reads is a table, or a view that was added before. */
+  /**
+   * Tells of a table, before any view reads it. If it has no primary key, flows get its rows after
+   * their {@link RowIds}.
+   */
+  void addTable(RelationId table, List<Integer> primaryKey);
+
+  /**
+   * From now on, new views take a table's rows a slice at a time, as its {@link Scan scans} move.
+   */
+  void markLarge(RelationId table);
+
+  /**
+   * Adds a view, which has all its rows once {@link Plan#isBuilt}. All that it reads is a table, or
+   * a view that was added before and is not suspended.
+   */
   void add(Relation.View view);
 
   /** Removes a view that no other view reads. */
   void remove(RelationId view);
+
+  /**
+   * Moves a {@link Scan} on, if it is still there. No view is added after this in the same epoch.
+   */
+  void moveCursor(int operator, long to);
+
+  /** Ends the trial of a view that a {@link Survey} found to have passed. */
+  void pass(RelationId view);
+
+  /** Suspends every view that an operator's rows reach, and frees all that only they need. */
+  void suspend(int operator, Suspension suspension);
+
+  /** As {@link Plan#suspension}, with every change so far. */
+  Optional<Suspension> suspension(RelationId view);
 
   /** The plan with every change so far. It is the same object until the next change. */
   Plan plan();

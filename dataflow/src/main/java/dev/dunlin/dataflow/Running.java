@@ -3,12 +3,15 @@ package dev.dunlin.dataflow;
 /** An operator on one shard. */
 final class Running {
   final int number;
-  final Holder holder;
+
   final Timeline timeline;
   final long firstEpoch;
 
   /** Whether views can be read from it, so that its changes must be kept for scans. */
   final boolean scanned;
+
+  /** A halted join gets an empty one. */
+  Holder holder;
 
   /** The operator and its readers in the plan that the shard now runs. */
   Node node;

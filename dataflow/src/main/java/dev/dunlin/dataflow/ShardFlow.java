@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.store.Arc;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,9 +26,10 @@ public interface ShardFlow {
     boolean holds(long hash);
 
     /**
-     * This shard's rows of a table, as they were at the end of an epoch that is not finished yet.
+     * This shard's rows of a table whose keys hash onto an arc, as they were at the end of an epoch
+     * that is not finished yet.
      */
-    void scanTable(RelationId table, long epoch, Consumer<Batch> rows);
+    void scanTable(RelationId table, long epoch, Arc arc, Consumer<Batch> rows);
 
     /**
      * This shard's part of a route, which is a number from 0. In each epoch, every shard sends once
@@ -38,7 +40,10 @@ public interface ShardFlow {
     /** Where to note the rows that enter operators' state in an epoch. */
     Intake intake(long epoch);
 
-    /** Changes to a watched view. They need not be consolidated, and may come in several calls. */
+    /**
+     * Changes to a watched view. They need not be consolidated, and may come in several calls. A
+     * view that has halted gives a row of {@link Marks#halted} in their place.
+     */
     void changed(RelationId view, long epoch, Batch changes);
 
     /** A stage has given all the changes of its views in this epoch. */
@@ -49,8 +54,8 @@ public interface ShardFlow {
   }
 
   /**
-   * Starts the next epoch. Epochs count from 1, with no gap. A view that is new in {@code plan}
-   * covers all its input from this epoch on, and its changes in this epoch are all its rows.
+   * Starts the next epoch. Epochs count from 1, with no gap. If a view is new in {@code plan}, its
+   * changes in this epoch are all its rows so far.
    *
    * @param watched the views whose changes in this epoch are wanted: the same object until it
    *     changes
@@ -71,8 +76,14 @@ public interface ShardFlow {
    * This shard's part of a view at a version that the view's stage has finished, and that is not
    * forgotten. A row may come more than once and with a negative weight, but the weights add up to
    * this shard's part, in which none is negative. Returns false, with no rows, if the view is gone.
+   * Throws an error for the client if the view has halted or is suspended, and lacks that version.
    */
   boolean scan(RelationId view, long version, Consumer<Batch> rows);
+
+  boolean isSuspended(RelationId view);
+
+  /** As of the last epoch that has finished. It has bytes only if it is to {@code measure}. */
+  Survey survey(boolean measure);
 
   /** No version below this one will be scanned again. */
   void forgetBefore(long version);

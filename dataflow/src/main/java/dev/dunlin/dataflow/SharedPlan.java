@@ -6,9 +6,16 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 
@@ -18,16 +25,79 @@ record SharedPlan(
     IntTrie<ViewPlan> views,
     IntTrie<Inlet> inletsByLane,
     List<Stage> stages,
-    int nextOperator)
+    int nextOperator,
+    Fills fills,
+    SortedSet<Integer> multiplying)
     implements Plan {
   @Override
   public int stageOf(RelationId view) {
-    return nodes.get(views.get(view.number()).tail().source()).operator().stage();
+    return nodes.get(tailOf(view)).operator().stage();
+  }
+
+  @Override
+  public boolean isBuilt(RelationId view) {
+    return !fills.filling().contains(tailOf(view)) && !fills.onTrial().contains(view);
+  }
+
+  @Override
+  public double progress(RelationId view) {
+    long leastDone = Arc.TURN;
+    NavigableSet<Integer> unvisited = new TreeSet<>(List.of(tailOf(view)));
+    while (!unvisited.isEmpty()) {
+      for (Feed feed : nodes.get(unvisited.removeLast()).operator().feeds()) {
+        Tap tap = nodes.get(feed.source()).taps().find(feed.number());
+        if (tap != null) {
+          leastDone = Math.min(leastDone, fills.cursorOf(feed.source()) - tap.start());
+        }
+        unvisited.add(feed.source());
+      }
+    }
+    return (double) leastDone / Arc.TURN;
+  }
+
+  @Override
+  public Optional<Suspension> suspension(RelationId view) {
+    return Optional.ofNullable(views.find(view.number())).flatMap(ViewPlan::suspension);
+  }
+
+  @Override
+  public boolean isLarge(RelationId table) {
+    return fills.largeTables().contains(table);
+  }
+
+  @Override
+  public List<Scan> scans() {
+    List<Scan> scans = new ArrayList<>();
+    fills
+        .cursors()
+        .forEach((number, cursor) -> {
+          Node source = nodes.get(number);
+          List<Tap> taps = source.taps().values();
+          boolean amplified =
+              downstream(taps.stream().map(tap -> tap.feed().target()).toList()).stream()
+                  .anyMatch(target -> nodes.get(target).operator().lineage().amplified());
+          long end = taps.stream().mapToLong(Tap::end).max().orElseThrow();
+          scans.add(new Scan(number, cursor, end, source.operator().lineage().tables(), amplified));
+        });
+    return scans;
+  }
+
+  @Override
+  public boolean hasAmplified() {
+    return !multiplying.isEmpty();
+  }
+
+  @Override
+  public Set<Integer> downstream(Collection<Integer> operators) {
+    return Node.downstream(
+        nodes, operators.stream().filter(number -> nodes.find(number) != null).toList());
   }
 
   @Override
   public List<String> explain(RelationId view, Function<RelationId, String> tableName) {
-    return new Explanation(nodes, views.get(view.number()), tableName).lines();
+    return suspension(view)
+        .map(suspension -> List.of("Suspended: " + suspension.reason()))
+        .orElseGet(() -> new Explanation(nodes, views.get(view.number()), tableName).lines());
   }
 
   @Override
@@ -38,6 +108,9 @@ record SharedPlan(
 
   @Override
   public Batch within(long store, Batch rows, LongPredicate holds) {
+    if (Intake.partOf(store) == Intake.HALT_PART) {
+      return rows;
+    }
     Operator operator = nodes.get(Intake.operatorOf(store)).operator();
     Inlet inlet = operator.inlets().getFirst();
     List<Column> travelled = new ArrayList<>(rows.columns());
@@ -56,6 +129,22 @@ record SharedPlan(
   @Override
   public ShardFlow newFlow(ShardFlow.Shard shard) {
     return new Flow(shard);
+  }
+
+  /** The operator that a view is read from. */
+  int tailOf(RelationId view) {
+    return views.get(view.number()).tail().source();
+  }
+
+  boolean takesInput(int operator) {
+    Node node = nodes.find(operator);
+    return node != null && !node.operator().isFrozen();
+  }
+
+  /** Whether the two differ only in how far their builds have got. */
+  @SuppressWarnings("ReferenceEquality") // What has not changed is the very same object.
+  boolean hasOperatorsOf(SharedPlan other) {
+    return nodes == other.nodes && views == other.views;
   }
 
   /** One more than the highest stage number. */

@@ -4,8 +4,11 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the shared plan: each view is a stateless tail on a graph of shared operators. */
@@ -15,13 +18,24 @@ public final class SharedPlanner implements Planner {
   private @Nullable Plan plan;
 
   @Override
+  public void addTable(RelationId table, List<Integer> primaryKey) {
+    graph.setPrimaryKey(table, primaryKey);
+  }
+
+  @Override
+  public void markLarge(RelationId table) {
+    graph.cursors().markLarge(table);
+    plan = null;
+  }
+
+  @Override
   public void add(Relation.View view) {
     List<Arm> arms = normaliser.arms(view.query());
     Arm tail =
         arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()
             ? arms.getFirst()
             : graph.share(new Step.Keep(arms));
-    graph.addView(new ViewPlan(view.id(), arms, tail));
+    graph.addView(new ViewPlan(view.id(), arms, tail, Optional.empty()));
     plan = null;
   }
 
@@ -29,6 +43,54 @@ public final class SharedPlanner implements Planner {
   public void remove(RelationId view) {
     graph.removeView(view);
     plan = null;
+  }
+
+  @Override
+  public void moveCursor(int operator, long to) {
+    graph.moveCursor(operator, to);
+    plan = null;
+  }
+
+  @Override
+  public void pass(RelationId view) {
+    if (graph.endTrial(view)) {
+      plan = null;
+    }
+  }
+
+  @Override
+  public void suspend(int operator, Suspension suspension) {
+    Node node = graph.nodes().find(operator);
+    if (node == null || node.operator().isFrozen()) {
+      return;
+    }
+    NavigableSet<Integer> reached = Node.downstream(graph.nodes(), List.of(operator));
+    for (ViewPlan view : graph.views().values()) {
+      if (reached.contains(view.tail().source())) {
+        boolean neverLived = graph.endTrial(view.id());
+        suspend(view, neverLived ? suspension.withoutRows() : suspension);
+      }
+    }
+    // What is left of them is what the views keep. Readers go before their sources.
+    for (int number : reached.reversed()) {
+      if (graph.nodes().find(number) != null) {
+        graph.freeze(number);
+      }
+    }
+    plan = null;
+  }
+
+  private void suspend(ViewPlan view, Suspension suspension) {
+    Arm tail =
+        suspension.keepsRows()
+            ? view.tail()
+            : graph.share(new Step.Constants(new Rel.Values(Arm.types(view.arms()), List.of())));
+    graph.addView(new ViewPlan(view.id(), List.of(tail), tail, Optional.of(suspension)));
+  }
+
+  @Override
+  public Optional<Suspension> suspension(RelationId view) {
+    return Optional.ofNullable(graph.views().find(view.number())).flatMap(ViewPlan::suspension);
   }
 
   @Override

@@ -4,32 +4,45 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.store.Arc;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One stage's work on one epoch, on one shard. */
 final class StagePass {
   /** What running an operator costs before its first row, counted in rows. */
   private static final int OPERATOR_COST_ROWS = 16;
 
+  /** Trying this many pairs costs about as much as a row. */
+  private static final int PAIRS_PER_ROW = 4;
+
   private final Epoch epoch;
   private final IntObjectHashMap<Running> operators;
   private final Sweeper sweeper;
+  private final Halts halts;
   private final ShardFlow.Shard shard;
   private final Deque<Running> queue = new ArrayDeque<>();
   private final Fanout.Sink<Inlet> sink = this::send;
 
+  /** That of the first operator in the queue, if it has begun and is a join that multiplies. */
+  private @Nullable Fuse fuse;
+
   private long workRows;
 
-  /** An operator that is new or has new readers, with those readers and the feeds they replace. */
-  record Addition(Running operator, List<Feed> feeds, List<Feed> replaced, List<ViewPlan> views) {}
-
   StagePass(
-      Epoch epoch, IntObjectHashMap<Running> operators, Sweeper sweeper, ShardFlow.Shard shard) {
+      Epoch epoch,
+      IntObjectHashMap<Running> operators,
+      Sweeper sweeper,
+      Halts halts,
+      ShardFlow.Shard shard) {
     this.epoch = epoch;
     this.operators = operators;
     this.sweeper = sweeper;
+    this.halts = halts;
     this.shard = shard;
   }
 
@@ -37,15 +50,24 @@ final class StagePass {
     return epoch;
   }
 
-  /** Hands each section's rows to the operators that they are for. */
-  void accept(List<Section> sections) {
+  /** Hands each section's rows to the operators that they are for, unless those have halted. */
+  void accept(int stage, List<Section> sections) {
     for (Section section : sections) {
-      Inlet inlet = epoch.plan.inletsByLane().get(section.lane());
-      shard.intake(epoch.number).add(inlet, section, operators.size());
-      if (inlet instanceof Inlet.JoinSide side) {
-        add(operators.get(side.join()), side.side(), section.rows());
-      } else {
-        split(section.rows(), section.lane() - inlet.firstLane());
+      if (section.lane() == Halts.LANE) {
+        for (long number : Halts.numbers(section.rows())) {
+          halt(operators.get((int) number));
+        }
+      }
+    }
+    for (int number : halts.operators()) {
+      Running halted = operators.get(number);
+      if (halted.node.operator().stage() == stage && epoch.plan.takesInput(number)) {
+        announceHalt(halted);
+      }
+    }
+    for (Section section : sections) {
+      if (section.lane() != Halts.LANE) {
+        accept(section);
       }
     }
   }
@@ -56,37 +78,48 @@ final class StagePass {
     enqueue(operator);
   }
 
-  /** Gives what an operator held before this epoch to its new readers, and to nobody else. */
-  void build(Addition addition) {
-    Running operator = addition.operator();
+  /** Gives some of what an operator held before this epoch to those of its readers that lack it. */
+  void handOut(Handout handout) {
+    Running operator = operators.get(handout.operator());
+    if (halts.has(operator.number)) {
+      return;
+    }
     enqueue(operator);
     if (operator.scanned && operator.firstEpoch == epoch.number) {
       return;
     }
-    List<ViewPlan> views =
-        addition.views().stream().filter(view -> epoch.watchers.includes(view.id())).toList();
-    if (views.isEmpty() && addition.feeds().isEmpty()) {
-      return;
+    for (Handout.Slice slice : handout.slices()) {
+      Fanout<Inlet> gaining = Feed.fanout(slice.gaining());
+      Fanout<Inlet> losing = Feed.fanout(slice.losing());
+      snapshot(
+          operator,
+          slice.arc(),
+          rows -> {
+            gaining.send(rows, sink);
+            if (!slice.losing().isEmpty()) {
+              losing.send(rows.negate(), sink);
+            }
+          });
     }
-    sweeper.catchUp(operator, epoch.number - 1);
-    Fanout<Inlet> fanout = Feed.fanout(addition.feeds());
-    Fanout<Inlet> replaced = Feed.fanout(addition.replaced());
-    operator.holder.snapshot(
-        epoch.number,
-        rows -> {
-          fanout.send(rows, sink);
-          if (!addition.replaced().isEmpty()) {
-            replaced.send(rows.negate(), sink);
-          }
-          show(views, rows);
-        });
+    if (operator.node.taps().isEmpty()) {
+      operator.holder.endArcs();
+    }
+    List<ViewPlan> views =
+        handout.views().stream().filter(view -> epoch.watchers.includes(view.id())).toList();
+    if (!views.isEmpty()) {
+      snapshot(operator, Arc.WHOLE, rows -> show(views, rows));
+    }
   }
 
   /** Works on about this many rows at most, and says how many it did work on. */
   long advance(long budgetRows) {
     while (workRows < budgetRows && !isFinished()) {
       Running operator = queue.getFirst();
-      if (!operator.holder.advance(changes -> pass(operator, changes))) {
+      boolean more =
+          operator.node.operator().lineage().multiplies()
+              ? advanceFused(operator, (JoinHolder) operator.holder)
+              : operator.holder.advance(changes -> pass(operator, changes));
+      if (!more) {
         queue.removeFirst().queued = false;
       }
       workRows += OPERATOR_COST_ROWS;
@@ -98,6 +131,68 @@ final class StagePass {
 
   boolean isFinished() {
     return queue.isEmpty();
+  }
+
+  private boolean advanceFused(Running operator, JoinHolder join) {
+    Fuse own = fuse == null ? new Fuse(join, operator.node) : fuse;
+    fuse = own;
+    long triedBefore = join.pairsTried();
+    boolean more = join.advance(changes -> pass(operator, changes));
+    workRows += (join.pairsTried() - triedBefore) / PAIRS_PER_ROW;
+    if (more && !own.isBlown()) {
+      return true;
+    }
+    fuse = null;
+    if (own.isBlown()) {
+      halt(operator);
+      announceHalt(operator);
+    } else {
+      own.release(epoch);
+    }
+    return false;
+  }
+
+  private void halt(Running operator) {
+    if (!halts.has(operator.number) && !operator.scanned) {
+      operator.holder = Holder.of(operator.node.operator(), shard);
+    }
+    halts.add(operator.number, epoch.number);
+  }
+
+  /** Tells the checkpoint, the operators that it feeds and its views' subscribers. */
+  private void announceHalt(Running operator) {
+    shard.intake(epoch.number).addHalt(operator.number, halts.firstEpochOf(operator.number));
+    for (Feed feed : operator.node.allFeeds()) {
+      epoch.outbox(feed.inlet().stage()).add(Halts.order(feed.target()));
+    }
+    for (ViewPlan view : epoch.watchers.of(operator.number)) {
+      shard.changed(view.id(), epoch.number, Suspension.sign(Ops.types(view.tail().columns())));
+    }
+  }
+
+  private void accept(Section section) {
+    Inlet inlet = epoch.plan.inletsByLane().get(section.lane());
+    Batch rows = halts.wanted(inlet, section.rows());
+    if (rows.isEmpty()) {
+      return;
+    }
+    shard.intake(epoch.number).add(inlet, section.withRows(rows), operators.size());
+    if (inlet instanceof Inlet.JoinSide side) {
+      add(operators.get(side.join()), side.side(), rows);
+    } else {
+      split(rows, section.lane() - inlet.firstLane());
+    }
+  }
+
+  private void snapshot(Running operator, Arc arc, Consumer<Batch> rows) {
+    sweeper.catchUp(operator, epoch.number - 1);
+    operator.holder.snapshot(
+        epoch.number,
+        arc,
+        batch -> {
+          workRows += batch.size();
+          rows.accept(batch);
+        });
   }
 
   private void split(Batch tagged, int part) {
@@ -120,11 +215,14 @@ final class StagePass {
 
   /**
    * The answer is the same for all of an operator's parts, so an epoch waits whole or not at all.
+   * Rows from a build, or from a join that multiplies, could pile up to a long stall.
    */
   private boolean canWait(Running operator) {
     return operator.firstEpoch < epoch.number
-        && operator.node.feeds().isEmpty()
-        && epoch.watchers.of(operator.number).isEmpty();
+        && !operator.node.hasFeeds()
+        && epoch.watchers.of(operator.number).isEmpty()
+        && !operator.node.operator().lineage().amplified()
+        && !epoch.fills(operator.number);
   }
 
   private void enqueue(Running operator) {
@@ -136,13 +234,23 @@ final class StagePass {
 
   private void pass(Running operator, Batch changes) {
     workRows += changes.size();
-    // No view of a new operator exists at an earlier version.
-    if (operator.scanned && operator.firstEpoch < epoch.number) {
+    // No view of a new operator, or of one that lacked input, exists at an earlier version.
+    if (operator.scanned
+        && operator.firstEpoch < epoch.number
+        && !epoch.wasUnready(operator.number)) {
       operator.timeline.addChange(epoch.number, changes);
       sweeper.track(operator);
     }
-    if (!operator.node.feeds().isEmpty()) {
-      operator.node.fanout().send(changes, sink);
+    Node node = operator.node;
+    if (!node.feeds().isEmpty()) {
+      node.fanout().send(changes, sink);
+    }
+    if (!node.taps().isEmpty()) {
+      long cursor = epoch.plan.fills().cursorOf(operator.number);
+      List<Integer> columns = node.operator().lineage().arcColumns();
+      for (Node.Bundle bundle : node.bundles()) {
+        bundle.fanout().send(bundle.like().arcAt(cursor).select(changes, columns), sink);
+      }
     }
     show(epoch.watchers.of(operator.number), changes);
   }
@@ -155,6 +263,10 @@ final class StagePass {
 
   private void send(Inlet inlet, Batch rows) {
     workRows += rows.size();
-    epoch.outbox(inlet.stage()).add(inlet, rows);
+    if (fuse == null) {
+      epoch.outbox(inlet.stage()).add(inlet, rows);
+    } else {
+      fuse.hold(inlet, rows);
+    }
   }
 }

@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.dataflow.match.ColumnFiller;
+import dev.dunlin.store.Arc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -65,7 +66,7 @@ final class Timeline {
 
   /** Rows whose weights add up to the state at a version, up to which it has caught up. */
   void scan(long version, Consumer<Batch> rows) {
-    holder.snapshot(version, rows);
+    holder.snapshot(version, Arc.WHOLE, rows);
     for (Change change : changes.reversed()) {
       if (change.epoch() <= version) {
         return;

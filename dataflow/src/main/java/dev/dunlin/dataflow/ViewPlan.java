@@ -7,6 +7,7 @@ import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,11 @@ final class ViewPlan {
   private final Arm tail;
   private final @Nullable Evaluator filter;
   private final Projection projection;
+  private final Optional<Suspension> suspension;
 
-  ViewPlan(RelationId id, List<Arm> arms, Arm tail) {
+  ViewPlan(RelationId id, List<Arm> arms, Arm tail, Optional<Suspension> suspension) {
     this.id = id;
+    this.suspension = suspension;
     this.arms = arms;
     this.tail = tail;
     filter =
@@ -36,6 +39,10 @@ final class ViewPlan {
   /** What a view that reads this one reads. */
   List<Arm> arms() {
     return arms;
+  }
+
+  Optional<Suspension> suspension() {
+    return suspension;
   }
 
   Arm tail() {

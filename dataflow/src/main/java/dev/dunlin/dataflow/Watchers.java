@@ -28,9 +28,9 @@ final class Watchers {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Each is the same object until it changes.
+  @SuppressWarnings("ReferenceEquality") // The set is the same object until it changes.
   boolean isFor(SharedPlan otherPlan, Set<RelationId> otherWatched) {
-    return plan == otherPlan && watched == otherWatched;
+    return plan.hasOperatorsOf(otherPlan) && watched == otherWatched;
   }
 
   boolean includes(RelationId view) {

@@ -37,6 +37,8 @@ final class CheckedRun implements FakeCluster.Observer {
   private final List<Version> versions = new ArrayList<>();
   private final Set<Check> unchecked = new HashSet<>();
   private final Map<Check, List<Batch>> seen = new HashMap<>();
+  private final Set<RelationId> built = new HashSet<>();
+  private boolean slow;
   private boolean finishing;
   private long oldest;
   private long rowsCompared;
@@ -49,6 +51,7 @@ final class CheckedRun implements FakeCluster.Observer {
     label = "seed " + seed;
     random = new Random(seed);
     cluster = new FakeCluster(shardCount, random, this);
+    RandomPlans.TABLES.forEach(table -> planner.addTable(table, List.of(0)));
     versions.add(new Version(planner.plan(), Set.of(), Map.of()));
   }
 
@@ -62,6 +65,16 @@ final class CheckedRun implements FakeCluster.Observer {
 
   List<Relation.View> views() {
     return List.copyOf(views.values());
+  }
+
+  /** From now on a view takes many epochs to build, and is compared once it has. */
+  void buildSlowly(RelationId table) {
+    slow = true;
+    planner.markLarge(table);
+  }
+
+  boolean isBuilt(RelationId view) {
+    return built.contains(view);
   }
 
   void add(Relation.View view) {
@@ -85,15 +98,32 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** Opens an epoch, and lets the cluster get some way with the open ones. */
   void epoch() {
+    for (Scan scan : planner.plan().scans()) {
+      if (!slow || finishing) {
+        planner.moveCursor(scan.operator(), scan.end());
+      } else if (random.nextBoolean()) {
+        planner.moveCursor(scan.operator(), scan.cursor() + random.nextLong(Scan.TURN / 2));
+      }
+    }
     Set<RelationId> watched = new HashSet<>();
     Map<RelationId, List<Batch>> expected = new TreeMap<>();
     for (Relation.View view : views.values()) {
       expected.put(view.id(), recompute(view, expected));
-      unchecked.add(new Check(view.id(), versions.size()));
-      if (random.nextInt(1 + attention(view.id())) < 1) {
-        watched.add(view.id());
+      // A view's changes are all its rows only in the epoch in which the plan gains it.
+      boolean canBeWatched =
+          built.contains(view.id())
+              || ((SharedPlan) versions.getLast().plan()).views().find(view.id().number()) == null;
+      if (!plan().fills().filling().contains(plan().tailOf(view.id()))) {
+        built.add(view.id());
+      }
+      if (built.contains(view.id())) {
+        unchecked.add(new Check(view.id(), versions.size()));
+        if (canBeWatched && random.nextInt(1 + attention(view.id())) < 1) {
+          watched.add(view.id());
+        }
       }
     }
+    expected.keySet().retainAll(built);
     versions.add(new Version(planner.plan(), watched, expected));
     cluster.open(planner.plan(), watched, changes);
     changes.clear();

@@ -8,6 +8,7 @@ import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.store.Arc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ final class FakeCluster {
   private final Set<Integer> blockedRoutes = new HashSet<>();
   private long epoch;
   private long sentRows;
+  private long scannedRows;
   private long sentSections;
 
   FakeCluster(int shardCount, Random random, Observer observer) {
@@ -115,6 +117,10 @@ final class FakeCluster {
     return Optional.of(parts);
   }
 
+  List<Survey> surveys() {
+    return shards.stream().map(shard -> shard.flow.survey(true)).toList();
+  }
+
   void forgetBefore(long version) {
     shards.forEach(shard -> shard.flow.forgetBefore(version));
   }
@@ -125,6 +131,10 @@ final class FakeCluster {
 
   long sentRows() {
     return sentRows;
+  }
+
+  long scannedRows() {
+    return scannedRows;
   }
 
   long sentSections() {
@@ -159,9 +169,12 @@ final class FakeCluster {
       if (first.sumCount() != Section.NO_FOLD && random.nextBoolean()) {
         rows = Folding.fold(rows, first.sumCount());
       }
-      Buckets buckets = split(rows, ((Section.ByKey) first.target()).columns());
+      Buckets buckets =
+          first.target() instanceof Section.ByKey(List<Integer> key) ? split(rows, key) : null;
       for (int index = 0; index < shards.size(); index++) {
-        if (buckets.size(index) > 0) {
+        if (buckets == null) {
+          byShard.get(index).add(first.withRows(rows));
+        } else if (buckets.size(index) > 0) {
           byShard.get(index).add(first.withRows(buckets.take(rows, index)));
         }
       }
@@ -192,12 +205,14 @@ final class FakeCluster {
     }
 
     @Override
-    public void scanTable(RelationId table, long at, Consumer<Batch> rows) {
+    public void scanTable(RelationId table, long at, Arc arc, Consumer<Batch> rows) {
       assertThat(at).isGreaterThan(finished);
       List<Batch> changes =
           history.stream().limit(at).map(all -> all.get(table)).filter(Objects::nonNull).toList();
       if (!changes.isEmpty()) {
-        rows.accept(Folding.consolidate(Batch.concat(changes)));
+        Batch slice = arc.select(Folding.consolidate(Batch.concat(changes)), List.of(0));
+        scannedRows += slice.size();
+        rows.accept(slice);
       }
     }
 

@@ -53,6 +53,9 @@ class RandomViewsTest {
     CheckedRun run = new CheckedRun(seed, 1 + random.nextInt(4));
     int nextView = 10;
     for (int epoch = 0; epoch < Sweeper.ROUND_EPOCHS + 10; epoch++) {
+      if (seed % 3 > 0 && random.nextInt(5) == 0) {
+        run.buildSlowly(RandomPlans.TABLES.get(random.nextInt(RandomPlans.TABLES.size())));
+      }
       for (int changes = random.nextInt(4) == 0 ? random.nextInt(8) : 0; changes > 0; changes--) {
         if (run.views().isEmpty() || random.nextInt(4) > 0) {
           run.add(view(nextView++, plans.plan(random.nextInt(4), run.views())));
@@ -71,6 +74,7 @@ class RandomViewsTest {
     run.epoch();
     assertThat(run.plan().nodes().values()).as("seed " + seed).isEmpty();
     assertThat(run.plan().inletsByLane().values()).as("seed " + seed).isEmpty();
+    assertThat(run.plan().scans()).as("seed " + seed).isEmpty();
     assertThat(run.plan().stages()).as("seed " + seed).hasSize(1);
     return run.finish();
   }

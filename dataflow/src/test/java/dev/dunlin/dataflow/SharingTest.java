@@ -6,6 +6,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,41 @@ class SharingTest {
     assertThat(steps(Step.Aggregate.class)).hasSize(1);
     run.remove(run.views().getFirst().id());
     revise(2);
+  }
+
+  @Test
+  void laterCountsJoinTheStateASliceAtATimeWhileTheEarlierOnesStayRight() {
+    run.buildSlowly(RandomPlans.TABLES.getFirst());
+    for (String counted : List.of("b > 1", "s = 'a'", "b IS NULL")) {
+      RelationId view = add("SELECT a, count(*) FILTER (WHERE " + counted + ") FROM t GROUP BY a");
+      assertThat(run.plan().isBuilt(view)).isFalse();
+      revise(6);
+    }
+    assertThat(steps(Step.Aggregate.class)).hasSize(1);
+    assertThat(run.plan().scans()).isEmpty();
+  }
+
+  @Test
+  void buildsThatOverlapShareOneScan() {
+    run.buildSlowly(RandomPlans.TABLES.getFirst());
+    run.change(RandomPlans.TABLES.getFirst(), data.revise(RandomPlans.TABLES.getFirst(), 99, 99));
+    run.epoch();
+    RelationId first = add("SELECT a, count(*) FROM t GROUP BY a");
+    while (!run.isBuilt(first)) {
+      run.epoch();
+    }
+    run.finish();
+    long rowsForOne = run.cluster().scannedRows();
+    List<RelationId> views = new ArrayList<>();
+    for (int bound = 0; bound < 20; bound++) {
+      views.add(add("SELECT s, max(b) FROM t WHERE id > " + bound + " GROUP BY s"));
+    }
+    while (!views.stream().allMatch(run::isBuilt)) {
+      assertThat(run.plan().scans()).hasSize(1);
+      run.epoch();
+    }
+    run.finish();
+    assertThat(run.cluster().scannedRows()).isEqualTo(2 * rowsForOne).isPositive();
   }
 
   @Test

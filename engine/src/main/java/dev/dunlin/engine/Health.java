@@ -17,7 +17,7 @@ final class Health {
   private static final long SYNC_SLOW_MILLIS = 250;
   private static final int SLOW_SYNCS_MAX = 8;
 
-  /** Building a view over a large table is one long task. */
+  /** A one-off query, or a switch of a large view with subscribers, is one long task. */
   private static final long WORKER_STUCK_MILLIS = 60_000;
 
   private static final long PROBE_MILLIS = 1_000;

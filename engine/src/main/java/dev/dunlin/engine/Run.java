@@ -2,6 +2,7 @@ package dev.dunlin.engine;
 
 import static dev.dunlin.core.MalformedException.require;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -11,11 +12,13 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.build.Foreman;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.epoch.Pace;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.message.Allowance;
+import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
@@ -53,6 +56,7 @@ final class Run implements Cluster, Residents.Listener {
   private final Gateway.Events gateway;
   private final Trees trees;
   private final Epochs epochs;
+  private final Foreman foreman;
   private boolean turnQueued;
   private long wakeAtMillis = Long.MAX_VALUE;
   private boolean abandoned;
@@ -84,6 +88,15 @@ final class Run implements Cluster, Residents.Listener {
             new Pace(settings.epochMillis(), cutMillis(seat.roster, settings), hub),
             environment.calendar(),
             headroom);
+    boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
+    foreman =
+        new Foreman(
+            residents,
+            settings.builds(),
+            environment,
+            () -> isShortOf(Shortage.STATE),
+            ownsFirstShard,
+            this::log);
   }
 
   /**
@@ -104,6 +117,7 @@ final class Run implements Cluster, Residents.Listener {
 
   void abandon() {
     abandoned = true;
+    foreman.abandon();
   }
 
   void receive(Envelope envelope, WireReader in, byte[] whole) {
@@ -232,6 +246,11 @@ final class Run implements Cluster, Residents.Listener {
     }
   }
 
+  private void log(BuildOrder order) {
+    ShardId shard = residents.owned().getFirst().id();
+    handle(new Message.Append(shard, new Bytes(new Command.Build(order).encode())));
+  }
+
   private void forward(NodeId to, byte[] message) {
     seat.send(grid.nextHop(seat.self, to), message);
   }
@@ -294,6 +313,7 @@ final class Run implements Cluster, Residents.Listener {
     long due = epochs.advance();
     if (epochs.isLive()) {
       gateway.advanced(this);
+      foreman.advance();
     }
     log.flush();
     if (due < wakeAtMillis) {

@@ -1,6 +1,7 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.checkpoint.CheckpointSettings;
+import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.log.Limits;
 
 /**
@@ -10,15 +11,23 @@ import dev.dunlin.log.Limits;
  * @param checkpointMillis the least time between checkpoints while inputs flow
  */
 public record Settings(
-    long epochMillis, long checkpointMillis, Limits log, CheckpointSettings checkpoints) {
+    long epochMillis,
+    long checkpointMillis,
+    Limits log,
+    CheckpointSettings checkpoints,
+    BuildSettings builds) {
   public static final Settings DEFAULT =
-      new Settings(20, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT);
+      new Settings(20, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT, BuildSettings.DEFAULT);
 
   public Settings withEpochMillis(long millis) {
-    return new Settings(millis, checkpointMillis, log, checkpoints);
+    return new Settings(millis, checkpointMillis, log, checkpoints, builds);
   }
 
   public Settings withCheckpointMillis(long millis) {
-    return new Settings(epochMillis, millis, log, checkpoints);
+    return new Settings(epochMillis, millis, log, checkpoints, builds);
+  }
+
+  public Settings withBuilds(BuildSettings others) {
+    return new Settings(epochMillis, checkpointMillis, log, checkpoints, others);
   }
 }

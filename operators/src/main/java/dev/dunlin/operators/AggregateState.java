@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.operators.aggregate.Groups;
+import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -102,10 +103,11 @@ public final class AggregateState {
     arrived.release();
   }
 
-  /** Gives the whole result, as all flushes so far add up to. To be called between epochs. */
-  public void snapshot(Consumer<Batch> out) {
+  /** Gives the groups whose keys hash onto an arc, as all flushes so far add up to. */
+  public void snapshot(Arc arc, Consumer<Batch> out) {
     check(revised.isEmpty(), "a snapshot of an aggregate in the middle of an epoch");
     groups.scan(
+        arc,
         ids -> emitShown(Arrays.stream(ids).filter(id -> !groups.isTouched(id)).toArray(), out));
   }
 

@@ -53,8 +53,11 @@ final class JoinProbe {
     return row < cursors.length;
   }
 
-  /** Tries up to {@link #PAIRS_MAX} more pairs. Those that match become the current slice. */
-  void nextSlice() {
+  /**
+   * Tries up to {@link #PAIRS_MAX} more pairs, and says how many. Those that match become the
+   * current slice.
+   */
+  int nextSlice() {
     IntArrayList tried = new IntArrayList(cursors.length - row);
     IntArrayList ids = new IntArrayList(cursors.length - row);
     while (ids.size() < PAIRS_MAX && hasMore()) {
@@ -69,6 +72,7 @@ final class JoinProbe {
       pairedRows = pick(pairedRows, matched);
       pairedIds = pick(pairedIds, matched);
     }
+    return ids.size();
   }
 
   /** The slice's rows of {@link #rows}. */

@@ -7,12 +7,14 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.plan.Rel.JoinKind;
+import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,6 +49,8 @@ public final class JoinState {
   private final ArrayDeque<Change> waiting = new ArrayDeque<>(0);
   private @Nullable Step step;
   private boolean storesLeft = true;
+  private long pairsTried;
+  private long pairsGained;
 
   private record Change(JoinSide side, Batch rows) {}
 
@@ -137,7 +141,9 @@ public final class JoinState {
     Step current = step;
     JoinProbe probe = current.probe;
     if (probe.hasMore()) {
-      probe.nextSlice();
+      int tried = probe.nextSlice();
+      pairsTried += tried;
+      pairsGained += probe.rows.hasDeletes() ? -tried : tried;
       if (givesPairs) {
         probe.emitPairs(out);
       }
@@ -152,20 +158,47 @@ public final class JoinState {
     return !waiting.isEmpty();
   }
 
-  /** Gives the whole join, between epochs. */
-  public void snapshot(Consumer<Batch> out) {
+  /**
+   * Gives, between epochs, the joined rows whose cells of one side hash onto an arc. Only an inner
+   * join can go by its right side.
+   */
+  public void snapshot(Arc arc, boolean byLeft, Consumer<Batch> out) {
     check(step == null && waiting.isEmpty(), "a snapshot of a join in the middle of an epoch");
-    if (existenceColumns == null) {
-      left.rows.scan(ids -> {
-        JoinProbe probe = probe(left, left.rows.read(ids));
-        while (probe.hasMore()) {
-          probe.nextSlice();
-          probe.emitPairs(out);
-        }
-      });
+    JoinSide side = byLeft ? left : right;
+    side.rows.scan(
+        arc,
+        ids -> {
+          if (existenceColumns == null) {
+            JoinProbe probe = probe(side, side.rows.read(ids));
+            while (probe.hasMore()) {
+              probe.nextSlice();
+              probe.emitPairs(out);
+            }
+          }
+          snapshotAlone(side, ids, out);
+        });
+    if (right.standsAlone) {
+      List<Column> padding = new ArrayList<>();
+      left.addNulls(1, padding);
+      if (arc.holds(Hashing.hash(padding, 1)[0])) {
+        right.rows.scan(Arc.WHOLE, ids -> snapshotAlone(right, ids, out));
+      }
     }
-    snapshotAlone(left, out);
-    snapshotAlone(right, out);
+  }
+
+  /** One side's stored rows. */
+  public RowMultimap rows(boolean isLeft) {
+    return isLeft ? left.rows : right.rows;
+  }
+
+  /** How many pairs of rows it has tried, apart from snapshots. */
+  public long pairsTried() {
+    return pairsTried;
+  }
+
+  /** The same, but each pair that a deleted row tried counts as minus one. */
+  public long pairsGained() {
+    return pairsGained;
   }
 
   /** About how much memory the state holds. */
@@ -288,14 +321,12 @@ public final class JoinState {
     }
   }
 
-  private void snapshotAlone(JoinSide side, Consumer<Batch> out) {
+  private void snapshotAlone(JoinSide side, int[] ids, Consumer<Batch> out) {
     if (side.standsAlone) {
-      side.rows.scan(ids -> {
-        int[] shown = Arrays.stream(ids).filter(id -> showsAlone(side.rows.note(id))).toArray();
-        if (shown.length > 0) {
-          emitAlone(side, side.rows.read(shown), out);
-        }
-      });
+      int[] shown = Arrays.stream(ids).filter(id -> showsAlone(side.rows.note(id))).toArray();
+      if (shown.length > 0) {
+        emitAlone(side, side.rows.read(shown), out);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.window.WindowState;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.store.Arc;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -32,8 +33,8 @@ public interface PartitionedState {
   /** Adds changes that were flushed before, in any order. Weights may pass below zero. */
   void load(Batch changes);
 
-  /** Gives the whole result, between epochs. */
-  void snapshot(Consumer<Batch> out);
+  /** Gives the partitions whose keys hash onto an arc, between epochs. */
+  void snapshot(Arc arc, Consumer<Batch> out);
 
   /** About how much memory the state holds. */
   long bytes();

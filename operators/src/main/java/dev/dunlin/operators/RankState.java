@@ -14,6 +14,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.plan.Rel.RankKind;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
@@ -112,14 +113,16 @@ public final class RankState implements PartitionedState {
   }
 
   @Override
-  public void snapshot(Consumer<Batch> out) {
+  public void snapshot(Arc arc, Consumer<Batch> out) {
     check(touchedRows.isEmpty(), "a snapshot of a ranking in the middle of an epoch");
     Output output = new Output(out);
-    partitions.scan(owners -> {
-      for (int owner : owners) {
-        walk(owner, true, output);
-      }
-    });
+    partitionIndex.scan(
+        arc,
+        owners -> {
+          for (int owner : owners) {
+            walk(owner, true, output);
+          }
+        });
     output.emit();
   }
 

@@ -9,6 +9,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowBag;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,8 +47,8 @@ final class RepeatState implements PartitionedState {
   }
 
   @Override
-  public void snapshot(Consumer<Batch> out) {
-    rows.scan(batch -> repeat(batch, out));
+  public void snapshot(Arc arc, Consumer<Batch> out) {
+    rows.scan(arc, batch -> repeat(batch, out));
   }
 
   @Override

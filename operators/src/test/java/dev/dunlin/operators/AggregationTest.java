@@ -17,6 +17,7 @@ import dev.dunlin.operators.Rows.Failed;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.AggregateCall.Kind;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.store.Arc;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +60,8 @@ class AggregationTest {
         input.next().forEach(rows -> parts.addAll(aggregation.partials(rows)));
         foldSome(parts, random);
         parts.forEach(part -> state.add(part.number(), part.rows()));
-        result.checkEpoch(state::flush, state::snapshot, reference.run(plan), seed);
+        result.checkEpoch(
+            state::flush, out -> state.snapshot(Arc.WHOLE, out), reference.run(plan), seed);
       }
     }
   }

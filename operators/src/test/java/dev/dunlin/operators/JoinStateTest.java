@@ -13,6 +13,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rel.JoinKind;
+import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,7 @@ class JoinStateTest {
       for (int epoch = 0; epoch < 15; epoch++) {
         run(state, left.next(), right.next()).forEach(result::add);
         assertThat(result.weights).as("seed %d", seed).isEqualTo(reference.run(plan).weights);
-        assertThat(Rows.from(state::snapshot).weights)
+        assertThat(Rows.from(out -> state.snapshot(Arc.WHOLE, true, out)).weights)
             .as("seed %d", seed)
             .isEqualTo(result.weights);
       }

@@ -12,6 +12,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rel.RankKind;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.store.Arc;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -53,7 +54,8 @@ class RankStateTest {
       Rows result = new Rows();
       for (int epoch = 0; epoch < 20; epoch++) {
         input.next().forEach(state::add);
-        result.checkEpoch(state::flush, state::snapshot, reference.run(plan), seed);
+        result.checkEpoch(
+            state::flush, out -> state.snapshot(Arc.WHOLE, out), reference.run(plan), seed);
       }
     }
   }

@@ -13,6 +13,7 @@ import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
+import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -135,7 +136,8 @@ class WindowStateTest {
         history.forEach(state::load);
       }
       if (random.nextBoolean()) {
-        assertThat(Rows.from(state::snapshot).weights)
+        PartitionedState latest = state;
+        assertThat(Rows.from(out -> latest.snapshot(Arc.WHOLE, out)).weights)
             .as("seed %d", seed)
             .isEqualTo(result.weights);
       }

@@ -6,6 +6,7 @@ import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.log.Limits;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Delay;
@@ -27,7 +28,8 @@ class DiskGrowthTest {
 
   private final Delay quick = new Delay(500, 1000, 10_000);
   private final Settings settings =
-      new Settings(20, 200, new Limits(20_000, 4_000), CheckpointSettings.TINY);
+      new Settings(
+          20, 200, new Limits(20_000, 4_000), CheckpointSettings.TINY, BuildSettings.DEFAULT);
   private final Console console =
       new Console(
           new Layout(3, 3, 1, 1, true, settings, quick, quick, quick, 100),

@@ -3,6 +3,7 @@ package dev.dunlin.store;
 import static dev.dunlin.core.Invariants.check;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * A multi-map from 32-bit hashes to ids. It grows by splitting one small segment at a time
@@ -89,6 +90,23 @@ final class HashSlots {
   int next(int hash, int id) {
     Segment segment = segment(hash);
     return segment.idFrom(segment.placeOf(hash, id) + 1, hash);
+  }
+
+  /** Gives the ids whose hashes are on an arc, in no order. */
+  void forEachOn(Arc arc, IntConsumer ids) {
+    Segment first = segment((int) arc.from());
+    for (long at = arc.from(); at < arc.to(); ) {
+      Segment segment = segment((int) at);
+      if (segment.equals(first) && at > arc.from()) {
+        return;
+      }
+      for (long entry : segment.slots) {
+        if (entry != 0 && arc.holds(hashOf(entry))) {
+          ids.accept((int) entry - 1);
+        }
+      }
+      at = (at | ((Arc.TURN >>> segment.depth) - 1)) + 1;
+    }
   }
 
   void add(int hash, int id) {

@@ -146,8 +146,9 @@ public final class KeyedRows {
     return removed;
   }
 
-  public void scan(Consumer<Batch> out) {
-    rows.scan(ids -> out.accept(read(ids)));
+  /** Gives the rows whose keys hash onto an arc. */
+  public void scan(Arc arc, Consumer<Batch> out) {
+    index.scan(arc, ids -> out.accept(read(ids)));
   }
 
   public long size() {

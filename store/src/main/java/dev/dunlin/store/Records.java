@@ -110,12 +110,19 @@ final class Records {
 
   /** Gives the ids of all records, a page at a time. */
   void scan(Consumer<int[]> ids) {
-    for (int number = 0; number < pageCount; number++) {
-      Page page = pages[number];
-      if (page != null && page.size() > 0) {
-        ids.accept(page.slots(number << Page.SLOT_BITS));
-      }
+    int number = 0;
+    while (scanPage(number, ids)) {
+      number++;
     }
+  }
+
+  /** Gives the ids on one page, or says that neither it nor any later page exists. */
+  boolean scanPage(int number, Consumer<int[]> ids) {
+    Page page = number < pageCount ? pages[number] : null;
+    if (page != null && page.size() > 0) {
+      ids.accept(page.slots(number << Page.SLOT_BITS));
+    }
+    return number < pageCount;
   }
 
   long bytes() {

@@ -53,8 +53,9 @@ public final class RowBag {
     return presence;
   }
 
-  public void scan(Consumer<Batch> out) {
-    rows.scan(ids -> out.accept(new Batch(rows.columns(ids), rows.numbers(ids, WEIGHT))));
+  /** Gives the rows that hash onto an arc. */
+  public void scan(Arc arc, Consumer<Batch> out) {
+    index.scan(arc, ids -> out.accept(new Batch(rows.columns(ids), rows.numbers(ids, WEIGHT))));
   }
 
   /** The number of distinct rows. */

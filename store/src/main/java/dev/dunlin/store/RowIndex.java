@@ -7,6 +7,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -15,6 +16,9 @@ import java.util.stream.IntStream;
  */
 public final class RowIndex {
   private static final int WARM_ROWS = 128;
+
+  /** Rows are read by column, so this many from all over a store must fit the processor's cache. */
+  private static final int SCAN_ROWS = 1024;
 
   private final RowStore rows;
   private final int[] cells;
@@ -82,6 +86,28 @@ public final class RowIndex {
       }
     }
     return ids.toArray();
+  }
+
+  /**
+   * Gives the ids of the rows whose keys hash onto an arc. The index holds all the store's rows.
+   */
+  public void scan(Arc arc, Consumer<int[]> out) {
+    if (arc.isWhole()) {
+      rows.scan(out);
+    } else {
+      scanIndexed(arc, out);
+    }
+  }
+
+  /** The same for the rows that the index holds. */
+  void scanIndexed(Arc arc, Consumer<int[]> out) {
+    IntArrayList found = new IntArrayList();
+    slots.forEachOn(arc, found::add);
+    for (int from = 0; from < found.size(); from += SCAN_ROWS) {
+      int[] ids = Arrays.copyOfRange(found.buffer, from, Math.min(found.size(), from + SCAN_ROWS));
+      rows.warm(ids, ids.length);
+      out.accept(ids);
+    }
   }
 
   /** Takes a row out of the index and out of the store. */

@@ -6,6 +6,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +26,22 @@ public final class RowMultimap {
   private final RowStore rows;
   private final RowIndex heads;
   private final RowIndex followers;
+  private final int width;
+
+  /**
+   * While arcs are scanned, the heads on the first {@link #pagesIndexed} pages by all their cells.
+   */
+  private RowIndex headsByRow;
+
+  private int pagesIndexed;
 
   public RowMultimap(List<Type> types, List<Integer> key) {
     this.key = key;
     rows = new RowStore(types, NOTE + 1);
     heads = new RowIndex(rows, key);
-    followers = new RowIndex(rows, types.size());
+    width = types.size();
+    followers = new RowIndex(rows, width);
+    headsByRow = new RowIndex(rows, width);
   }
 
   /** The head of each key, or {@link RowStore#NONE}. */
@@ -76,6 +87,7 @@ public final class RowMultimap {
       if (head == NONE) {
         id = rows.add(columns, row);
         heads.add(keyHashes[row], id);
+        indexHead(rowHashes[row], id);
       } else if (!rows.sameRow(head, columns, row)) {
         id = followers.find(columns, row, rowHashes[row]);
         if (id == NONE) {
@@ -123,14 +135,67 @@ public final class RowMultimap {
     return new Batch(rows.columns(ids), rows.numbers(ids, WEIGHT));
   }
 
-  /** Gives the ids of all rows, a few thousand at a time. */
-  public void scan(Consumer<int[]> ids) {
-    rows.scan(ids);
+  /**
+   * Gives the ids of the rows whose cells hash onto an arc. Going by the key's hash would put all
+   * of a hot key on one point.
+   */
+  public void scan(Arc arc, Consumer<int[]> ids) {
+    if (arc.isWhole()) {
+      rows.scan(ids);
+      return;
+    }
+    boolean more = true;
+    while (more) {
+      more = prepareArcs();
+    }
+    headsByRow.scanIndexed(arc, ids);
+    followers.scanIndexed(arc, ids);
+  }
+
+  /** Does a page of what the first scan of an arc would have to do, and says if more is left. */
+  public boolean prepareArcs() {
+    if (pagesIndexed == Integer.MAX_VALUE) {
+      return false;
+    }
+    boolean more = rows.scanPage(pagesIndexed++, this::indexHeads);
+    pagesIndexed = more ? pagesIndexed : Integer.MAX_VALUE;
+    return more;
+  }
+
+  /** Frees what scanning arcs needs, which costs memory and time with each change. */
+  public void endArcs() {
+    if (pagesIndexed > 0) {
+      headsByRow = new RowIndex(rows, width);
+      pagesIndexed = 0;
+    }
+  }
+
+  /** The number of distinct rows. */
+  public int size() {
+    return rows.size();
   }
 
   /** About how much memory the rows hold. */
   public long bytes() {
-    return rows.bytes() + heads.bytes() + followers.bytes();
+    return rows.bytes() + heads.bytes() + followers.bytes() + headsByRow.bytes();
+  }
+
+  private void indexHeads(int[] ids) {
+    int[] headIds = Arrays.stream(ids).filter(id -> rows.link(id, PREVIOUS) == NONE).toArray();
+    long[] hashes = Hashing.hash(rows.columns(headIds), headIds.length);
+    for (int row = 0; row < hashes.length; row++) {
+      headsByRow.add(hashes[row], headIds[row]);
+    }
+  }
+
+  private void indexHead(long rowHash, int id) {
+    if (isOnIndexedPage(id)) {
+      headsByRow.add(rowHash, id);
+    }
+  }
+
+  private boolean isOnIndexedPage(int id) {
+    return id >>> Page.SLOT_BITS < pagesIndexed;
   }
 
   private void link(int first, int second) {
@@ -143,13 +208,18 @@ public final class RowMultimap {
   private void remove(int id, long keyHash, long rowHash) {
     int previous = rows.link(id, PREVIOUS);
     int next = next(id);
+    if (previous == NONE && isOnIndexedPage(id)) {
+      headsByRow.remove(rowHash, id);
+    }
     if (previous != NONE) {
       followers.remove(rowHash, id);
       link(previous, next);
     } else if (next == NONE) {
       heads.remove(keyHash, id);
     } else {
-      followers.remove(followers.hash(next), next);
+      long nextHash = followers.hash(next);
+      followers.remove(nextHash, next);
+      indexHead(nextHash, next);
       heads.replace(keyHash, id, next);
       rows.setLink(next, PREVIOUS, NONE);
     }

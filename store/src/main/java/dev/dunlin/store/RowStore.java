@@ -244,6 +244,10 @@ public final class RowStore implements Cells {
     records.scan(ids);
   }
 
+  boolean scanPage(int number, Consumer<int[]> ids) {
+    return records.scanPage(number, ids);
+  }
+
   private byte @Nullable [] marks(int[] ids, int cell) {
     byte[] marks = new byte[ids.length];
     int any = 0;

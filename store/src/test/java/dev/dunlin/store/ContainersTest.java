@@ -6,6 +6,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlState;
@@ -62,7 +63,7 @@ class ContainersTest {
         assertThat(table.apply(puts)).as("seed %d", seed).hasToString(changes.build().toString());
         assertThat(table.size()).isEqualTo(expected.size());
       }
-      assertThat(weights(table::scan).keySet())
+      assertThat(weights(out -> around(random, arc -> table.scan(arc, out))).keySet())
           .as("seed %d", seed)
           .isEqualTo(new HashSet<>(expected.values()));
     }
@@ -108,7 +109,16 @@ class ContainersTest {
                     .toList())
             .as("seed %d", seed)
             .isEqualTo(rows(changes).stream().map(expected::get).toList());
-        assertThat(weights(bag::scan)).as("seed %d", seed).isEqualTo(expected);
+        assertThat(weights(out -> around(random, arc -> bag.scan(arc, out))))
+            .as("seed %d", seed)
+            .isEqualTo(expected);
+        assertThat(weights(out -> around(random, arc -> scanChecked(multimap, arc, out))))
+            .as("seed %d", seed)
+            .isEqualTo(expected);
+        if (random.nextInt(4) == 0) {
+          multimap.endArcs();
+          multimap.prepareArcs();
+        }
         assertThat(weights(out -> walkChains(multimap, expected, out)))
             .as("seed %d", seed)
             .isEqualTo(expected);
@@ -123,7 +133,7 @@ class ContainersTest {
     RowBag bag = new RowBag(List.of(Type.BIGINT));
     bag.add(Batch.inserts(List.of(new LongColumn(new long[4], marks)), 4));
     List<Batch> stored = new ArrayList<>();
-    bag.scan(stored::add);
+    bag.scan(Arc.WHOLE, stored::add);
     assertThat(stored.getFirst().column(0).marks()).containsExactly(Marks.VALUE, Marks.NULL, error);
     assertThat(stored.getFirst().weights()).containsExactly(1, 2, 1);
   }
@@ -172,6 +182,53 @@ class ContainersTest {
     public long prefix(Cells rows, int row) {
       return rows.longCell(row, 0) / 8;
     }
+  }
+
+  /** Arcs that go once around the circle, from anywhere. */
+  private static void around(Random random, Consumer<Arc> arcs) {
+    long start = random.nextLong(3 * Arc.TURN);
+    for (long from = start; from < start + Arc.TURN; ) {
+      long to = Math.min(start + Arc.TURN, from + random.nextLong(Arc.TURN));
+      arcs.accept(new Arc(from, to));
+      from = to;
+    }
+  }
+
+  private static void scanChecked(RowMultimap multimap, Arc arc, Consumer<Batch> out) {
+    multimap.scan(
+        arc,
+        ids -> {
+          Batch rows = multimap.read(ids);
+          assertThat(Arrays.stream(Hashing.hash(rows.columns(), rows.size())).allMatch(arc::holds))
+              .isTrue();
+          out.accept(rows);
+        });
+  }
+
+  @Test
+  void arcsCutAHotKeyEvenlyWhileItsRowsComeAndGo() {
+    List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
+    RowMultimap multimap = new RowMultimap(types, List.of(0));
+    Map<List<Object>, Long> expected = new HashMap<>();
+    Random random = new Random(1);
+    for (int step = 0; step < 12; step++) {
+      BatchBuilder changes = new BatchBuilder(types, 0);
+      for (int row = 0; row < 10_000; row++) {
+        long value = random.nextLong(100_000);
+        List<Object> cells = List.of(value % 2 == 0 ? 0 : value / 6, value);
+        long weight = expected.containsKey(cells) ? -1 : 1;
+        changes.add(weight, cells.toArray());
+        add(expected, cells, weight);
+      }
+      multimap.add(changes.build(), null);
+      if (step > 5) {
+        multimap.prepareArcs();
+      }
+    }
+    assertThat(weights(out -> around(random, arc -> scanChecked(multimap, arc, out))))
+        .isEqualTo(expected);
+    assertThat(weights(out -> scanChecked(multimap, new Arc(0, Arc.TURN / 10), out)).size())
+        .isBetween(expected.size() / 11, expected.size() / 9);
   }
 
   private static void walkChains(

@@ -30,12 +30,22 @@ public interface Database {
   /** Completes once the definition governs on every node, and a new view is live. */
   CompletableFuture<Defined> define(Definition definition);
 
+  /**
+   * Asks that what {@link #define} began be given up. Its future then fails as canceled, unless the
+   * definition has taken effect first.
+   */
+  void cancel(CompletableFuture<Defined> definition);
+
+  /** The views that are building or suspended, as far as this node knows. */
+  List<ViewState> viewStates();
+
   /** Completes once all of the write is saved. */
   CompletableFuture<Saved> write(Write write);
 
   /**
    * Reads one version, no lower than {@code versionMin}. Unless {@code latest}, it sees every write
-   * that was saved before.
+   * that was saved before. Only if {@code latest} can it read a suspended view, at the last version
+   * of that, however low.
    */
   CompletableFuture<Answer> read(Query query, long versionMin, boolean latest);
 

@@ -19,6 +19,13 @@ public record Memory(long heapBytes, BooleanSupplier isNearlyFull) {
     return heapBytes / 8;
   }
 
+  /**
+   * The state that may come of joins which multiply rows. Recent changes hold more copies of it.
+   */
+  public long swollenBytesMax() {
+    return heapBytes / 16;
+  }
+
   /** The changes kept for subscribers who resume. */
   public long historyBytesMax() {
     return heapBytes / 16;

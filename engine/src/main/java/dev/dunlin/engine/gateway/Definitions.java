@@ -10,10 +10,13 @@ import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
@@ -48,17 +51,20 @@ final class Definitions {
    * Throws if the engine could not carry the definition out. Once logged, it would fail on every
    * replay.
    */
-  static void vet(Definition definition, CatalogVersion catalog) {
+  static void vet(Definition definition, Rules rules) {
+    CatalogVersion catalog = rules.catalog();
     if (definition instanceof Definition.Replace replace) {
-      vet(ViewChange.of(replace.views(), catalog), catalog);
+      vet(ViewChange.of(replace.views(), catalog), rules);
     } else if (definition instanceof Definition.Create(Relation.Table table, boolean _)) {
       vetKey(table);
     } else if (definition instanceof Definition.Create(Relation.View view, boolean _)) {
-      vet(new ViewChange(List.of((Relation.View) catalog.numbered(view)), List.of()), catalog);
+      vet(new ViewChange(List.of((Relation.View) catalog.numbered(view)), List.of()), rules);
     }
   }
 
-  private static void vet(ViewChange change, CatalogVersion catalog) {
+  private static void vet(ViewChange change, Rules rules) {
+    CatalogVersion catalog = rules.catalog();
+    change.checkFitsWith(rules.building());
     Planner planner = new SharedPlanner();
     Set<RelationId> added = new HashSet<>();
     for (Relation.View view : change.views()) {
@@ -93,6 +99,19 @@ final class Definitions {
         new Pending(Hashing.combine(0, Hashing.word(name)), command, desk.nowMillis(), result);
     pending.put(ticket, entry);
     send(entry);
+  }
+
+  /** The definition then ends one way or the other. Its cancel follows it into the same log. */
+  void cancel(CompletableFuture<Database.Defined> result) {
+    pending.replaceAll((ticket, entry) -> {
+      if (!entry.result().equals(result)) {
+        return entry;
+      }
+      Bytes command = new Bytes(new Command.Build(new BuildOrder.Cancel(ticket)).encode());
+      Pending canceled = new Pending(entry.hash(), command, entry.startedAtMillis(), result);
+      send(canceled);
+      return canceled;
+    });
   }
 
   void resend() {
@@ -166,6 +185,6 @@ final class Definitions {
         addWithInputs(input, change, catalog, planner, added);
       }
     }
-    planner.add(change.forPlanner(view, catalog));
+    change.plan(view, catalog, planner);
   }
 }

@@ -10,6 +10,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Watches;
+import dev.dunlin.plan.Relation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -77,10 +78,13 @@ final class Feeds {
     if (catalog.isDropped(origin)) {
       feed.endAfter(version - 1, () -> catalog.whyEnded(origin));
     } else if (watched != null) {
-      feed.follow(
-          version,
-          Routes.feedOf(watched.stage()),
-          catalog.queryVersions(catalog.findByOrigin(origin).orElseThrow()));
+      Relation live = catalog.findByOrigin(origin).orElseThrow();
+      cluster
+          .rules()
+          .plan()
+          .suspension(live.id())
+          .ifPresent(ended -> feed.endAfter(ended.lastVersion(), () -> ended.error(live.name())));
+      feed.follow(version, Routes.feedOf(watched.stage()), catalog.queryVersions(live));
       if (starts) {
         feed.start(version, cluster);
       }

@@ -12,6 +12,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -89,11 +90,21 @@ public final class Gateway implements Database {
   @Override
   public CompletableFuture<Defined> define(Definition definition) {
     return request(result -> {
-      Definitions.vet(definition, rules().catalog());
+      Definitions.vet(definition, rules());
       long ticket = desk.newTicket();
       Bytes command = new Bytes(new Command.Define(ticket, definition).encode());
       desk.hub.execute(() -> definitions.start(ticket, definition, command, result));
     });
+  }
+
+  @Override
+  public void cancel(CompletableFuture<Defined> definition) {
+    desk.hub.execute(() -> definitions.cancel(definition));
+  }
+
+  @Override
+  public List<ViewState> viewStates() {
+    return ViewStates.of(rules());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
@@ -153,6 +154,11 @@ final class Outlet implements Subscription {
   }
 
   private Changes pair(Version version, List<Batch> rows) {
+    if (rows.stream().anyMatch(Suspension::isSignIn)) {
+      SqlException reason = Suspension.halted(relation.name());
+      cutOff(reason);
+      throw reason;
+    }
     // A subscriber keeps the columns that it began with, whatever a table has gained.
     List<Batch> fitted =
         relation instanceof Relation.Table table

@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -157,6 +159,17 @@ final class Reads {
         || (stale && desk.nowMillis() - read.wantedAtMillis < FRESH_WAIT_MILLIS)) {
       return false;
     }
+    Optional<Suspension> suspended =
+        ViewStates.suspension(read.query, read.latest, cluster.rules());
+    if (suspended.isEmpty()) {
+      ask(read, version, stale, catalog);
+    } else if (version >= suspended.get().since()) {
+      ask(read, suspended.get().lastVersion(), true, catalog);
+    }
+    return asked.containsKey(read);
+  }
+
+  private void ask(Read read, long version, boolean stale, CatalogVersion catalog) {
     SplitQuery split = split(read.query, version, catalog::require);
     asked.put(
         read,
@@ -169,7 +182,6 @@ final class Reads {
                   read.result, () -> new Database.Answer(version, stale, finish(split, parts)));
             },
             error -> failed(read, error)));
-    return true;
   }
 
   /** A shard that is short of memory keeps versions only briefly. A newer one will do as well. */

@@ -24,6 +24,7 @@ public sealed interface Command {
   byte DEFINE = 2;
   byte WATCH = 3;
   byte CUT = 5;
+  byte BUILD = 6;
   byte REFUSAL = 4;
   byte TICK = 20;
   byte FORGET = 21;
@@ -105,6 +106,9 @@ public sealed interface Command {
   /** A change to the catalog. One ticket counts once. */
   record Define(long ticket, Definition definition) implements Notice {}
 
+  /** A step of a build, or the end of a runaway. */
+  record Build(BuildOrder order) implements Notice {}
+
   /** What one node wants of a relation's changes. */
   record Watch(NodeId node, long ticket, RelationId relation, Interest interest)
       implements Notice {}
@@ -161,6 +165,7 @@ public sealed interface Command {
               define.definition(), out.writeByte(DEFINE).writeLong(define.ticket()));
       case Forget forget -> out.writeByte(FORGET).writeLong(forget.through());
       case Cut _ -> out.writeByte(CUT);
+      case Build build -> build.order().write(out.writeByte(BUILD));
       case Tick tick ->
           out.writeByte(TICK).writeLong(tick.clockMicros()).writeList(tick.slices(), Slice::write);
       case Watch watch ->
@@ -198,6 +203,7 @@ public sealed interface Command {
       case DEFINE -> new Define(in.readLong(), DefinitionCodec.read(in));
       case FORGET -> new Forget(in.readLong());
       case CUT -> new Cut();
+      case BUILD -> new Build(BuildOrder.read(in));
       case TICK -> new Tick(in.readLong(), in.readList(Slice::read));
       case WATCH ->
           new Watch(

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
+import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
@@ -46,7 +47,7 @@ public final class Rulebook {
   private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
 
   private CatalogVersion catalog = CatalogVersion.EMPTY;
-  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE);
+  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of());
 
   Rulebook(Listener listener) {
     this.listener = listener;
@@ -60,6 +61,7 @@ public final class Rulebook {
   /** Applies the notices that govern from {@code version}. */
   void apply(List<Command.Notice> notices, long version) {
     notices.forEach(notice -> take(notice, version));
+    catalog = viewChanges.endEpoch(catalog, version);
     publish(notices, version);
   }
 
@@ -86,6 +88,13 @@ public final class Rulebook {
   private void take(Command.Notice notice, long version) {
     switch (notice) {
       case Command.Define define -> define(define, version);
+      case Command.Build(BuildOrder order) -> {
+        // A definition that comes after its cancel is taken for a repeat.
+        if (order instanceof BuildOrder.Cancel(long ticket) && isNew(ticket, version)) {
+          listener.rejected(ticket, ViewChanges.canceled());
+        }
+        viewChanges.obey(order, version);
+      }
       case Command.Watch watch ->
           interests.set(watch.relation(), watch.node(), watch.interest(), version);
     }
@@ -93,16 +102,20 @@ public final class Rulebook {
 
   private void publish(List<Command.Notice> notices, long version) {
     Plan plan = planner.plan();
-    rules = new Rules(catalog, plan, interests.watches(catalog, plan));
+    rules = new Rules(catalog, plan, interests.watches(catalog, plan), viewChanges.waiting());
     listener.applied(notices, version);
   }
 
-  private void define(Command.Define define, long version) {
+  private boolean isNew(long ticket, long version) {
     while (!ticketsSeen.isEmpty()
         && ticketsSeen.firstEntry().getValue() < version - TICKET_EPOCHS) {
       ticketsSeen.pollFirstEntry();
     }
-    if (ticketsSeen.putIfAbsent(define.ticket(), version) != null) {
+    return ticketsSeen.putIfAbsent(ticket, version) == null && !viewChanges.isWaiting(ticket);
+  }
+
+  private void define(Command.Define define, long version) {
+    if (!isNew(define.ticket(), version)) {
       return;
     }
     try {
@@ -110,7 +123,7 @@ public final class Rulebook {
       switch (define.definition()) {
         case Definition.Create create -> create(ticket, create, version);
         case Definition.Replace replace ->
-            catalog = viewChanges.begin(ticket, replace.views(), catalog, version);
+            catalog = viewChanges.begin(ticket, replace.views(), catalog);
         case Definition.Drop drop -> listener.defined(ticket, version, drop(drop));
         case Definition.Alter alter -> listener.defined(ticket, version, alter(alter, version));
         case Definition.ReplacePlain replace -> {
@@ -137,7 +150,7 @@ public final class Rulebook {
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
     }
     if (create.relation() instanceof Relation.View view) {
-      catalog = viewChanges.begin(ticket, List.of(view), catalog, version);
+      catalog = viewChanges.begin(ticket, List.of(view), catalog);
       return;
     }
     viewChanges.checkNameIsFree(relation.name());
@@ -159,7 +172,17 @@ public final class Rulebook {
   }
 
   private boolean drop(Definition.Drop drop) {
-    List<Relation> dropped = Drops.resolve(drop, catalog);
+    List<String> unbuilt =
+        drop.names().stream()
+            .filter(
+                name -> drop.kind() == Relation.Kind.MATERIALIZED_VIEW && viewChanges.creates(name))
+            .toList();
+    List<String> live = drop.names().stream().filter(name -> !unbuilt.contains(name)).toList();
+    List<Relation> dropped =
+        Drops.resolve(
+            new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog);
+    unbuilt.forEach(viewChanges::cancel);
+    dropped.forEach(relation -> viewChanges.cancel(relation.name()));
     dropped.forEach(viewChanges::abandonAllThatNeed);
     for (Relation relation : dropped) {
       if (relation instanceof Relation.View) {
@@ -167,6 +190,6 @@ public final class Rulebook {
       }
     }
     catalog = catalog.without(dropped);
-    return !dropped.isEmpty();
+    return !dropped.isEmpty() || !unbuilt.isEmpty();
   }
 }

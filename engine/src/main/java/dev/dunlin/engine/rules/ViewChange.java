@@ -1,12 +1,14 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Planner;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +50,8 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     return new ViewChange(List.copyOf(views), replaced);
   }
 
-  /** A view as the planner takes it, with its errors carried to the rows that they belong to. */
-  public Relation.View forPlanner(Relation.View view, CatalogVersion catalog) {
+  /** Gives a planner a view, with its errors carried to the rows that they belong to. */
+  public void plan(Relation.View view, CatalogVersion catalog, Planner planner) {
     Function<RelationId, Relation> relations =
         id ->
             views.stream()
@@ -57,7 +59,12 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
                 .filter(own -> own.id().equals(id))
                 .findFirst()
                 .orElseGet(() -> catalog.require(id));
-    return view.withQuery(Faults.carry(view.query(), relations, view.key()));
+    for (RelationId input : Rels.relations(view.query())) {
+      if (relations.apply(input) instanceof Relation.Table table) {
+        planner.addTable(input, table.primaryKey());
+      }
+    }
+    planner.add(view.withQuery(Faults.carry(view.query(), relations, view.key())));
   }
 
   /** The name that its statement gave. */
@@ -78,8 +85,17 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
                     || Rels.relations(view.query()).contains(relation.id()));
   }
 
+  /** Throws if it must wait for one of these, and then be bound again. */
+  public void checkFitsWith(Collection<ViewChange> waiting) {
+    for (ViewChange other : waiting) {
+      if (other.conflictsWith(this)) {
+        throw Violations.replaced(other.name());
+      }
+    }
+  }
+
   /** Whether either would be out of date once the other had gone live. */
-  boolean conflictsWith(ViewChange other) {
+  private boolean conflictsWith(ViewChange other) {
     return defines(other.name())
         || replaced.stream().anyMatch(other::needs)
         || other.replaced.stream().anyMatch(this::needs);

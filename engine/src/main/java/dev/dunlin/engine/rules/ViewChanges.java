@@ -2,13 +2,21 @@ package dev.dunlin.engine.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
+import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The views that are logged and not live yet. Of two changes that conflict, the one that was logged
@@ -19,10 +27,29 @@ final class ViewChanges {
   private final Planner planner;
   private final Rulebook.Listener listener;
   private final Map<Long, ViewChange> byTicket = new LinkedHashMap<>();
+  private final List<BuildOrder.Move> moves = new ArrayList<>();
 
   ViewChanges(Planner planner, Rulebook.Listener listener) {
     this.planner = planner;
     this.listener = listener;
+  }
+
+  static SqlException canceled() {
+    return new SqlException(SqlState.CANCELED, "the build of the materialized view was canceled");
+  }
+
+  List<ViewChange> waiting() {
+    return List.copyOf(byTicket.values());
+  }
+
+  boolean isWaiting(long ticket) {
+    return byTicket.containsKey(ticket);
+  }
+
+  /** Whether a view of this name is waiting, and has no live version. */
+  boolean creates(String name) {
+    return byTicket.values().stream()
+        .anyMatch(change -> change.replaced().isEmpty() && change.defines(name));
   }
 
   /** Throws if a waiting change is about to take this name. */
@@ -33,28 +60,101 @@ final class ViewChanges {
   }
 
   /** Starts to build some views, and returns the catalog with their numbers taken. */
-  CatalogVersion begin(
-      long ticket, List<Relation.View> bound, CatalogVersion catalog, long version) {
+  CatalogVersion begin(long ticket, List<Relation.View> bound, CatalogVersion catalog) {
     ViewChange change = ViewChange.of(bound, catalog);
-    for (ViewChange waiting : byTicket.values()) {
-      if (waiting.conflictsWith(change)) {
-        throw Violations.replaced(waiting.name());
+    change.checkFitsWith(byTicket.values());
+    for (Relation.View view : change.views()) {
+      for (RelationId input : Rels.relations(view.query())) {
+        Optional<Suspension> suspension = planner.suspension(input);
+        if (suspension.isPresent()) {
+          throw suspension.get().error(catalog.require(input).name());
+        }
       }
     }
     byTicket.put(ticket, change);
-    change.views().forEach(view -> planner.add(change.forPlanner(view, catalog)));
-    return switchOn(ticket, catalog.reserving(change.views().getLast()), version);
+    change.views().forEach(view -> change.plan(view, catalog, planner));
+    return catalog.reserving(change.views().getLast());
+  }
+
+  void obey(BuildOrder order, long version) {
+    switch (order) {
+      case BuildOrder.Large large -> planner.markLarge(large.table());
+      case BuildOrder.Move move -> moves.add(move);
+      case BuildOrder.Pass pass -> planner.pass(pass.view());
+      case BuildOrder.Cancel cancel -> {
+        if (isWaiting(cancel.ticket())) {
+          abandon(cancel.ticket(), canceled());
+        }
+      }
+      case BuildOrder.Starve _ ->
+          List.copyOf(byTicket.keySet())
+              .forEach(ticket ->
+                  abandon(
+                      ticket,
+                      new SqlException(
+                          SqlState.OUT_OF_MEMORY,
+                          "a node ran short of memory, and the view was not built")));
+      case BuildOrder.Suspend(int operator, long haltedAt, BuildOrder.Cause cause) ->
+          planner.suspend(
+              operator,
+              new Suspension(
+                  cause.reason, Math.min(haltedAt, version) - 1, version, cause.keepsRows));
+    }
+  }
+
+  /**
+   * Follows an epoch's last notice, and returns the catalog with the changes that are built. Over
+   * small tables that is in the very epoch of their definition.
+   */
+  CatalogVersion endEpoch(CatalogVersion catalog, long version) {
+    moves.forEach(move -> planner.moveCursor(move.operator(), move.cursor()));
+    moves.clear();
+    Plan plan = planner.plan();
+    CatalogVersion next = catalog;
+    for (Map.Entry<Long, ViewChange> entry : new LinkedHashMap<>(byTicket).entrySet()) {
+      long ticket = entry.getKey();
+      ViewChange change = entry.getValue();
+      Optional<Suspension> ranAway =
+          change.views().stream().flatMap(view -> plan.suspension(view.id()).stream()).findFirst();
+      if (ranAway.isPresent() && !change.replaced().isEmpty()) {
+        abandon(ticket, ranAway(change, ranAway.get(), "The last query version goes on."));
+      } else if (ranAway.isPresent()) {
+        next = switchOn(ticket, next, version);
+        listener.rejected(
+            ticket,
+            ranAway(change, ranAway.get(), "The view is suspended. Replace it or drop it."));
+      } else if (change.views().stream().allMatch(view -> plan.isBuilt(view.id()))) {
+        next = switchOn(ticket, next, version);
+        listener.defined(ticket, version, true);
+      }
+    }
+    return next;
+  }
+
+  /** Gives up the change whose statement gave this name, if there is one. */
+  void cancel(String name) {
+    byTicket.keySet().stream()
+        .filter(ticket -> requireNonNull(byTicket.get(ticket)).name().equals(name))
+        .findFirst()
+        .ifPresent(ticket -> abandon(ticket, canceled().withDetail("The view was dropped.")));
+  }
+
+  private static SqlException ranAway(ViewChange change, Suspension suspension, String outcome) {
+    return new SqlException(
+            SqlState.LIMIT_EXCEEDED,
+            "materialized view \"%s\" cannot be built: %s"
+                .formatted(change.name(), suspension.reason()))
+        .withDetail(outcome);
   }
 
   /** Makes a change live from {@code version}, and returns the catalog that has it. */
-  CatalogVersion switchOn(long ticket, CatalogVersion catalog, long version) {
+  private CatalogVersion switchOn(long ticket, CatalogVersion catalog, long version) {
     ViewChange change = requireNonNull(byTicket.remove(ticket));
     change.replaced().reversed().forEach(view -> planner.remove(view.id()));
     CatalogVersion next = catalog;
     for (Relation.View view : change.views()) {
       next = next.with(view, version);
     }
-    listener.defined(ticket, version, true);
     return next;
   }
 
@@ -70,7 +170,7 @@ final class ViewChanges {
         });
   }
 
-  void abandon(long ticket, SqlException reason) {
+  private void abandon(long ticket, SqlException reason) {
     requireNonNull(byTicket.remove(ticket))
         .views()
         .reversed()

@@ -94,7 +94,9 @@ final class Answers {
 
   private void scan(Rel.Scan scan, long version, CatalogVersion catalog, Consumer<Batch> out) {
     RelationId relation = scan.relation();
-    if (version < Math.max(forgottenBefore, catalog.firstVersion(relation))) {
+    // A suspended view has only one version, and keeps it.
+    long oldest = flow.isSuspended(relation) ? 0 : forgottenBefore;
+    if (version < Math.max(oldest, catalog.firstVersion(relation))) {
       throw Violations.notKept(version);
     }
     if (catalog.isTable(relation)) {

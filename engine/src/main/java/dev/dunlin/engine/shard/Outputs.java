@@ -9,7 +9,9 @@ import dev.dunlin.core.Folding;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.ShardFlow;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
@@ -19,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Gathers the changes of one shard's watched relations, for their subscribers' nodes. */
 final class Outputs {
@@ -52,7 +54,7 @@ final class Outputs {
       if (!last.id().equals(live.id())) {
         StageEpoch place = new StageEpoch(rules.plan().stageOf(live.id()), epoch);
         switching.computeIfAbsent(place, _ -> new ArrayList<>()).add(live);
-        scan(last, epoch - 1, rows -> parts(place, origin).add(rows.negate()));
+        scan(last, epoch - 1, Batch::negate, parts(place, origin));
       }
     }
   }
@@ -75,7 +77,7 @@ final class Outputs {
     for (Relation live : requireNonNullElse(switching.remove(place), List.<Relation>of())) {
       List<Batch> parts = parts(place, live.origin());
       parts.add(Batch.empty(live.types()));
-      scan(live, epoch, parts::add);
+      scan(live, epoch, UnaryOperator.identity(), parts);
       // Most rows are the same in both versions, and on the same shard.
       Batch difference = Folding.consolidate(Batch.concat(parts));
       parts.clear();
@@ -103,11 +105,16 @@ final class Outputs {
         .computeIfAbsent(origin, _ -> new ArrayList<>());
   }
 
-  private void scan(Relation view, long version, Consumer<Batch> rows) {
-    check(
-        flow.scan(view.id(), version, rows),
-        "view %d is not there at version %d",
-        view.id().number(),
-        version);
+  /** A view that has run away lacks the version, and so its subscribers cannot cross the switch. */
+  private void scan(Relation view, long version, UnaryOperator<Batch> signed, List<Batch> parts) {
+    try {
+      check(
+          flow.scan(view.id(), version, rows -> parts.add(signed.apply(rows))),
+          "view %d is not there at version %d",
+          view.id().number(),
+          version);
+    } catch (SqlException _) {
+      parts.add(Suspension.sign(view.types()));
+    }
   }
 }

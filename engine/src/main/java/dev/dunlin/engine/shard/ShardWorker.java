@@ -14,6 +14,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.Intake;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
+import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -23,12 +24,14 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -211,7 +214,7 @@ public final class ShardWorker {
         deltas.cutAt(epoch);
       }
       Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog(), deltas.of(epoch));
-      changes.forEach((table, rows) -> outputs.add(table, epoch, rows, rules));
+      changes.forEach((table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), rules));
       changes.values().forEach(rows -> footprint.addChanges(epoch, RowBytes.onHeap(rows)));
       excessOutcomesThrough = tables.producers.excessThrough(epoch);
       feed(Routes.TABLE_STAGE, epoch);
@@ -233,6 +236,15 @@ public final class ShardWorker {
     submit(() -> {
       waiting.add(new Waiting(ask, allowance));
       answerWaiting();
+    });
+  }
+
+  /** Tells the hub what the flow has found, and how many rows each table has here. */
+  public void survey(boolean measure, BiConsumer<Survey, Map<RelationId, Long>> onHub) {
+    submit(() -> {
+      Survey survey = flow.survey(measure);
+      Map<RelationId, Long> sizes = tables.sizes();
+      forHub.add(() -> onHub.accept(survey, sizes));
     });
   }
 
@@ -427,8 +439,8 @@ public final class ShardWorker {
     }
 
     @Override
-    public void scanTable(RelationId table, long epoch, Consumer<Batch> rows) {
-      tables.scan(table, epoch, rows);
+    public void scanTable(RelationId table, long epoch, Arc arc, Consumer<Batch> rows) {
+      tables.scan(table, epoch, arc, rows);
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Age;
+import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -146,7 +147,7 @@ final class Table {
     for (int added = 0; added < forms.size(); added++) {
       delta.add(Store.ofTable(definition.id(), added), forms.get(added));
     }
-    return RowIds.hide(changes, definition);
+    return changes;
   }
 
   void load(Batch changes) {
@@ -164,12 +165,20 @@ final class Table {
     }
   }
 
-  /** Weighted rows that add up to the table at a closed version. No sum on the way is negative. */
-  void scan(long version, Consumer<Batch> out) {
-    rows.rows.scan(out);
+  long size() {
+    return rows.rows.size();
+  }
+
+  /**
+   * Weighted rows that add up to the table at a closed version, as far as its keys hash onto an
+   * arc. No sum on the way is negative.
+   */
+  void scan(long version, Arc arc, Consumer<Batch> out) {
+    rows.rows.scan(arc, out);
     List<Batch> later = changesAfter(version);
     if (!later.isEmpty()) {
-      out.accept(Folding.consolidate(Batch.concat(later)).negate());
+      out.accept(
+          Folding.consolidate(arc.select(Batch.concat(later), definition.primaryKey())).negate());
     }
   }
 

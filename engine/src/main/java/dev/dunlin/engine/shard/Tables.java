@@ -1,5 +1,7 @@
 package dev.dunlin.engine.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
@@ -14,6 +16,7 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.store.Arc;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -140,17 +143,29 @@ final class Tables {
   }
 
   /** A table's rows at a version, with all the columns that it has by now. */
-  void scan(RelationId id, long version, Consumer<Batch> out) {
+  /** A table's changes as its subscribers see them. */
+  Batch shown(RelationId id, Batch stored) {
+    return RowIds.hide(stored, requireNonNull(tables.get(id)).definition());
+  }
+
+  Map<RelationId, Long> sizes() {
+    Map<RelationId, Long> sizes = new TreeMap<>();
+    tables.forEach((id, table) -> sizes.put(id, table.size()));
+    return sizes;
+  }
+
+  void scan(RelationId id, long version, Arc arc, Consumer<Batch> out) {
     Table table = tables.get(id);
     if (table != null) {
-      table.scan(version, rows -> out.accept(RowIds.hide(rows, table.definition())));
+      table.scan(version, arc, out);
     }
   }
 
   void scan(Rel.Scan scan, long version, Consumer<Batch> out) {
     Table table = tables.get(scan.relation());
     if (table != null) {
-      table.scan(version, rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan)));
+      table.scan(
+          version, Arc.WHOLE, rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan)));
     }
   }
 

@@ -11,9 +11,13 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
+import dev.dunlin.dataflow.Scan;
+import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rulebook;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
@@ -78,6 +82,7 @@ final class Script {
       if (script.epochCount() == 1 || random.nextInt(3) == 0) {
         script.changeRules(random, plans);
       }
+      script.steerBuilds(random);
       if (random.nextInt(4) == 0) {
         script.notice(new Command.Cut());
       }
@@ -174,6 +179,24 @@ final class Script {
 
   private List<Relation> relations() {
     return ledger.rules().catalog().relations();
+  }
+
+  private void steerBuilds(Random random) {
+    Rules rules = ledger.rules();
+    if (random.nextInt(15) == 0) {
+      order(
+          new BuildOrder.Large(RandomPlans.TABLES.get(random.nextInt(RandomPlans.TABLES.size()))));
+    }
+    for (Scan scan : rules.plan().scans()) {
+      order(new BuildOrder.Move(scan.operator(), scan.cursor() + random.nextLong(Scan.TURN)));
+    }
+    for (ViewChange change : rules.building()) {
+      change.views().forEach(view -> order(new BuildOrder.Pass(view.id())));
+    }
+  }
+
+  void order(BuildOrder order) {
+    notice(new Command.Build(order));
   }
 
   private void changeRules(Random random, RandomPlans plans) {

@@ -8,6 +8,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.order.RowOrder;
+import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowBag;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.RowStore;
@@ -106,9 +107,9 @@ public final class Groups {
     index.delete(id);
   }
 
-  /** Gives the ids of all groups, a few thousand at a time. */
-  public void scan(Consumer<int[]> ids) {
-    store.scan(ids);
+  /** Gives the ids of the groups whose keys hash onto an arc, a few thousand at a time. */
+  public void scan(Arc arc, Consumer<int[]> ids) {
+    index.scan(arc, ids);
   }
 
   public long bytes() {

@@ -11,6 +11,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Type;
+import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
@@ -99,13 +100,15 @@ final class PartitionTrees {
     }
   }
 
-  void forEachRoot(IntConsumer roots) {
+  void forEachRoot(Arc arc, IntConsumer roots) {
     check(drafts.isEmpty(), "a snapshot of a window in the middle of an epoch");
-    partitions.scan(owners -> {
-      for (int owner : owners) {
-        roots.accept(partitions.link(owner, ROOT));
-      }
-    });
+    partitionIndex.scan(
+        arc,
+        owners -> {
+          for (int owner : owners) {
+            roots.accept(partitions.link(owner, ROOT));
+          }
+        });
   }
 
   /** Makes the new version the old one. */

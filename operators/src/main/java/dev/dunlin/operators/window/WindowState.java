@@ -8,6 +8,7 @@ import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
+import dev.dunlin.store.Arc;
 import dev.dunlin.store.Cells;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,10 +95,10 @@ public final class WindowState implements PartitionedState {
   }
 
   @Override
-  public void snapshot(Consumer<Batch> out) {
+  public void snapshot(Arc arc, Consumer<Batch> out) {
     WindowOutput output = new WindowOutput(trees.rows, width, resultTypes, callOrder, out);
     ChangeWalk walk = new ChangeWalk(trees, before, after, countsRows, output);
-    trees.forEachRoot(root -> walk.giveWhole(root, hasSeenErrors));
+    trees.forEachRoot(arc, root -> walk.giveWhole(root, hasSeenErrors));
     output.emit();
   }
 

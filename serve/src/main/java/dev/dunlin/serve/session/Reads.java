@@ -45,12 +45,15 @@ record Reads(Session session) {
   }
 
   private Batch select(Query query) throws IOException {
-    Database.Answer answer =
-        read(query, session.settings().get(Setting.READ_MODE).equals("latest"));
+    boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
+    Database.Answer answer = read(query, latest);
     if (answer.stale()) {
       session.warn(
           new SqlException(Session.WARNING, "stale answer, from version " + answer.version())
-              .withDetail("The cluster did not reach a version with every saved write in time."));
+              .withDetail(
+                  latest
+                      ? "The view is suspended, and that is its last version."
+                      : "The cluster did not reach a version with every saved write in time."));
     }
     return answer.rows();
   }

@@ -78,7 +78,8 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public Optional<VirtualRelation> virtualRelation(String schema, String name) {
-    return new SystemTables(this::catalog, session.database().status())
+    return new SystemTables(
+            this::catalog, session.database()::viewStates, session.database().status())
         .find(schema, name)
         .or(() -> postgresCatalog().virtualRelation(schema, name));
   }

@@ -17,6 +17,11 @@ import java.util.concurrent.TimeoutException;
 final class Waiter {
   private static final long CHECK_MILLIS = 100;
 
+  /** What is done several times a second during a wait. */
+  interface Meanwhile {
+    void run() throws IOException;
+  }
+
   private final Frontend frontend;
   private volatile boolean canceled;
   private long startNanos;
@@ -52,12 +57,17 @@ final class Waiter {
   }
 
   <T> T await(CompletableFuture<T> future) throws IOException {
+    return await(future, () -> {});
+  }
+
+  <T> T await(CompletableFuture<T> future, Meanwhile meanwhile) throws IOException {
     while (true) {
       try {
         return future.get(CHECK_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         checkCanceled();
         frontend.checkConnected();
+        meanwhile.run();
       } catch (ExecutionException _) {
         return outcome(future);
       } catch (InterruptedException interrupt) {

@@ -36,13 +36,9 @@ record Writes(Session session, Reads reads) {
     session.transaction().checkWritable(tag);
     Database.Defined defined;
     try {
-      defined = session.waiter().await(session.database().define(definition));
+      defined = new PendingDefinition(session, definition).await();
     } catch (SqlException error) {
-      throw noted(
-          error.state().equals(SqlState.CANCELED)
-              ? new SqlException(SqlState.OUTCOME_UNKNOWN, error.getMessage())
-                  .withDetail("The definition had been sent, and may still take effect.")
-              : error);
+      throw noted(error);
     }
     session.versions().wrote(defined.version());
     if (defined.changed()) {

@@ -3,7 +3,9 @@ package dev.dunlin.serve.system;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Shard;
@@ -12,6 +14,8 @@ import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.sql.BindContext;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +24,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of the schema {@code dunlin}. */
-public record SystemTables(Supplier<Catalog> catalog, NodeStatus status) {
+public record SystemTables(
+    Supplier<Catalog> catalog, Supplier<List<ViewState>> viewStates, NodeStatus status) {
   public Optional<BindContext.VirtualRelation> find(String schema, String name) {
     Listing listing =
         switch (schema + "." + name) {
@@ -88,16 +93,36 @@ public record SystemTables(Supplier<Catalog> catalog, NodeStatus status) {
     return place < shard.group().size() ? shard.group().get(place).number() : null;
   }
 
+  /** A view that is being replaced has a row for each of its two query versions. */
   private Listing queries() {
-    Listing rows = new Listing("name, query_version:INTEGER, key, reads, sql");
-    for (Relation relation : catalog.get().relations()) {
+    Listing rows =
+        new Listing(
+            "name, query_version:INTEGER, state, percent_built:INTEGER, reason, last_version:BIGINT,"
+                + " key, reads, sql");
+    Map<RelationId, Relation> relations = new LinkedHashMap<>();
+    Map<RelationId, ViewState> states = new HashMap<>();
+    catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
+    for (ViewState state : viewStates.get()) {
+      relations.put(state.view().id(), state.view());
+      states.put(state.view().id(), state);
+    }
+    for (Relation relation : relations.values()) {
       if (relation instanceof Relation.View view) {
+        ViewState state = states.get(view.id());
+        ViewState.Suspended suspended = state instanceof ViewState.Suspended each ? each : null;
         rows.add(
             view.name(),
             view.queryVersion(),
+            state == null ? "live" : suspended == null ? "building" : "suspended",
+            state instanceof ViewState.Building building ? (int) (100 * building.progress()) : null,
+            suspended == null ? null : suspended.reason(),
+            suspended == null || suspended.lastVersion().isEmpty()
+                ? null
+                : suspended.lastVersion().getAsLong(),
             view.key().isPresent() ? String.join(", ", Describing.keyColumns(view)) : null,
             Rels.relations(view.query()).stream()
-                .flatMap(id -> catalog.get().find(id).stream())
+                .filter(relations::containsKey)
+                .map(relations::get)
                 .map(Relation::name)
                 .collect(Collectors.joining(", ")),
             view.sql());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import dev.dunlin.client.Saved;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
@@ -16,6 +15,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -195,6 +195,16 @@ class TroubledClusterTest {
     @Override
     public CompletableFuture<Defined> define(Definition definition) {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void cancel(CompletableFuture<Defined> definition) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<ViewState> viewStates() {
+      return List.of();
     }
 
     @Override

@@ -1,0 +1,89 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.normal.Step;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Decides which new feeds take their source's rows a slice at a time, and how far each has got. */
+final class Cursors {
+  private final Set<RelationId> largeTables = new HashSet<>();
+
+  /** A cursor never goes back while its operator lives, so an old order to move it does nothing. */
+  private final Map<Integer, Long> byOperator = new HashMap<>();
+
+  private final SortedSet<Integer> tapped = new TreeSet<>();
+  private int firstUnplanned;
+
+  void markLarge(RelationId table) {
+    largeTables.add(table);
+  }
+
+  /** Whether a source may hold too many rows to give at once. One that no plan has had is empty. */
+  boolean needsTap(Operator source) {
+    return (source.number() < firstUnplanned || source.step() instanceof Step.Table)
+        && (source.lineage().amplified()
+            || !Collections.disjoint(source.lineage().tables(), largeTables));
+  }
+
+  Tap newTap(Feed feed, boolean retiring) {
+    return new Tap(feed, of(feed.source()), retiring);
+  }
+
+  /** Moves a source's cursor, but no further than its taps need. Gives those that are finished. */
+  List<Tap> move(Node source, long to) {
+    int number = source.operator().number();
+    List<Tap> taps = source.taps().values();
+    long end = taps.stream().mapToLong(Tap::end).max().orElse(0);
+    long cursor = Math.max(of(number), Math.min(to, end));
+    byOperator.put(number, cursor);
+    return taps.stream().filter(tap -> tap.end() <= cursor).toList();
+  }
+
+  void changed(Node node) {
+    if (node.taps().isEmpty()) {
+      tapped.remove(node.operator().number());
+    } else {
+      tapped.add(node.operator().number());
+    }
+  }
+
+  void removed(int operator) {
+    tapped.remove(operator);
+    byOperator.remove(operator);
+  }
+
+  /** The builds of a plan that has these nodes, and all operators below {@code nextOperator}. */
+  Fills plan(IntTrie<Node> nodes, int nextOperator, SortedSet<RelationId> onTrial) {
+    firstUnplanned = nextOperator;
+    SortedMap<Integer, Long> cursors = new TreeMap<>();
+    Set<Integer> targets = new HashSet<>();
+    Set<Integer> extended = new HashSet<>();
+    for (int source : tapped) {
+      cursors.put(source, of(source));
+      for (Tap tap : nodes.get(source).taps().values()) {
+        (tap.retiring() ? extended : targets).add(tap.feed().target());
+      }
+    }
+    Set<Integer> filling = Node.downstream(nodes, targets);
+    targets.removeAll(extended);
+    return new Fills(
+        new HashSet<>(largeTables),
+        cursors,
+        filling,
+        Node.downstream(nodes, targets),
+        new TreeSet<>(onTrial));
+  }
+
+  private long of(int operator) {
+    return byOperator.getOrDefault(operator, 0L);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Batch;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Bounds what a join that multiplies may do on one shard in one epoch. Both bounds grow with the
+ * join's rows, so one row with millions of partners passes. What the join sends is held here until
+ * it has finished, and is dropped if the fuse blows.
+ */
+final class Fuse {
+  static final long PAIRS_MAX = 32_000_000;
+  static final long CELLS_MAX = 4_000_000;
+
+  /** Replacing a row tries each of its partners twice, and an outer join also pads them. */
+  static final int PAIRS_PER_ROW = 4;
+
+  private final JoinHolder join;
+  private final long pairsMax;
+  private final Map<Integer, Outbox> held = new TreeMap<>();
+  private long cellsLeft;
+
+  /** The join has the epoch's input, and has not begun. */
+  Fuse(JoinHolder join, Node node) {
+    this.join = join;
+    long linearPairs = PAIRS_PER_ROW * join.rowCount();
+    pairsMax = join.pairsTried() + PAIRS_MAX + linearPairs;
+    long width = node.allFeeds().stream().mapToLong(feed -> feed.columns().size() + 1).sum();
+    cellsLeft = CELLS_MAX + linearPairs * width;
+  }
+
+  void hold(Inlet inlet, Batch rows) {
+    cellsLeft -= (rows.width() + 1L) * rows.size();
+    if (cellsLeft >= 0) {
+      held.computeIfAbsent(inlet.stage(), _ -> new Outbox()).add(inlet, rows);
+    }
+  }
+
+  boolean isBlown() {
+    return cellsLeft < 0 || join.pairsTried() > pairsMax;
+  }
+
+  void release(Epoch epoch) {
+    held.forEach((stage, rows) -> rows.sections().forEach(epoch.outbox(stage)::add));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.dunlin.dataflow;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.dunlin.core.RelationId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What one shard can tell of builds and runaways. It differs from run to run, so it takes effect
+ * only through what is logged because of it.
+ *
+ * @param preparing whether a scan would be held up if its cursor moved now
+ * @param passed the views on trial that have all their input, and have not halted
+ * @param halts for each halted operator that views are read from, the first epoch that it lacks
+ * @param swelling the joins whose result here has grown well past their input
+ * @param exploding those of them whose result has grown past all reason
+ * @param bytes the state of each operator that comes after a join that multiplies
+ */
+public record Survey(
+    boolean preparing,
+    List<RelationId> passed,
+    SortedMap<Integer, Long> halts,
+    List<Integer> swelling,
+    List<Integer> exploding,
+    Map<Integer, Long> bytes) {
+  /** The pairs for each stored row past which a join explodes, if it has many pairs in all. */
+  public static final int EXPLODING_PAIRS_PER_ROW = 1_000;
+
+  static Survey of(
+      SharedPlan plan,
+      long finished,
+      IntObjectHashMap<Running> operators,
+      Halts halted,
+      boolean preparing,
+      boolean measure) {
+    List<RelationId> passed =
+        plan.fills().onTrial().stream()
+            .filter(view ->
+                !plan.fills().filling().contains(plan.tailOf(view))
+                    && !halted.has(plan.tailOf(view)))
+            .toList();
+    Survey survey =
+        new Survey(
+            preparing,
+            passed,
+            new TreeMap<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new TreeMap<>());
+    for (int number : plan.downstream(plan.multiplying())) {
+      Running operator = operators.get(number);
+      if (operator == null) {
+        continue;
+      }
+      if (operator.node.viewCount() > 0 && halted.firstEpochOf(number) <= finished) {
+        survey.halts.put(number, halted.firstEpochOf(number));
+      }
+      if (measure) {
+        survey.bytes.put(number, operator.holder.bytes());
+      }
+      if (operator.holder instanceof JoinHolder join && plan.multiplying().contains(number)) {
+        if (join.pairsGained() > Fuse.PAIRS_PER_ROW * join.rowCount()) {
+          survey.swelling.add(number);
+        }
+        if (join.pairsGained() > Fuse.PAIRS_MAX + EXPLODING_PAIRS_PER_ROW * join.rowCount()) {
+          survey.exploding.add(number);
+        }
+      }
+    }
+    return survey;
+  }
+}

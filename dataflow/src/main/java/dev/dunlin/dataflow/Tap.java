@@ -1,0 +1,19 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.store.Arc;
+
+/**
+ * A feed that carries only its source's rows on an arc. The source's cursor moves the arc's end,
+ * until after one turn the feed carries all rows, or none if it is {@code retiring}.
+ *
+ * @param start where the cursor was when the tap was made
+ */
+record Tap(Feed feed, long start, boolean retiring) {
+  long end() {
+    return start + Arc.TURN;
+  }
+
+  Arc arcAt(long cursor) {
+    return retiring ? new Arc(cursor, end()) : new Arc(start, cursor);
+  }
+}

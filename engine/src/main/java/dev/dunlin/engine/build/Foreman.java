@@ -1,0 +1,129 @@
+package dev.dunlin.engine.build;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Plan;
+import dev.dunlin.dataflow.Survey;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Surveys a node's shards under one roster, and logs what follows for builds and runaways. The
+ * owner of the ring's first shard moves the scans, with that shard as its sample of the tables. All
+ * that a build has done is in the rules, so under the next roster whoever has that shard goes on.
+ */
+public final class Foreman {
+  private final Residents residents;
+  private final BuildSettings settings;
+  private final Memory memory;
+  private final BooleanSupplier isShortOfMemory;
+  private final boolean movesScans;
+  private final Consumer<BuildOrder> log;
+  private final Stride stride;
+
+  /** Orders that would otherwise be logged again with each survey, until they govern. */
+  private final Set<BuildOrder> logged = new HashSet<>();
+
+  private final List<Survey> surveys = new ArrayList<>();
+
+  private int surveysOut;
+  private long surveyed;
+  private boolean swelling;
+  private boolean abandoned;
+
+  public Foreman(
+      Residents residents,
+      BuildSettings settings,
+      Environment environment,
+      BooleanSupplier isShortOfMemory,
+      boolean movesScans,
+      Consumer<BuildOrder> log) {
+    this.residents = residents;
+    this.settings = settings;
+    this.movesScans = movesScans;
+    this.log = log;
+    this.isShortOfMemory = isShortOfMemory;
+    memory = environment.memory();
+    stride = new Stride(settings, environment.hub());
+  }
+
+  public void abandon() {
+    abandoned = true;
+  }
+
+  /** To be called in each turn while the cluster is live. */
+  public void advance() {
+    Plan plan = residents.ledger().rules().plan();
+    if (movesScans) {
+      stride.observe(plan, residents.ledger().current(), residents.finished());
+    }
+    if (surveysOut == 0 && surveyed < residents.finished()) {
+      surveyed = residents.finished();
+      survey(plan.hasAmplified() ? residents.ownedWorkers().size() : movesScans ? 1 : 0);
+    }
+  }
+
+  private List<BuildOrder.Large> largeTables(Map<RelationId, Long> sizes, Plan plan) {
+    Collection<RelationId> tables = sizes.keySet();
+    if (settings.sliceRows() == 0) {
+      // The sample may have no row of a table that has some.
+      tables =
+          residents.ledger().rules().catalog().relations().stream()
+              .filter(Relation.Table.class::isInstance)
+              .map(Relation::id)
+              .toList();
+    }
+    return tables.stream()
+        .filter(
+            table -> sizes.getOrDefault(table, 0L) >= settings.sliceRows() && !plan.isLarge(table))
+        .map(BuildOrder.Large::new)
+        .toList();
+  }
+
+  private void survey(int shardCount) {
+    surveysOut = shardCount;
+    surveys.clear();
+    for (ShardWorker worker : residents.ownedWorkers().subList(0, shardCount)) {
+      worker.survey(swelling, this::take);
+    }
+  }
+
+  private void take(Survey survey, Map<RelationId, Long> sizes) {
+    surveys.add(survey);
+
+    if (--surveysOut > 0 || abandoned) {
+      return;
+    }
+    Plan plan = residents.ledger().rules().plan();
+    List<BuildOrder> orders =
+        new ArrayList<>(Runaways.find(surveys, plan, memory.swollenBytesMax()));
+    swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
+    if (movesScans) {
+      survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));
+      orders.addAll(largeTables(sizes, plan));
+      if (isShortOfMemory.getAsBoolean() && !residents.ledger().rules().building().isEmpty()) {
+        orders.add(new BuildOrder.Starve());
+      }
+    }
+    orders.stream().filter(order -> !logged.contains(order)).forEach(log);
+    logged.clear();
+    logged.addAll(orders);
+    if (movesScans && survey.preparing()) {
+      surveyed = 0;
+    } else if (movesScans && stride.isIdle()) {
+      stride.step(plan.scans(), sizes).forEach(log);
+    }
+    advance();
+  }
+}

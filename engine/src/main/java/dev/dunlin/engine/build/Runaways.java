@@ -1,0 +1,46 @@
+package dev.dunlin.engine.build;
+
+import dev.dunlin.dataflow.Plan;
+import dev.dunlin.dataflow.Survey;
+import dev.dunlin.engine.message.BuildOrder;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Judges the surveys of one node's shards. */
+final class Runaways {
+  private Runaways() {}
+
+  /** The suspensions that are due, the earliest first, since each also takes those downstream. */
+  static List<BuildOrder.Suspend> find(List<Survey> surveys, Plan plan, long swollenBytesMax) {
+    Set<BuildOrder.Suspend> due = new LinkedHashSet<>();
+    Set<Integer> swelling = new HashSet<>();
+    Map<Integer, Long> bytes = new TreeMap<>();
+    for (Survey survey : surveys) {
+      survey
+          .halts()
+          .forEach((operator, epoch) ->
+              due.add(new BuildOrder.Suspend(operator, epoch, BuildOrder.Cause.BURST)));
+      survey.exploding().forEach(join -> due.add(running(join, BuildOrder.Cause.PAIRS)));
+      swelling.addAll(survey.swelling());
+      survey.bytes().forEach((operator, size) -> bytes.merge(operator, size, Long::sum));
+    }
+    // Only the largest goes, so a view that takes few of a shared join's rows goes on.
+    bytes.keySet().retainAll(plan.downstream(swelling));
+    bytes.keySet().removeAll(swelling);
+    if (bytes.values().stream().mapToLong(Long::longValue).sum() > swollenBytesMax) {
+      int largest = Collections.max(bytes.entrySet(), Map.Entry.comparingByValue()).getKey();
+      due.add(running(largest, BuildOrder.Cause.MEMORY));
+    }
+    return due.stream().sorted(Comparator.comparingLong(BuildOrder.Suspend::haltedAt)).toList();
+  }
+
+  private static BuildOrder.Suspend running(int operator, BuildOrder.Cause cause) {
+    return new BuildOrder.Suspend(operator, BuildOrder.Suspend.RUNNING, cause);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.dunlin.engine.build;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Plan;
+import dev.dunlin.dataflow.Scan;
+import dev.dunlin.engine.message.BuildOrder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses the steps of all scans. Only one step is under way at a time, so at most every other
+ * epoch has one, and fewer when epochs queue up. A step doubles while its epoch takes little longer
+ * than the one before it, and halves when it takes much longer.
+ */
+final class Stride {
+  private static final long EXTRA_MILLIS_MIN = 25;
+  private static final long EXTRA_MILLIS_MAX = 100;
+
+  /** A step may make its epoch longer by this share of an ordinary one, within those limits. */
+  private static final double EXTRA_SHARE = 0.25;
+
+  private static final double SCALE_MIN = 1.0 / 4;
+  private static final double SCALE_MAX = 16;
+
+  /** Nothing says beforehand how many pairs a row makes in a join that multiplies. */
+  private static final double AMPLIFIED_SCALE_FIRST = 1.0 / 64;
+
+  private static final double AMPLIFIED_SCALE_MIN = 1.0 / 1024;
+
+  private final BuildSettings settings;
+  private final Loop clock;
+
+  /** When each unfinished epoch was known to be closed. */
+  private final Deque<Long> closedAtMillis = new ArrayDeque<>();
+
+  private long closed;
+  private long finished;
+  private double ordinaryMillis;
+  private double scale = 1;
+  private Map<Integer, Long> ends = Map.of();
+  private List<BuildOrder.Move> unapplied = List.of();
+
+  /** The epoch of the last step, once that is known. */
+  private long stepEpoch;
+
+  Stride(BuildSettings settings, Loop clock) {
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  /**
+   * To be called whenever an epoch may have closed or finished. {@code plan} governs {@code
+   * current}.
+   */
+  void observe(Plan plan, long current, long finishedNow) {
+    if (!unapplied.isEmpty() && plan.scans().stream().noneMatch(this::awaitsMove)) {
+      unapplied = List.of();
+      stepEpoch = current;
+    }
+    if (closed == 0) {
+      closed = finishedNow;
+      finished = finishedNow;
+    }
+    for (; closed < Math.max(current - 1, finishedNow); closed++) {
+      closedAtMillis.add(clock.nowMillis());
+    }
+    while (finished < finishedNow) {
+      judge(++finished, clock.nowMillis() - closedAtMillis.removeFirst());
+    }
+  }
+
+  boolean isIdle() {
+    return unapplied.isEmpty() && finished >= stepEpoch;
+  }
+
+  /** The next step. {@code tableRows} are those of one shard. */
+  List<BuildOrder.Move> step(List<Scan> scans, Map<RelationId, Long> tableRows) {
+    boolean amplified = scans.stream().anyMatch(Scan::amplified);
+    for (Scan scan : scans) {
+      if (scan.end() > ends.getOrDefault(scan.operator(), 0L)) {
+        scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_FIRST : 1);
+      }
+    }
+    scale = Math.clamp(scale, amplified ? AMPLIFIED_SCALE_MIN : SCALE_MIN, SCALE_MAX);
+    ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end));
+    unapplied = scans.stream().map(scan -> move(scan, tableRows)).toList();
+    if (scans.isEmpty()) {
+      scale = 1;
+    }
+    return unapplied;
+  }
+
+  private BuildOrder.Move move(Scan scan, Map<RelationId, Long> tableRows) {
+    long rows =
+        scan.tables().stream()
+            .mapToLong(table -> tableRows.getOrDefault(table, 0L))
+            .max()
+            .orElse(0);
+    double share = scale * settings.sliceRows() / Math.max(1, rows);
+    if (settings.slices() > 1) {
+      share = 1.0 / settings.slices();
+    }
+    long length = (long) Math.ceil(Math.min(share, 1) * Scan.TURN);
+    return new BuildOrder.Move(scan.operator(), Math.min(scan.end(), scan.cursor() + length));
+  }
+
+  private boolean awaitsMove(Scan scan) {
+    return unapplied.stream()
+        .anyMatch(move -> move.operator() == scan.operator() && move.cursor() > scan.cursor());
+  }
+
+  private void judge(long epoch, long millis) {
+    if (epoch == stepEpoch - 1) {
+      ordinaryMillis = ordinaryMillis == 0 ? millis : (ordinaryMillis + millis) / 2;
+    } else if (epoch == stepEpoch) {
+      double extraMax =
+          Math.clamp(EXTRA_SHARE * ordinaryMillis, EXTRA_MILLIS_MIN, EXTRA_MILLIS_MAX);
+      double extra = millis - ordinaryMillis;
+      scale *= extra <= extraMax ? 2 : extra <= 2 * extraMax ? 1 : 0.5;
+    }
+  }
+}

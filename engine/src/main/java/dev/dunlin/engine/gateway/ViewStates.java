@@ -1,0 +1,67 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.ViewChange;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** What clients are shown of views that are building or suspended. */
+final class ViewStates {
+  private ViewStates() {}
+
+  static List<ViewState> of(Rules rules) {
+    List<ViewState> states = new ArrayList<>();
+    for (Relation relation : rules.catalog().relations()) {
+      Suspension suspension = rules.plan().suspension(relation.id()).orElse(null);
+      if (suspension != null && relation instanceof Relation.View view) {
+        long last = suspension.lastVersion();
+        boolean lived = last >= rules.catalog().firstVersion(view.id());
+        states.add(
+            new ViewState.Suspended(
+                view, suspension.reason(), lived ? OptionalLong.of(last) : OptionalLong.empty()));
+      }
+    }
+    for (ViewChange change : rules.building()) {
+      for (Relation.View view : change.views()) {
+        states.add(new ViewState.Building(view, rules.plan().progress(view.id())));
+      }
+    }
+    return states;
+  }
+
+  /**
+   * How the views that a query reads are suspended, if any is. Their rows can be read only on their
+   * own, and only by one who does not ask for every saved write.
+   */
+  static Optional<Suspension> suspension(Query query, boolean latest, Rules rules) {
+    List<RelationId> relations = Rels.relations(query.rows());
+    for (RelationId relation : relations) {
+      Suspension suspension = rules.plan().suspension(relation).orElse(null);
+      if (suspension != null) {
+        SqlException error = suspension.error(rules.catalog().require(relation).name());
+        if (!suspension.keepsRows()
+            || relations.stream()
+                .anyMatch(other ->
+                    !rules.plan().suspension(other).equals(Optional.of(suspension))
+                        || rules.catalog().firstVersion(other) > suspension.lastVersion())) {
+          throw error;
+        } else if (!latest) {
+          throw error.withDetail(
+              "After SET read_mode = 'latest', its rows at that version can be read. "
+                  + Suspension.REMEDY);
+        }
+        return Optional.of(suspension);
+      }
+    }
+    return Optional.empty();
+  }
+}

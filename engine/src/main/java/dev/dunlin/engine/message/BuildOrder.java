@@ -1,0 +1,86 @@
+package dev.dunlin.engine.message;
+
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+
+/**
+ * What steers builds and runaways. Each is logged because of what some node happened to see, and
+ * from then on counts the same everywhere. One that is late, or comes twice, does nothing.
+ */
+public sealed interface BuildOrder {
+  byte LARGE = 1;
+  byte MOVE = 2;
+  byte PASS = 3;
+  byte CANCEL = 4;
+  byte SUSPEND = 5;
+  byte STARVE = 6;
+
+  /** A table has too many rows for a new view to take in one epoch. */
+  record Large(RelationId table) implements BuildOrder {}
+
+  /** Moves the cursor of an operator's scan. */
+  record Move(int operator, long cursor) implements BuildOrder {}
+
+  /** A view on trial has had all its input, and has not run away. */
+  record Pass(RelationId view) implements BuildOrder {}
+
+  /** Gives up the definition with this ticket, unless it has taken effect. */
+  record Cancel(long ticket) implements BuildOrder {}
+
+  /** Gives up all builds, because some node has no memory for more state. */
+  record Starve() implements BuildOrder {}
+
+  /**
+   * Suspends the views that an operator's rows reach.
+   *
+   * @param haltedAt the first epoch that the operator lacks, or {@link #RUNNING}
+   */
+  record Suspend(int operator, long haltedAt, Cause cause) implements BuildOrder {
+    public static final long RUNNING = Long.MAX_VALUE;
+  }
+
+  /** Why views are suspended. */
+  enum Cause {
+    BURST("a join in it gave far too many pairs of rows at once", true),
+    PAIRS("a join in it pairs each of its rows with thousands of others", true),
+    MEMORY("a join in it multiplies rows, and what comes of them no longer fits in memory", false);
+
+    public final String reason;
+    public final boolean keepsRows;
+
+    Cause(String reason, boolean keepsRows) {
+      this.reason = reason;
+      this.keepsRows = keepsRows;
+    }
+  }
+
+  default void write(WireWriter out) {
+    switch (this) {
+      case Large large -> out.writeByte(LARGE).writeInt(large.table().number());
+      case Move move -> out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
+      case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());
+      case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());
+      case Starve _ -> out.writeByte(STARVE);
+      case Suspend suspend ->
+          out.writeByte(SUSPEND)
+              .writeInt(suspend.operator())
+              .writeLong(suspend.haltedAt())
+              .writeEnum(suspend.cause());
+    }
+  }
+
+  static BuildOrder read(WireReader in) {
+    byte tag = in.readByte();
+    return switch (tag) {
+      case LARGE -> new Large(new RelationId(in.readInt()));
+      case MOVE -> new Move(in.readInt(), in.readLong());
+      case PASS -> new Pass(new RelationId(in.readInt()));
+      case CANCEL -> new Cancel(in.readLong());
+      case STARVE -> new Starve();
+      case SUSPEND -> new Suspend(in.readInt(), in.readLong(), in.readEnum(Cause.class));
+      default -> throw new MalformedException("unknown order for builds " + tag);
+    };
+  }
+}

@@ -1,0 +1,73 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.concurrent.CompletableFuture;
+
+/** A definition that is with the engine. While a view builds, its author is told how far it is. */
+final class PendingDefinition {
+  private static final Duration FIRST_NOTICE = Duration.ofMillis(500);
+  private static final Duration BETWEEN_NOTICES = Duration.ofSeconds(2);
+
+  private final Session session;
+  private final Definition definition;
+  private long noticeAtNanos = System.nanoTime() + FIRST_NOTICE.toNanos();
+
+  PendingDefinition(Session session, Definition definition) {
+    this.session = session;
+    this.definition = definition;
+  }
+
+  /**
+   * A cancel that comes too late is ignored, as in PostgreSQL. A client that leaves stops nothing.
+   */
+  Database.Defined await() throws IOException {
+    CompletableFuture<Database.Defined> result = session.database().define(definition);
+    try {
+      return session.waiter().await(result, this::report);
+    } catch (SqlException stopped) {
+      if (result.isCompletedExceptionally()) {
+        return Waiter.outcome(result);
+      }
+      session.database().cancel(result);
+      try {
+        return Waiter.outcome(result);
+      } catch (SqlException error) {
+        throw error.state().equals(SqlState.CANCELED) ? stopped : error;
+      }
+    }
+  }
+
+  private void report() throws IOException {
+    if (System.nanoTime() - noticeAtNanos < 0) {
+      return;
+    }
+    noticeAtNanos = System.nanoTime() + BETWEEN_NOTICES.toNanos();
+    List<String> names =
+        switch (definition) {
+          case Definition.Create create -> List.of(create.relation().name());
+          case Definition.Replace replace -> replace.views().stream().map(Relation::name).toList();
+          default -> List.of();
+        };
+    OptionalDouble progress =
+        session.database().viewStates().stream()
+            .filter(
+                state -> state instanceof ViewState.Building && names.contains(state.view().name()))
+            .mapToDouble(state -> ((ViewState.Building) state).progress())
+            .min();
+    if (progress.isPresent()) {
+      session.notice(
+          "building \"%s\": %d%% done"
+              .formatted(names.getFirst(), (int) (100 * progress.getAsDouble())));
+      session.backend().flush();
+    }
+  }
+}
