@@ -47,16 +47,14 @@ final class Killer {
 
   /**
    * Returns once the nodes are back. A kill that comes too late for its phase is counted as what it
-   * was, and the next one tries again.
+   * was.
    *
    * @param replace sends the statement to the address with this place, and returns once it is done
    */
   void killDuring(StandingQuery query, IntFunction<Future<?>> replace)
       throws IOException, InterruptedException, SQLException {
     Phase aim =
-        Collections.min(
-            List.of(Phase.values()),
-            Comparator.comparingInt(phase -> Collections.frequency(kills, phase)));
+        List.of(Phase.values()).get(kills.size() % Phase.values().length);
     List<String> victims = new ArrayList<>(nodes.addresses());
     Collections.shuffle(victims, random);
     String author =
