@@ -81,7 +81,7 @@ public final class QueryHistory {
             statement.executeQuery(
                 """
                 SELECT name, first_version, query_version, sql FROM dunlin.query_versions
-                WHERE first_version IS NOT NULL AND (query_version > 1 OR last_version IS NOT NULL) ORDER BY query_version
+                WHERE query_version > 1 OR last_version IS NOT NULL ORDER BY query_version
                 """)) {
       while (rows.next()) {
         byView

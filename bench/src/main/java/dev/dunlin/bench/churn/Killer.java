@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -53,8 +52,7 @@ final class Killer {
    */
   void killDuring(StandingQuery query, IntFunction<Future<?>> replace)
       throws IOException, InterruptedException, SQLException {
-    Phase aim =
-        List.of(Phase.values()).get(kills.size() % Phase.values().length);
+    Phase aim = List.of(Phase.values()).get(kills.size() % Phase.values().length);
     List<String> victims = new ArrayList<>(nodes.addresses());
     Collections.shuffle(victims, random);
     String author =
@@ -81,14 +79,13 @@ final class Killer {
       throws SQLException, InterruptedException {
     Thread.sleep(1);
     try (PreparedStatement statement =
-        watcher.prepareStatement(
-            "SELECT first_version FROM dunlin.query_versions WHERE name = ? AND sql = ?")) {
+        watcher.prepareStatement("SELECT state FROM dunlin.queries WHERE name = ? AND sql = ?")) {
       statement.setString(1, query.name());
       statement.setString(2, query.select());
       try (ResultSet row = statement.executeQuery()) {
         return !row.next()
             ? Phase.LOGGED
-            : row.getObject(1) == null ? Phase.BUILDING : Phase.SWITCHING;
+            : row.getString(1).equals("building") ? Phase.BUILDING : Phase.SWITCHING;
       }
     }
   }

@@ -17,6 +17,7 @@ import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Rosters;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -141,6 +142,14 @@ public final class Checker {
           copies >= COPIES,
           () -> "key %s of %s is on %s disks at position %s".formatted(key, id, copies, position));
     }
+  }
+
+  /** How many replaces of a view each machine has had in its synced log. */
+  public Map<Machine, Integer> replacesLogged(String view) {
+    Map<Machine, Integer> counts = new LinkedHashMap<>();
+    disks.forEach(
+        (machine, disk) -> counts.put(machine, Collections.frequency(disk.replaced(), view)));
+    return counts;
   }
 
   /** Call when nothing has been written for some minutes. */

@@ -3,6 +3,7 @@ package dev.dunlin.sim.check;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.sim.world.Drive;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class DiskAudit {
   private final Map<String, Long> offsets = new HashMap<>();
   private final Set<String> filesWithWrites = new TreeSet<>();
   private final Map<Logged, List<Batch>> writes = new HashMap<>();
+  private final List<String> replaced = new ArrayList<>();
 
   DiskAudit(Drive disk) {
     this.disk = disk;
@@ -45,6 +47,12 @@ final class DiskAudit {
   /** The rows of a write that are synced here, at this position. */
   List<Batch> rowsOf(WriteId id, long position) {
     return writes.getOrDefault(new Logged(id, position), List.of());
+  }
+
+  /** The view of each replace that has been synced here. */
+  List<String> replaced() {
+    catchUp();
+    return replaced;
   }
 
   Set<String> filesWithWrites() {
@@ -78,17 +86,23 @@ final class DiskAudit {
       CRC32C checksum = new CRC32C();
       checksum.update(payload);
       if (header.getInt(CHECKSUM_AT) == (int) checksum.getValue()
-          && header.getShort(KIND_AT) == INPUT
-          && Command.decode(payload) instanceof Command.Write write) {
-        filesWithWrites.add(file);
-        writes
-            .computeIfAbsent(
-                new Logged(write.id(), header.getLong(EPOCH_AT)), _ -> new ArrayList<>())
-            .add(write.mutation().rows());
+          && header.getShort(KIND_AT) == INPUT) {
+        note(Command.decode(payload), file, header.getLong(EPOCH_AT));
       }
       offset += HEADER_BYTES + length;
     }
     return offset;
+  }
+
+  private void note(Command command, String file, long epoch) {
+    if (command instanceof Command.Write write) {
+      filesWithWrites.add(file);
+      writes
+          .computeIfAbsent(new Logged(write.id(), epoch), _ -> new ArrayList<>())
+          .add(write.mutation().rows());
+    } else if (command instanceof Command.Define(long _, Definition.Replace replace)) {
+      replaced.add(replace.views().getFirst().name());
+    }
   }
 
   private static int headerChecksum(String file, long offset, byte[] header) {

@@ -40,6 +40,10 @@ final class Definer {
     createTables(Users.PASSING);
   }
 
+  boolean isDone() {
+    return steps.isEmpty();
+  }
+
   /** Takes the steps that it has planned, and plans no more. */
   void goOn() {
     if (!steps.isEmpty()) {
@@ -163,10 +167,14 @@ final class Definer {
   }
 
   private void replaceView(ViewSpec view) {
-    Wording wording =
+    replaceView(
+        view,
         new Wording(
             users.random.nextInt(ViewSpec.VARIANTS),
-            view.shape() != ViewShape.TOTAL && users.oneIn(5));
+            view.shape() != ViewShape.TOTAL && users.oneIn(5)));
+  }
+
+  void replaceView(ViewSpec view, Wording wording) {
     steps.add(
         new Step(
             "CREATE OR REPLACE MATERIALIZED VIEW %s AS %s"
@@ -181,7 +189,7 @@ final class Definer {
     }
   }
 
-  private void createView(ViewSpec last) {
+  void createView(ViewSpec last) {
     for (ViewSpec view : last.withAllItReads()) {
       steps.add(
           new Step(

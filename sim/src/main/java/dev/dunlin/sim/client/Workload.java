@@ -6,6 +6,7 @@ import dev.dunlin.sim.check.Checker;
 import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sim.model.ViewShape;
 import dev.dunlin.sim.model.ViewSpec;
+import dev.dunlin.sim.model.Wording;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Scheduler;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class Workload {
 
   private final Users users;
   private final int followersMax;
+  private final Definer founder;
   private final List<Follower> followers = new ArrayList<>();
   private final Set<RelationId> followed = new HashSet<>();
 
@@ -40,7 +42,7 @@ public final class Workload {
     for (int number = 0; number < writerCount; number++) {
       users.repeat(writePauseMicros, new Writer(users, number, writerCount, paymentCount)::act);
     }
-    Definer founder = new Definer(users);
+    founder = new Definer(users);
     founder.found();
     users.repeat(20_000, founder::goOn);
     for (int pairs = random.nextInt(1, 3); pairs > 0; pairs--) {
@@ -48,6 +50,27 @@ public final class Workload {
       users.repeat(slowness * random.nextLong(20_000, 150_000), new Reader(users)::act);
     }
     users.repeat(100_000, () -> users.visit().ifPresent(this::follow));
+  }
+
+  /** Creates a view and all that it reads. */
+  public void create(ViewSpec view) {
+    founder.createView(view);
+  }
+
+  /** Sends the replace again until some node reports it done. */
+  public void replace(ViewSpec view, Wording wording) {
+    founder.replaceView(view, wording);
+  }
+
+  /** Whether all that {@link #create} and {@link #replace} were given is done. */
+  public boolean hasDefined() {
+    return founder.isDone();
+  }
+
+  /** Adds a subscriber. The cluster must be healthy. */
+  public void follow(ViewSpec view) {
+    Users.Visit visit = users.visitReady();
+    follow(visit, visit.catalog().find(view.name()).orElseThrow());
   }
 
   /** Clients begin nothing new, and see through what they have begun. Subscribers go on. */
@@ -99,8 +122,12 @@ public final class Workload {
     Relation relation =
         total.orElseGet(() -> users.oneIn(3) ? users.pick(relations) : relations.getLast());
     if (followed.add(relation.origin()) || users.oneIn(4)) {
-      followers.add(new Follower(users, relation, visit.catalog()));
-      followers.getLast().subscribe(visit);
+      follow(visit, relation);
     }
+  }
+
+  private void follow(Users.Visit visit, Relation relation) {
+    followers.add(new Follower(users, relation, visit.catalog()));
+    followers.getLast().subscribe(visit);
   }
 }

@@ -153,6 +153,10 @@ public final class Faults {
         });
   }
 
+  public void crash(Machine machine, long downMicros) {
+    lastFor(downMicros, stop(machine));
+  }
+
   private void crash(Machine machine) {
     last(
         losses.isGroupTight() ? BRIEF : random.nextInt(12) == 0 ? LASTING : DOWNTIME,

@@ -70,15 +70,9 @@ public final class Recomputation {
           select(where(payments(), p -> p.exceeds(AMOUNT, 30 * k)), p -> p.pick(MERCHANT, STATUS));
       case SPEND ->
           group(
-              payments(),
+              where(payments(), p -> p.number(ID).longValue() % 7 != k),
               p -> Row.of(p.get(MERCHANT), window(p, 1)),
-              g ->
-                  Row.of(
-                      sum(g, AMOUNT),
-                      g.getFirst().has(MERCHANT)
-                          ? (Object)
-                              (g.size() + k * (g.getFirst().number(MERCHANT).longValue() % 2))
-                          : Row.NULL));
+              g -> Row.of(sum(g, AMOUNT), g.size()));
       case RANGES ->
           group(
               payments(),

@@ -11,7 +11,7 @@ public enum ViewShape {
   STATUSES("SELECT merchant_id, status FROM {payments} WHERE amount > 30 * {k}"),
   SPEND(
       "SELECT merchant_id, date_trunc('minute', paid_at) AS minute, sum(amount) AS spend,"
-          + " count(*) + {k} * (merchant_id % 2) AS payments FROM {payments} GROUP BY 1, 2"),
+          + " count(*) AS payments FROM {payments} WHERE payment_id % 7 <> {k} GROUP BY 1, 2"),
   RANGES(
       "SELECT date_bin('5 minutes', paid_at, TIMESTAMP '2027-01-01') AS bin, status,"
           + " min(amount) AS least, max(amount) AS most FROM {payments} GROUP BY 1, 2"),

@@ -49,6 +49,20 @@ public record Layout(
         random.nextInt(5, 200));
   }
 
+  public Layout withBuilds(BuildSettings builds) {
+    return new Layout(
+        nodes,
+        gridWidth,
+        shardsPerNode,
+        workersMax,
+        standby,
+        settings.withBuilds(builds),
+        task,
+        sync,
+        message,
+        repeatOneIn);
+  }
+
   private static Settings drawSettings(RandomGenerator random) {
     return new Settings(
         List.of(5, 20, 50).get(random.nextInt(3)),
