@@ -150,16 +150,17 @@ final class Connection {
     long pingGapNanos = silenceMax.toNanos() / PINGS_PER_SILENCE;
     long pingAtNanos = System.nanoTime();
     while (true) {
+      // First, so that the node's version is known before any call is answered.
+      if (System.nanoTime() - pingAtNanos >= 0) {
+        Frames.write(new Request.Ping().encode(newCall()), out);
+        pingAtNanos = System.nanoTime() + pingGapNanos;
+      }
       if (outgoing.isEmpty()) {
         out.flush();
       }
       byte[] frame = outgoing.poll(pingAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (frame != null) {
         Frames.write(frame, out);
-      }
-      if (System.nanoTime() - pingAtNanos >= 0) {
-        Frames.write(new Request.Ping().encode(newCall()), out);
-        pingAtNanos = System.nanoTime() + pingGapNanos;
       }
     }
   }

@@ -28,6 +28,7 @@ final class Nodes implements Connection.Watcher {
   private final ClientOptions options;
   private final List<Place> places = new ArrayList<>();
   private int nextStart;
+  private long version;
   private long membersKnownAt;
   private boolean membersAreSure;
   private boolean isAskingMembers;
@@ -54,6 +55,11 @@ final class Nodes implements Connection.Watcher {
 
   static SqlException closedError() {
     return new SqlException(SqlState.CANCELED, "the client is closed");
+  }
+
+  /** The highest that any node has reported. */
+  synchronized long version() {
+    return version;
   }
 
   /** Subscriptions last, so they take turns to be spread evenly. Each further attempt adds one. */
@@ -96,6 +102,7 @@ final class Nodes implements Connection.Watcher {
     boolean isLeftBehind = false;
     boolean asksMembers;
     synchronized (this) {
+      version = Math.max(version, pong.version());
       long newest = places.stream().mapToLong(Place::rosterNumber).max().orElse(0);
       for (Place place : places) {
         if (connection.equals(place.connection())) {

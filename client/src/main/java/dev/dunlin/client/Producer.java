@@ -29,7 +29,10 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Sends a client's writes under one producer name. Each unanswered write is a virtual thread. */
+/**
+ * Sends a client's writes under one producer name, which it dates anew as the cluster goes on. Each
+ * unanswered write is a virtual thread.
+ */
 final class Producer {
   static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
@@ -145,7 +148,11 @@ final class Producer {
     return CompletableFuture.supplyAsync(
         () ->
             delivery.run(
-                sequence -> new Request.Write(new WriteId(name, sequence), table.id(), rows.get()),
+                sequence ->
+                    new Request.Write(
+                        new WriteId(WriteId.dated(name, nodes.version()), sequence),
+                        table.id(),
+                        rows.get()),
                 times),
         VIRTUAL_THREADS);
   }

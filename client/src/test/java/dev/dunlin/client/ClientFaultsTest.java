@@ -35,7 +35,7 @@ class ClientFaultsTest {
   private static final ClientOptions PATIENT =
       ClientOptions.DEFAULT.withSilenceMax(Duration.ofMinutes(5));
 
-  private static final Response.Pong READY = new Response.Pong(true, 1);
+  private static final Response.Pong READY = new Response.Pong(true, 1, 0);
 
   private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   private final List<ScriptedNode> nodes =
@@ -123,7 +123,7 @@ class ClientFaultsTest {
     connect(ClientOptions.DEFAULT);
     var _ = write(1);
     Call held = calls.take();
-    held.node().pong = new Response.Pong(false, 1);
+    held.node().pong = new Response.Pong(false, 1, 0);
     Call moved = calls.take();
     assertThat(moved.request()).isEqualTo(held.request());
     assertThat(moved.node()).isNotSameAs(held.node());
@@ -136,7 +136,7 @@ class ClientFaultsTest {
     assertThat(nodeOfNextWrite()).isSameAs(nodes.get(0));
     for (ScriptedNode node : nodes) {
       node.members = nodes;
-      node.pong = new Response.Pong(true, 2);
+      node.pong = new Response.Pong(true, 2, 0);
     }
     awaitWriteOn(nodes.get(1));
     nodes.get(0).close();
@@ -152,7 +152,7 @@ class ClientFaultsTest {
     client = DunlinClient.connect(List.of(nodes.get(0).address()));
     awaitWriteOn(nodes.get(1));
     for (ScriptedNode node : nodes) {
-      node.pong = new Response.Pong(false, 0);
+      node.pong = new Response.Pong(false, 0, 0);
       node.members = List.of();
     }
     // Time for several heartbeats.

@@ -26,7 +26,7 @@ public sealed interface Response {
   record Status(NodeInfo node) implements Response {}
 
   /** Also sent unasked, as call 0, while a request is slow to arrive. */
-  record Pong(boolean ready, long rosterNumber) implements Response {}
+  record Pong(boolean ready, long rosterNumber, long version) implements Response {}
 
   record Described(RelationInfo relation) implements Response {}
 
@@ -46,7 +46,10 @@ public sealed interface Response {
       case Failed failed -> failed.error().write(out.writeByte('E'));
       case Status status -> writeNode(status.node(), out.writeByte('T'));
       case Pong pong ->
-          out.writeByte('O').writeBoolean(pong.ready()).writeLong(pong.rosterNumber());
+          out.writeByte('O')
+              .writeBoolean(pong.ready())
+              .writeLong(pong.rosterNumber())
+              .writeLong(pong.version());
       case Described described -> writeRelation(described.relation(), out.writeByte('D'));
       case Written written ->
           out.writeByte('W')
@@ -67,7 +70,7 @@ public sealed interface Response {
         switch (tag) {
           case 'E' -> new Failed(SqlException.read(in));
           case 'T' -> new Status(readNode(in));
-          case 'O' -> new Pong(in.readBoolean(), in.readLong());
+          case 'O' -> new Pong(in.readBoolean(), in.readLong(), in.readLong());
           case 'D' -> new Described(readRelation(in));
           case 'W' -> new Written(in.readLong(), new LongColumn(in.readPacked(in.readInt())));
           case 'C' -> new Changed(readChanges(in));

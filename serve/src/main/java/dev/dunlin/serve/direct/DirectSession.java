@@ -290,7 +290,8 @@ public final class DirectSession {
     NodeStatus status = database.status();
     // Clients leave a node that is about to lose its shards while it can still answer them.
     boolean isLeaving = status.roster().member(status.node()).filter(Member::isLeaving).isPresent();
-    return new Response.Pong(status.ready() && !isLeaving, status.roster().number());
+    return new Response.Pong(
+        status.ready() && !isLeaving, status.roster().number(), status.version());
   }
 
   private static List<MemberInfo> members(Roster roster) {
