@@ -27,10 +27,13 @@ final class Cursors {
     largeTables.add(table);
   }
 
-  /** Whether a source may hold too many rows to give at once. One that no plan has had is empty. */
-  boolean needsTap(Operator source) {
+  /**
+   * Whether a source's rows may be too much for a target at once. One that no plan has had is
+   * empty.
+   */
+  boolean needsTap(Operator source, Operator target) {
     return (source.number() < firstUnplanned || source.step() instanceof Step.Table)
-        && (source.lineage().amplified()
+        && (target.lineage().amplified()
             || !Collections.disjoint(source.lineage().tables(), largeTables));
   }
 

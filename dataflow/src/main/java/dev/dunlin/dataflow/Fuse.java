@@ -5,27 +5,27 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Bounds what a join that multiplies may do on one shard in one epoch. Both bounds grow with the
- * join's rows, so one row with millions of partners passes. What the join sends is held here until
- * it has finished, and is dropped if the fuse blows.
+ * Bounds what a join that multiplies may do on one shard in one epoch: the pairs that it tries,
+ * which are counted beforehand, and the cells that it sends. Both bounds grow with the join's rows,
+ * so one row with millions of partners passes. What the join sends is held here until it has
+ * finished, and is dropped if the fuse blows.
  */
 final class Fuse {
-  static final long PAIRS_MAX = 32_000_000;
+  static final long PAIRS_MAX = 8_000_000;
   static final long CELLS_MAX = 4_000_000;
 
   /** Replacing a row tries each of its partners twice, and an outer join also pads them. */
   static final int PAIRS_PER_ROW = 4;
 
-  private final JoinHolder join;
-  private final long pairsMax;
+  private final boolean hasTooManyPairs;
   private final Map<Integer, Outbox> held = new TreeMap<>();
   private long cellsLeft;
 
   /** The join has the epoch's input, and has not begun. */
   Fuse(JoinHolder join, Node node) {
-    this.join = join;
+
     long linearPairs = PAIRS_PER_ROW * join.rowCount();
-    pairsMax = join.pairsTried() + PAIRS_MAX + linearPairs;
+    hasTooManyPairs = join.pairsAhead() > PAIRS_MAX + linearPairs;
     long width = node.allFeeds().stream().mapToLong(feed -> feed.columns().size() + 1).sum();
     cellsLeft = CELLS_MAX + linearPairs * width;
   }
@@ -38,7 +38,7 @@ final class Fuse {
   }
 
   boolean isBlown() {
-    return cellsLeft < 0 || join.pairsTried() > pairsMax;
+    return hasTooManyPairs || cellsLeft < 0;
   }
 
   void release(Epoch epoch) {

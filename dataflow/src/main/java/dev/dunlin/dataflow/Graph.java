@@ -202,7 +202,8 @@ final class Graph implements Normaliser.Operators {
   }
 
   private boolean needsTap(Feed feed) {
-    return cursors.needsTap(nodes.get(feed.source()).operator());
+    return cursors.needsTap(
+        nodes.get(feed.source()).operator(), nodes.get(feed.target()).operator());
   }
 
   private static Family family(Operator aggregate) {

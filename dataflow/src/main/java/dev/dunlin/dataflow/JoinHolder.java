@@ -43,10 +43,7 @@ final class JoinHolder implements Holder {
 
   @Override
   public boolean advance(Consumer<Batch> changes) {
-    if (!begun) {
-      state.begin(sides.getFirst(), sides.getLast());
-      sides = noInput();
-    }
+    begin();
     begun = state.advance(changes);
     return begun;
   }
@@ -77,12 +74,26 @@ final class JoinHolder implements Holder {
     return added + state.rows(true).size() + state.rows(false).size();
   }
 
+  /** Begins the epoch, and says how many pairs it will try at most. */
+  long pairsAhead() {
+    begin();
+    return state.pairsAhead();
+  }
+
   long pairsTried() {
     return state.pairsTried();
   }
 
   long pairsGained() {
     return state.pairsGained();
+  }
+
+  private void begin() {
+    if (!begun) {
+      state.begin(sides.getFirst(), sides.getLast());
+      sides = noInput();
+      begun = true;
+    }
   }
 
   private static List<List<Batch>> noInput() {

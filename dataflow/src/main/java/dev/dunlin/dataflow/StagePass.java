@@ -137,7 +137,7 @@ final class StagePass {
     Fuse own = fuse == null ? new Fuse(join, operator.node) : fuse;
     fuse = own;
     long triedBefore = join.pairsTried();
-    boolean more = join.advance(changes -> pass(operator, changes));
+    boolean more = !own.isBlown() && join.advance(changes -> pass(operator, changes));
     workRows += (join.pairsTried() - triedBefore) / PAIRS_PER_ROW;
     if (more && !own.isBlown()) {
       return true;

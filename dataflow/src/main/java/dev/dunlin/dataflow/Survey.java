@@ -27,7 +27,9 @@ public record Survey(
     List<Integer> exploding,
     Map<Integer, Long> bytes) {
   /** The pairs for each stored row past which a join explodes, if it has many pairs in all. */
-  public static final int EXPLODING_PAIRS_PER_ROW = 1_000;
+  private static final int EXPLODING_PAIRS_PER_ROW = 1_000;
+
+  private static final long EXPLODING_PAIRS_MIN = 32_000_000;
 
   static Survey of(
       SharedPlan plan,
@@ -65,7 +67,7 @@ public record Survey(
         if (join.pairsGained() > Fuse.PAIRS_PER_ROW * join.rowCount()) {
           survey.swelling.add(number);
         }
-        if (join.pairsGained() > Fuse.PAIRS_MAX + EXPLODING_PAIRS_PER_ROW * join.rowCount()) {
+        if (join.pairsGained() > EXPLODING_PAIRS_MIN + EXPLODING_PAIRS_PER_ROW * join.rowCount()) {
           survey.exploding.add(number);
         }
       }

@@ -2,8 +2,11 @@ package dev.dunlin.operators;
 
 import static dev.dunlin.store.RowStore.NONE;
 
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.procedures.LongIntProcedure;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
@@ -51,6 +54,31 @@ final class JoinSide {
       }
     }
     return heads;
+  }
+
+  /**
+   * For each change that can match, its key's hash and the other side's first row with that key.
+   */
+  void forEachKey(JoinSide other, Batch changes, LongIntProcedure out) {
+    int[] heads = headsIn(other, changes);
+    long[] hashes = Hashing.hash(changes.columns(key), changes.size());
+    for (int row = 0; row < heads.length; row++) {
+      if (canMatch(changes, row)) {
+        out.apply(hashes[row], heads[row]);
+      }
+    }
+  }
+
+  /** How many rows have the key of a head, or of none. {@code known} remembers the answers. */
+  long countFrom(int head, IntIntHashMap known) {
+    int count = known.get(head);
+    if (count == 0) {
+      for (int id = head; id != NONE; id = rows.next(id)) {
+        count++;
+      }
+      known.put(head, count);
+    }
+    return count;
   }
 
   /** The changes but for those that can never show, because of a NULL or an error in their key. */

@@ -4,9 +4,12 @@ import static dev.dunlin.core.Invariants.check;
 import static dev.dunlin.store.RowStore.NONE;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Evaluator;
@@ -108,6 +111,40 @@ public final class JoinState {
     enqueue(right, rightNet, 1);
     enqueue(right, rightNet, -1);
     enqueue(left, leftNet, 1);
+  }
+
+  /**
+   * At least as many pairs as the changes that {@link #begin} has just taken will try. It costs a
+   * walk over each changed key's rows, however many pairs those make.
+   */
+  public long pairsAhead() {
+    LongIntHashMap addedRight = new LongIntHashMap();
+    List<Batch> added = new ArrayList<>();
+    for (Change change : waiting) {
+      if (change.side() == right && !change.rows().hasDeletes()) {
+        added.add(change.rows());
+      }
+    }
+    if (!added.isEmpty()) {
+      right.forEachKey(
+          left, Folding.consolidate(Batch.concat(added)), (key, _) -> addedRight.addTo(key, 1));
+    }
+    long[] pairs = {0};
+    for (JoinSide side : List.of(left, right)) {
+      JoinSide other = side == left ? right : left;
+      IntIntHashMap lengths = new IntIntHashMap();
+      for (Change change : waiting) {
+        if (change.side() == side) {
+          side.forEachKey(
+              other,
+              change.rows(),
+              (key, head) ->
+                  pairs[0] +=
+                      other.countFrom(head, lengths) + (side == left ? addedRight.get(key) : 0));
+        }
+      }
+    }
+    return pairs[0];
   }
 
   /** Does a bounded slice of the work, and returns whether any is left. */

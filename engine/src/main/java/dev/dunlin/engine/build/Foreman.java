@@ -107,7 +107,8 @@ public final class Foreman {
     }
     Plan plan = residents.ledger().rules().plan();
     List<BuildOrder> orders =
-        new ArrayList<>(Runaways.find(surveys, plan, memory.swollenBytesMax()));
+        new ArrayList<>(
+            Runaways.find(surveys, plan, memory.swollenBytesMax(), isShortOfMemory.getAsBoolean()));
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));

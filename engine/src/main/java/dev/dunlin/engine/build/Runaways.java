@@ -9,15 +9,20 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
 /** Judges the surveys of one node's shards. */
 final class Runaways {
+  /** While there is room, what comes of a join may be this many times as large as what it holds. */
+  private static final int SWELLING_MAX = 4;
+
   private Runaways() {}
 
   /** The suspensions that are due, the earliest first, since each also takes those downstream. */
-  static List<BuildOrder.Suspend> find(List<Survey> surveys, Plan plan, long swollenBytesMax) {
+  static List<BuildOrder.Suspend> find(
+      List<Survey> surveys, Plan plan, long swollenBytesMax, boolean isShortOfMemory) {
     Set<BuildOrder.Suspend> due = new LinkedHashSet<>();
     Set<Integer> swelling = new HashSet<>();
     Map<Integer, Long> bytes = new TreeMap<>();
@@ -32,8 +37,15 @@ final class Runaways {
     }
     // Only the largest goes, so a view that takes few of a shared join's rows goes on.
     bytes.keySet().retainAll(plan.downstream(swelling));
-    bytes.keySet().removeAll(swelling);
-    if (bytes.values().stream().mapToLong(Long::longValue).sum() > swollenBytesMax) {
+    long inputBytes =
+        swelling.stream()
+            .map(bytes::remove)
+            .filter(Objects::nonNull)
+            .mapToLong(Long::longValue)
+            .sum();
+    long outputBytes = bytes.values().stream().mapToLong(Long::longValue).sum();
+    if (outputBytes
+        > Math.max(swollenBytesMax, inputBytes * (isShortOfMemory ? 1 : SWELLING_MAX))) {
       int largest = Collections.max(bytes.entrySet(), Map.Entry.comparingByValue()).getKey();
       due.add(running(largest, BuildOrder.Cause.MEMORY));
     }

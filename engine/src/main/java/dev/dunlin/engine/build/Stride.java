@@ -27,8 +27,6 @@ final class Stride {
   private static final double SCALE_MAX = 16;
 
   /** Nothing says beforehand how many pairs a row makes in a join that multiplies. */
-  private static final double AMPLIFIED_SCALE_FIRST = 1.0 / 64;
-
   private static final double AMPLIFIED_SCALE_MIN = 1.0 / 1024;
 
   private final BuildSettings settings;
@@ -82,7 +80,7 @@ final class Stride {
     boolean amplified = scans.stream().anyMatch(Scan::amplified);
     for (Scan scan : scans) {
       if (scan.end() > ends.getOrDefault(scan.operator(), 0L)) {
-        scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_FIRST : 1);
+        scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : 1);
       }
     }
     scale = Math.clamp(scale, amplified ? AMPLIFIED_SCALE_MIN : SCALE_MIN, SCALE_MAX);
@@ -120,7 +118,8 @@ final class Stride {
       double extraMax =
           Math.clamp(EXTRA_SHARE * ordinaryMillis, EXTRA_MILLIS_MIN, EXTRA_MILLIS_MAX);
       double extra = millis - ordinaryMillis;
-      scale *= extra <= extraMax ? 2 : extra <= 2 * extraMax ? 1 : 0.5;
+      double growth = scale < SCALE_MIN && extra <= extraMax / 4 ? 4 : 2;
+      scale *= extra <= extraMax ? growth : extra <= 2 * extraMax ? 1 : 0.5;
     }
   }
 }

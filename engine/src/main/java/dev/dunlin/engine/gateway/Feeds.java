@@ -5,6 +5,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -79,13 +81,11 @@ final class Feeds {
       feed.endAfter(version - 1, () -> catalog.whyEnded(origin));
     } else if (watched != null) {
       Relation live = catalog.findByOrigin(origin).orElseThrow();
-      cluster
-          .rules()
-          .plan()
-          .suspension(live.id())
-          .ifPresent(ended -> feed.endAfter(ended.lastVersion(), () -> ended.error(live.name())));
+      Optional<Suspension> suspension = cluster.rules().plan().suspension(live.id());
+      suspension.ifPresent(
+          ended -> feed.endAfter(ended.lastVersion(), () -> ended.error(live.name())));
       feed.follow(version, Routes.feedOf(watched.stage()), catalog.queryVersions(live));
-      if (starts) {
+      if (starts && suspension.isEmpty()) {
         feed.start(version, cluster);
       }
     }
