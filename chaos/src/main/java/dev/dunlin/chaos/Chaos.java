@@ -27,7 +27,8 @@ public record Chaos(long seed, Duration length, long rate, Path historyFile, Con
 
   /** How many nodes may run at once, and so how many ports a run needs. */
   public static int places(int nodes, List<FaultKind> kinds) {
-    return nodes + (kinds.contains(FaultKind.JOIN) ? 2 : 0);
+    return nodes
+        + (kinds.contains(FaultKind.GROW) ? nodes : kinds.contains(FaultKind.JOIN) ? 2 : 0);
   }
 
   /** Starts a cluster and applies faults to it. The nodes end with the run, on Ctrl-C too. */

@@ -47,7 +47,8 @@ class DiskGrowthTest {
     mostBytesIn(30);
     long late = mostBytesIn(10);
 
-    // Only the writes' outcomes stay, about 100 bytes each, until a producer has made 10,000.
+    // Only the writes' outcomes stay, about 100 bytes each, until they fill their share of the
+    // heap.
     assertThat(late - early).isLessThan(OUTCOME_BYTES_MAX * WRITES_PER_MINUTE * 40);
     assertThat(console.countRows(database, "SELECT * FROM c")).isEqualTo(40);
   }

@@ -303,7 +303,7 @@ class FaultCasesTest {
   }
 
   /** Plays a script on a healthy cluster. */
-  private static void play(int nodes, Consumer<Stage> script) {
+  static void play(int nodes, Consumer<Stage> script) {
     LongStream.range(0, SEEDS)
         .parallel()
         .forEach(seed -> {
@@ -329,7 +329,7 @@ class FaultCasesTest {
     return shard.group().stream().map(node -> stage.cluster.machine(roster, node)).toList();
   }
 
-  private static void restart(Stage stage, List<Machine> machines, Runnable meanwhile) {
+  static void restart(Stage stage, List<Machine> machines, Runnable meanwhile) {
     machines.forEach(machine -> stage.cluster.stop(machine, Cluster.Ending.POWER_OFF));
     meanwhile.run();
     machines.forEach(stage.cluster::start);

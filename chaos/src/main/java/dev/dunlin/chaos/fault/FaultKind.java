@@ -23,6 +23,7 @@ public enum FaultKind {
   LINKS,
   MIXED,
   JOIN,
+  GROW,
   DRAIN,
   REMOVE;
 

@@ -25,6 +25,23 @@ record MemberFaults(Scene scene, Cluster cluster) {
     scene.end();
   }
 
+  /** Every vacant place is taken at once, and a node is killed while shards split. */
+  void grow() throws IOException, InterruptedException, Scene.Stuck {
+    List<Integer> victim = scene.pick(1);
+    scene.begin("join " + cluster.vacant() + " and kill " + victim);
+    for (int node : cluster.vacant()) {
+      Folders.delete(cluster.launcher.folder(node));
+      cluster.start(node);
+    }
+    Thread.sleep(2000);
+    scene.sleepUpTo(5000);
+    cluster.kill(victim);
+    scene.sleepUpTo(2000);
+    cluster.start(victim.getFirst());
+    scene.awaitWhole();
+    scene.end();
+  }
+
   void drain() throws IOException, InterruptedException, Scene.Stuck {
     int node = scene.pick(1).getFirst();
     scene.begin("drain [" + node + "]");

@@ -100,6 +100,11 @@ public final class Schedule {
           members.join();
         }
       }
+      case GROW -> {
+        if (members.canJoin()) {
+          members.grow();
+        }
+      }
       case DRAIN -> {
         if (members.canLeave()) {
           members.drain();

@@ -31,6 +31,11 @@ public record Memory(long heapBytes, BooleanSupplier isNearlyFull) {
     return heapBytes / 16;
   }
 
+  /** The outcomes of recent writes. What is left of the older ones may take as much again. */
+  public long outcomeBytesMax() {
+    return heapBytes / 16;
+  }
+
   /** The encoded writes that have no answer yet. */
   public long heldWriteBytesMax() {
     return Math.min(128L << 20, heapBytes / 16);

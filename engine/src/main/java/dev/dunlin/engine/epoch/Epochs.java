@@ -354,11 +354,15 @@ public final class Epochs {
   }
 
   private void forgetIfDue(Resident resident) {
-    long through = resident.worker().excessOutcomesThrough();
-    if (through > progress(resident.id()).forgottenThrough) {
-      progress(resident.id()).forgottenThrough = through;
-      log.append(resident.id(), new Command.Forget(through).encode());
-    }
+    Progress progress = progress(resident.id());
+    resident
+        .worker()
+        .excessOutcomes()
+        .filter(forget -> forget.through() > progress.forgottenThrough)
+        .ifPresent(forget -> {
+          progress.forgottenThrough = forget.through();
+          log.append(resident.id(), forget.encode());
+        });
   }
 
   private long closeIfDue() {

@@ -73,8 +73,11 @@ public sealed interface Command {
     }
   }
 
-  /** This shard lets go of the outcomes of the pieces that it settled up to an epoch. */
-  record Forget(long through) implements Command {}
+  /**
+   * This shard lets go of the outcomes of the pieces that it settled up to an epoch, and keeps a
+   * trace of at most this many producers.
+   */
+  record Forget(long through, int producersMax) implements Command {}
 
   /**
    * Tells one shard the cluster's time, by which it judges the age of rows from now on, and has it
@@ -163,7 +166,8 @@ public sealed interface Command {
       case Define define ->
           DefinitionCodec.write(
               define.definition(), out.writeByte(DEFINE).writeLong(define.ticket()));
-      case Forget forget -> out.writeByte(FORGET).writeLong(forget.through());
+      case Forget forget ->
+          out.writeByte(FORGET).writeLong(forget.through()).writeInt(forget.producersMax());
       case Cut _ -> out.writeByte(CUT);
       case Build build -> build.order().write(out.writeByte(BUILD));
       case Tick tick ->
@@ -201,7 +205,7 @@ public sealed interface Command {
               new ShardId(in.readInt()),
               SqlException.read(in));
       case DEFINE -> new Define(in.readLong(), DefinitionCodec.read(in));
-      case FORGET -> new Forget(in.readLong());
+      case FORGET -> new Forget(in.readLong(), in.readInt());
       case CUT -> new Cut();
       case BUILD -> new Build(BuildOrder.read(in));
       case TICK -> new Tick(in.readLong(), in.readList(Slice::read));

@@ -30,12 +30,13 @@ public sealed interface Outcome {
 
   default void write(WireWriter out) {
     switch (this) {
-      case Applied applied ->
-          out.writeByte(1)
-              .writeLong(applied.position())
-              .writeInt(applied.to())
-              .writeList(applied.touched().stream().toList(), Outcome::writeHashes)
-              .writeList(applied.returned().stream().toList(), BatchCodec::write);
+      case Applied applied -> {
+        // Most pieces are the last, and outcomes are kept for long, so the end takes one byte.
+        out.writeByte(1).writeLong(applied.position()).writeInt(Command.Write.END - applied.to());
+        writeIfAny(
+            applied.touched().map(hashes -> Batch.inserts(List.of(hashes), hashes.size())), out);
+        writeIfAny(applied.returned(), out);
+      }
       case Rejected rejected -> rejected.error().write(out.writeByte(2));
       case Passed _ -> out.writeByte(3);
     }
@@ -47,17 +48,21 @@ public sealed interface Outcome {
       case 1 ->
           new Applied(
               in.readLong(),
-              in.readInt(),
-              in.readList(hashes -> (LongColumn) BatchCodec.read(hashes).column(0)).stream()
-                  .findFirst(),
-              in.readList(BatchCodec::read).stream().findFirst());
+              Command.Write.END - in.readInt(),
+              readIfAny(in).map(hashes -> (LongColumn) hashes.column(0)),
+              readIfAny(in));
       case 2 -> new Rejected(SqlException.read(in));
       case 3 -> new Passed();
       default -> throw new MalformedException("unknown outcome " + tag);
     };
   }
 
-  private static void writeHashes(LongColumn hashes, WireWriter out) {
-    BatchCodec.write(Batch.inserts(List.of(hashes), hashes.size()), out);
+  private static void writeIfAny(Optional<Batch> rows, WireWriter out) {
+    out.writeBoolean(rows.isPresent());
+    rows.ifPresent(present -> BatchCodec.write(present, out));
+  }
+
+  private static Optional<Batch> readIfAny(WireReader in) {
+    return in.readBoolean() ? Optional.of(BatchCodec.read(in)) : Optional.empty();
   }
 }

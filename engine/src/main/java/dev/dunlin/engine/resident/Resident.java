@@ -113,9 +113,9 @@ public final class Resident {
     } else if (Command.isTick(command)) {
       worker.tick(command, rules);
     } else if (Command.isForget(command)) {
-      long through = ((Command.Forget) Command.decode(command)).through();
-      forgottenByEpoch.merge(closed + 1, through, Math::max);
-      worker.forgetOutcomes(through);
+      Command.Forget forget = (Command.Forget) Command.decode(command);
+      forgottenByEpoch.merge(closed + 1, forget.through(), Math::max);
+      worker.forgetOutcomes(forget);
     } else if (range.holds(ByteBuffer.wrap(command).getLong(command.length - Long.BYTES))) {
       Bytes notice = new Bytes(Arrays.copyOf(command, command.length - Long.BYTES));
       noticesByEpoch.computeIfAbsent(closed + 1, _ -> new ArrayList<>()).add(notice);

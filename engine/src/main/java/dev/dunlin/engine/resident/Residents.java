@@ -214,6 +214,7 @@ public final class Residents {
             resident.worker().limitHistory(memory.historyBytesMax() / residents.size()));
     loader.skipAbandoned();
     ownedWorkers = owned.stream().map(Resident::worker).toList();
+    ownedWorkers.forEach(worker -> worker.limitOutcomes(memory.outcomeBytesMax() / owned.size()));
   }
 
   /** Makes an empty resident, in place of any that there is, on the worker with the least to do. */

@@ -24,8 +24,8 @@ import java.util.TreeMap;
  * one must then start above the floor.
  */
 final class Forgotten {
-  /** At 16 bytes each, in tables that are at least three eighths full. */
-  static final int PRODUCERS_MAX = 750_000;
+  /** Two longs, in a table that is about half full. */
+  static final int PRODUCER_BYTES = 32;
 
   /** Date, producer's hash and sequence. A negative date is one of those below. */
   private static final List<Type> TYPES = Collections.nCopies(3, Type.BIGINT);
@@ -41,13 +41,8 @@ final class Forgotten {
   /** What a date costs, counted in producers. */
   private static final int DATE_COST = 8;
 
-  private final int producersMax;
   private final NavigableMap<Long, LongLongHashMap> byDate = new TreeMap<>();
   private BatchBuilder changes = new BatchBuilder(TYPES, 0);
-
-  Forgotten(int producersMax) {
-    this.producersMax = producersMax;
-  }
 
   /** The last epoch whose outcomes are forgotten. */
   long through() {
@@ -79,14 +74,16 @@ final class Forgotten {
     }
   }
 
-  /** All writes up to an epoch have been added. */
-  void reach(long epoch) {
+  /**
+   * All writes up to an epoch have been added. Dated producers get a quarter as much room again.
+   */
+  void reach(long epoch, int producersMax) {
     raise(FLOORS, EPOCH_FLOOR, epoch);
     LongLongHashMap undated = table(UNDATED);
     if (undated.size() > producersMax) {
       long[] sequences = undated.values().toArray();
       Arrays.sort(sequences);
-      raise(FLOORS, SEQUENCE_FLOOR, sequences[sequences.length - producersMax * 3 / 4 - 1]);
+      raise(FLOORS, SEQUENCE_FLOOR, sequences[sequences.length - producersMax / 4 * 3 - 1]);
       dropUnderFloors(changes);
     }
     long room = producersMax / 4;

@@ -12,12 +12,14 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +32,9 @@ import org.jspecify.annotations.Nullable;
  * So both halves of a shard remember the same pieces that it did.
  */
 final class Producers {
-  /** Past this, the shard asks to forget all but the last epochs. Past four times it, those too. */
-  static final long BYTES_MAX = 16L << 20;
-
+  /** Writes this recent may still be on their way, so they go only at twice the limit. */
   private static final long EPOCHS_SPARED = 500;
+
   private static final int PIECE_OVERHEAD_BYTES = 320;
 
   /** Epoch, producer, sequence, the piece's start, and the outcome as bytes. */
@@ -50,15 +51,11 @@ final class Producers {
     }
   }
 
-  private final Forgotten forgotten;
+  private final Forgotten forgotten = new Forgotten();
   private final Map<WriteId, List<Piece>> byWrite = new HashMap<>();
   private final NavigableMap<Long, List<Piece>> byEpoch = new TreeMap<>();
   private BatchBuilder changes = new BatchBuilder(TYPES, 0);
   private long bytes;
-
-  Producers(Forgotten forgotten) {
-    this.forgotten = forgotten;
-  }
 
   /** Those rows of its store that are of later epochs. */
   static Batch after(long epoch, Batch rows) {
@@ -101,28 +98,30 @@ final class Producers {
   }
 
   /**
-   * The epoch through which it would like to forget, or 0. Acting on that takes a logged record.
+   * What it should forget to fit a limit. Nodes differ in that, so it acts only on a logged record.
    */
-  long excessThrough(long epoch) {
+  Optional<Command.Forget> excess(long epoch, long bytesMax) {
+    if (bytes <= bytesMax) {
+      return Optional.empty();
+    }
     long through = 0;
     long left = bytes;
-    if (bytes > BYTES_MAX) {
-      for (Map.Entry<Long, List<Piece>> oldest : byEpoch.entrySet()) {
-        if (left <= (oldest.getKey() > epoch - EPOCHS_SPARED ? 4 * BYTES_MAX : BYTES_MAX * 3 / 4)) {
-          break;
-        }
-        through = oldest.getKey();
-        left -= oldest.getValue().stream().mapToLong(Piece::bytes).sum();
+    for (Map.Entry<Long, List<Piece>> oldest : byEpoch.entrySet()) {
+      if (left <= (oldest.getKey() > epoch - EPOCHS_SPARED ? 2 * bytesMax : bytesMax / 8 * 7)) {
+        break;
       }
+      through = oldest.getKey();
+      left -= oldest.getValue().stream().mapToLong(Piece::bytes).sum();
     }
-    return through;
+    int producersMax = Math.clamp(bytesMax / Forgotten.PRODUCER_BYTES, 1, Integer.MAX_VALUE);
+    return through == 0 ? Optional.empty() : Optional.of(new Command.Forget(through, producersMax));
   }
 
-  void forget(long through) {
+  void forget(Command.Forget forget) {
     byEpoch
-        .headMap(through, true)
+        .headMap(forget.through(), true)
         .forEach((epoch, pieces) -> pieces.forEach(piece -> forgotten.add(piece.id(), epoch)));
-    forgotten.reach(through);
+    forgotten.reach(forget.through(), forget.producersMax());
     dropForgotten();
   }
 

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -97,7 +98,8 @@ public final class ShardWorker {
   private boolean advanceQueued;
   private boolean tidyQueued;
   private volatile boolean abandoned;
-  private volatile long excessOutcomesThrough;
+  private volatile long outcomeBytesMax = Long.MAX_VALUE;
+  private volatile Optional<Command.Forget> excessOutcomes = Optional.empty();
 
   /** The newest connection, as the hub knows it. The worker's may lag. */
   private volatile @Nullable Connection newest;
@@ -196,13 +198,18 @@ public final class ShardWorker {
   }
 
   /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
-  public void forgetOutcomes(long through) {
-    submit(() -> tables.producers.forget(through));
+  public void forgetOutcomes(Command.Forget forget) {
+    submit(() -> tables.producers.forget(forget));
   }
 
-  /** The epoch through which it has outcomes that it has no room for, or 0. It queues nothing. */
-  public long excessOutcomesThrough() {
-    return excessOutcomesThrough;
+  /** How much the outcomes of writes may take. It queues nothing. */
+  public void limitOutcomes(long bytes) {
+    outcomeBytesMax = bytes;
+  }
+
+  /** What to log, if its outcomes take too much. It queues nothing. */
+  public Optional<Command.Forget> excessOutcomes() {
+    return excessOutcomes;
   }
 
   /** Ends an epoch's inputs, and starts its operators. */
@@ -216,7 +223,7 @@ public final class ShardWorker {
       Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog(), deltas.of(epoch));
       changes.forEach((table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), rules));
       changes.values().forEach(rows -> footprint.addChanges(epoch, RowBytes.onHeap(rows)));
-      excessOutcomesThrough = tables.producers.excessThrough(epoch);
+      excessOutcomes = tables.producers.excess(epoch, outcomeBytesMax);
       feed(Routes.TABLE_STAGE, epoch);
       flow.open(epoch, rules.plan(), rules.watches().views(), changes);
       queueAdvance();

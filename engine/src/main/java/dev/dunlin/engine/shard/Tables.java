@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
   private final Map<RelationId, Table> tables = new TreeMap<>();
-  final Producers producers = new Producers(new Forgotten(Forgotten.PRODUCERS_MAX));
+  final Producers producers = new Producers();
   private final Shard shard;
   private CatalogVersion followed = CatalogVersion.EMPTY;
   private long clockMicros;

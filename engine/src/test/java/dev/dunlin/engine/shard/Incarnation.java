@@ -89,8 +89,8 @@ final class Incarnation implements ShardWorker.Hub {
     List<byte[]> writes = script.writes(epoch, index);
     if (inputsTaken < writes.size()) {
       byte[] command = writes.get(inputsTaken++);
-      if (Command.decode(command) instanceof Command.Forget(long through)) {
-        worker.forgetOutcomes(through);
+      if (Command.decode(command) instanceof Command.Forget forget) {
+        worker.forgetOutcomes(forget);
       } else {
         worker.apply(command, epoch, rules(epoch), false);
       }

@@ -80,7 +80,7 @@ class RecoveryTest {
     for (long epoch = 0; epoch < 11; epoch++) {
       LongStream.range(epoch * perEpoch, (epoch + 1) * perEpoch).forEach(write);
       if (epoch == 5) {
-        script.logEverywhere(new Command.Forget(2));
+        script.logEverywhere(new Command.Forget(2, 100));
       }
       script.notice(new Command.Cut());
       script.closeEpoch();

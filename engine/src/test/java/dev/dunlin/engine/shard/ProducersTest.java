@@ -1,0 +1,149 @@
+package dev.dunlin.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.rules.Rules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ProducersTest {
+  private static final long BYTES_MAX = 64_000;
+
+  private final List<Chunk> chain = new ArrayList<>();
+  private Producers producers = new Producers();
+  private Delta delta = new Delta(0);
+  private long epoch = 1;
+  private long forgottenThrough;
+
+  /**
+   * Producers of every kind come, go and repeat themselves, while the shard is restored now and
+   * then.
+   */
+  @Test
+  void noWriteIsTakenForNewTwiceAndDatedProducersAlwaysWork() {
+    Random random = new Random(1);
+    List<WriteId> sent = new ArrayList<>();
+    Map<WriteId, Long> positions = new HashMap<>();
+    Map<String, Integer> seen = new TreeMap<>();
+    for (int write = 0; write < 60_000; write++) {
+      WriteId id =
+          switch (random.nextInt(4)) {
+            case 0 -> new WriteId("once" + write + "@v" + (epoch - 1), 1);
+            case 1 -> new WriteId("steady" + random.nextInt(5), write);
+            case 2 -> new WriteId("clock" + write, write);
+            default ->
+                sent.isEmpty()
+                    ? new WriteId("first", 0)
+                    : sent.get(
+                        sent.size()
+                            - 1
+                            - random.nextInt(
+                                Math.min(sent.size(), random.nextBoolean() ? 100 : 100_000)));
+          };
+      Outcome earlier = producers.earlier(id, 0);
+      if (!positions.containsKey(id)) {
+        assertThat(earlier).as("%s is new", id).isNull();
+        positions.put(id, epoch);
+        sent.add(id);
+        producers.remember(id, 0, epoch, applied(Command.Write.END));
+      } else if (earlier instanceof Outcome.Applied applied) {
+        assertThat(applied.position()).isEqualTo(positions.get(id));
+        seen.merge("repeat", 1, Integer::sum);
+      } else {
+        assertTooOld(earlier);
+        seen.merge("too old", 1, Integer::sum);
+      }
+      if (write % 20 == 0) {
+        closeEpoch();
+        assertThat(producers.bytes()).isLessThan(4 * BYTES_MAX);
+      }
+      if (write % 3_000 == 0) {
+        restore(random);
+      }
+    }
+    assertThat(seen).containsKeys("repeat", "too old");
+    assertTooOld(producers.earlier(new WriteId("never seen, and not dated", 1), 0));
+    assertThat(chain.stream().mapToLong(chunk -> chunk.encodedRows().array().length).sum())
+        .isLessThan(8 * BYTES_MAX);
+  }
+
+  @Test
+  void aLongWriteGoesOnAfterItsFirstPiecesAreForgotten() {
+    WriteId id = new WriteId("p", 1);
+    producers.remember(id, 0, epoch, applied(10));
+    producers.remember(id, 10, ++epoch, applied(20));
+    producers.forget(new Command.Forget(epoch - 1, 100));
+    assertTooOld(producers.earlier(id, 0));
+    assertThat(producers.earlier(id, 20)).isNull();
+    producers.forget(new Command.Forget(epoch, 100));
+    assertTooOld(producers.earlier(id, 20));
+  }
+
+  private Outcome applied(int to) {
+    return new Outcome.Applied(epoch, to, Optional.empty(), Optional.empty());
+  }
+
+  private void closeEpoch() {
+    producers
+        .excess(epoch, BYTES_MAX)
+        .ifPresent(forget -> {
+          producers.forget(forget);
+          forgottenThrough = forget.through();
+        });
+    producers.moveChangesTo(delta);
+    epoch++;
+  }
+
+  /** Compacts the chain, and starts again from it. */
+  private void restore(Random random) {
+    Rules rules = new Script(3).newLedger().rules();
+    delta.end(rules);
+    while (delta.hasWork()) {
+      delta.advance();
+    }
+    chain.addAll(delta.chunks());
+    delta = new Delta(epoch);
+    List<Chunk> chunks = Chains.disturb(List.copyOf(chain), random);
+    chain.clear();
+    producers = new Producers();
+    for (Store store :
+        random.nextBoolean()
+            ? List.of(Store.OUTCOMES, Store.FORGOTTEN)
+            : List.of(Store.FORGOTTEN, Store.OUTCOMES)) {
+      List<Batch> parts =
+          chunks.stream()
+              .filter(chunk -> chunk.store() == store.number(0))
+              .map(Chunk::rows)
+              .toList();
+      parts.forEach(store == Store.OUTCOMES ? producers::loadOutcomes : producers::loadForgotten);
+      if (!parts.isEmpty()) {
+        Batch rows = Folding.consolidate(Batch.concat(parts));
+        chain.add(
+            Chunk.of(
+                store.number(0),
+                0,
+                store == Store.OUTCOMES ? Producers.after(forgottenThrough, rows) : rows));
+      }
+    }
+  }
+
+  private static void assertTooOld(Outcome outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Outcome.Rejected.class,
+            rejected -> assertThat(rejected.error().state()).isEqualTo(SqlState.VERSION_TOO_OLD));
+  }
+}
