@@ -3,6 +3,7 @@ package dev.dunlin.operators;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.operators.rewrite.FaultCarrier;
 import dev.dunlin.operators.rewrite.FilterPushdown;
+import dev.dunlin.operators.rewrite.TimeShortcuts;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -20,8 +21,8 @@ public final class Faults {
   private Faults() {}
 
   /**
-   * A plan of the same types, and the very same plan if nothing in it can fail. Group keys stay
-   * readable in a row that is in error, if it has other columns.
+   * A plan of the same types, and the very same plan if nothing in it can fail or has {@link
+   * TimeShortcuts}. Group keys stay readable in a row that is in error, if it has other columns.
    *
    * @param relations the plan's tables, which hold no errors, and views, which may
    */
@@ -38,8 +39,8 @@ public final class Faults {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
     Rel ready =
         Rels.relations(rel).stream().map(relations).allMatch(Relation.Table.class::isInstance)
-            ? rel
-            : FilterPushdown.apply(rel);
+            ? TimeShortcuts.apply(rel)
+            : FilterPushdown.apply(TimeShortcuts.apply(rel));
     Rel rewritten = new FaultCarrier(relations).rewrite(ready, key);
     return rewritten.equals(rel) ? rel : rewritten;
   }

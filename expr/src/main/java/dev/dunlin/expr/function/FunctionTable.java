@@ -27,6 +27,7 @@ public final class FunctionTable {
     TimeFunctions.addTo(table);
     ZonedFunctions.addTo(table);
     JsonFunctions.addTo(table);
+    PlanFunctions.addTo(table);
     return table;
   }
 

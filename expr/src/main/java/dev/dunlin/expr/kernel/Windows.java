@@ -14,6 +14,23 @@ public record Windows(long stride, long origin) {
     return Timestamps.intoWindow(Timestamps.FIRST, stride, origin) == 0;
   }
 
+  /** The number of each cell's window. That of the origin is 0, and numbers may wrap round. */
+  public Kernel numbers(Expr time) {
+    Kernel operand = Kernels.compile(time);
+    long skipped = Math.floorDiv(origin, stride);
+    long phase = Math.floorMod(origin, stride);
+    return rows -> {
+      LongColumn column = operand.longs(rows);
+      long[] times = column.values();
+      Result result = new Result(true, times.length).inherit(column);
+      for (int row = 0; row < times.length; row++) {
+        long whole = Math.floorDiv(times[row], stride);
+        result.longs[row] = whole - skipped - (times[row] - whole * stride < phase ? 1 : 0);
+      }
+      return result.build();
+    };
+  }
+
   /** The start of the window of each time. */
   public Kernel starts(Expr time) {
     Kernel operand = Kernels.compile(time);

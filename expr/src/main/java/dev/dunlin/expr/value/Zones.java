@@ -116,14 +116,23 @@ public final class Zones {
 
   /** When the zone's clocks show a time. If they skip it or repeat it, the later reading wins. */
   public static long toInstant(ZoneId zone, long micros) {
-    LocalDateTime local =
-        LocalDateTime.ofEpochSecond(Math.floorDiv(micros, Timestamps.SECOND), 0, ZoneOffset.UTC);
+    LocalDateTime local = local(micros);
     ZoneOffsetTransition change = zone.getRules().getTransition(local);
     ZoneOffset offset =
         change != null && change.isOverlap()
             ? change.getOffsetAfter()
             : zone.getRules().getOffset(local);
     return Timestamps.checked(micros - offset.getTotalSeconds() * Timestamps.SECOND);
+  }
+
+  /** As {@link #toInstant}, but of a time that the clocks repeat, the earlier reading. */
+  public static long firstInstant(ZoneId zone, long micros) {
+    ZoneOffset offset = zone.getRules().getOffset(local(micros));
+    return Timestamps.checked(micros - offset.getTotalSeconds() * Timestamps.SECOND);
+  }
+
+  private static LocalDateTime local(long micros) {
+    return LocalDateTime.ofEpochSecond(Math.floorDiv(micros, Timestamps.SECOND), 0, ZoneOffset.UTC);
   }
 
   private static Map<String, String> ids() {

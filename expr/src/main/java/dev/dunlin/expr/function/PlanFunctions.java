@@ -1,0 +1,76 @@
+package dev.dunlin.expr.function;
+
+import static dev.dunlin.core.Type.BIGINT;
+import static dev.dunlin.core.Type.INTERVAL;
+import static dev.dunlin.core.Type.NUMERIC;
+import static dev.dunlin.core.Type.TEXT;
+import static dev.dunlin.core.Type.TIMESTAMP;
+import static dev.dunlin.core.Type.TIMESTAMPTZ;
+import static dev.dunlin.core.Type.UNKNOWN;
+
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.kernel.Kernel;
+import dev.dunlin.expr.kernel.Windows;
+import dev.dunlin.expr.value.Series;
+import dev.dunlin.expr.value.Zones;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that series, time windows and joins bounded in time are planned with. */
+public final class PlanFunctions {
+  /** How many values there are from a start to a stop by a step. Times take a zone too. */
+  public static final String SERIES_LENGTH = "series_length";
+
+  /** The time after some steps from a start, in a zone. */
+  public static final String SERIES_TIME = "series_time";
+
+  /** When a zone's clocks first show a time. */
+  public static final String FIRST_READING = "first_reading";
+
+  /** For a cell, a width and an origin: the number of the bucket of that width that holds it. */
+  public static final String BUCKET = "bucket_number";
+
+  private PlanFunctions() {}
+
+  static void addTo(FunctionTable table) {
+    table
+        .define(SERIES_LENGTH, NUMERIC, NUMERIC, NUMERIC)
+        .returns(BIGINT, row -> Series.length(row.decimal(0), row.decimal(1), row.decimal(2)));
+    for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      table
+          .define(SERIES_LENGTH, type, type, INTERVAL, TEXT)
+          .returns(
+              BIGINT,
+              row ->
+                  Series.length(
+                      row.whole(0), row.whole(1), row.interval(2), Zones.named(row.text(3))));
+      table
+          .define(SERIES_TIME, type, BIGINT, INTERVAL, TEXT)
+          .returns(
+              type,
+              row ->
+                  Series.time(
+                      row.whole(0), row.whole(1), row.interval(2), Zones.named(row.text(3))));
+    }
+    table
+        .define(FIRST_READING, TEXT, TIMESTAMP)
+        .returns(TIMESTAMPTZ, row -> Zones.firstInstant(Zones.named(row.text(0)), row.whole(1)));
+    table
+        .define(BUCKET, UNKNOWN, BIGINT, BIGINT)
+        .returns(BIGINT, _ -> null)
+        .neverFails()
+        .specialised(PlanFunctions::buckets);
+  }
+
+  /** Null, for a result that is always NULL, unless the call is as the planner writes it. */
+  private static @Nullable Kernel buckets(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    return arguments.getFirst().type().heldAsLong()
+            && arguments.get(1) instanceof Expr.Literal(Type _, Long width)
+            && width > 0
+            && arguments.get(2) instanceof Expr.Literal(Type _, Long origin)
+        ? new Windows(width, origin).numbers(arguments.getFirst())
+        : null;
+  }
+}

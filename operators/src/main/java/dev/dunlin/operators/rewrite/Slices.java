@@ -1,0 +1,91 @@
+package dev.dunlin.operators.rewrite;
+
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Failures;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Rel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Aggregates rows before they are repeated, where that gives the same groups. For sliding windows
+ * the finer groups are slices of time, so a row updates one slice, and only slices are copied into
+ * the windows that overlap them.
+ */
+final class Slices {
+  private static final List<String> CONDITIONAL = List.of(Ops.CASE, Ops.COALESCE, Ops.AND, Ops.OR);
+
+  /** The column that tells the copies apart. */
+  private final int number;
+
+  /** The largest parts of the keys and conditions that are the same for all copies of a row. */
+  private final List<Expr> shared = new ArrayList<>();
+
+  private Slices(int number) {
+    this.number = number;
+  }
+
+  static Rel apply(Rel.Aggregate aggregate, Rel.Repeat repeat) {
+    Chain chain = Chain.of(aggregate.input());
+    Slices slices = new Slices(repeat.input().types().size());
+    List<AggregateCall> calls = chain.calls(aggregate);
+    List<Expr> early = chain.conditions().stream().filter(slices::isShared).toList();
+    List<Expr> late = chain.conditions().stream().filter(part -> !slices.isShared(part)).toList();
+    if (!calls.stream()
+        .allMatch(call ->
+            TwoSteps.splitsExactly(call)
+                && slices.isShared(call.argument())
+                && slices.isShared(call.filter()))) {
+      return aggregate;
+    }
+    List<Expr> keys = chain.through(aggregate.keys());
+    Stream.of(keys, late, List.of(repeat.count()))
+        .flatMap(List::stream)
+        .forEach(expr -> slices.collect(expr, false));
+
+    // With no key there would be a group even for no rows.
+    TwoSteps steps =
+        new TwoSteps(slices.shared.isEmpty() ? List.of(Ops.TRUE) : slices.shared, calls);
+    Rel partials = steps.first(FilterPushdown.filter(repeat.input(), early));
+    UnaryOperator<Expr> lift = expr -> slices.lift(expr, partials.types().size());
+    Rel copies = new Rel.Repeat(partials, lift.apply(repeat.count()));
+    return steps.second(
+        FilterPushdown.filter(copies, late.stream().map(lift).toList()),
+        keys.stream().map(lift).toList());
+  }
+
+  private boolean isShared(Expr expr) {
+    return !expr.inputs().get(number);
+  }
+
+  /** A part that might fail stays inside a conditional form, which may never compute it. */
+  private void collect(Expr expr, boolean isConditional) {
+    if (expr.inputs().isEmpty() || shared.contains(expr)) {
+      return;
+    }
+    if (isShared(expr) && !(isConditional && Failures.mayFail(expr))) {
+      shared.add(expr);
+    } else if (expr instanceof Expr.Call call) {
+      boolean inside = isConditional || CONDITIONAL.contains(call.function());
+      call.arguments().forEach(argument -> collect(argument, inside));
+    }
+  }
+
+  private Expr lift(Expr expr, int numberPlace) {
+    if (shared.contains(expr)) {
+      return new Expr.Input(shared.indexOf(expr), expr.type());
+    }
+    return switch (expr) {
+      case Expr.Input input -> new Expr.Input(numberPlace, input.type());
+      case Expr.Call call ->
+          new Expr.Call(
+              call.function(),
+              call.arguments().stream().map(argument -> lift(argument, numberPlace)).toList(),
+              call.type());
+      default -> expr;
+    };
+  }
+}

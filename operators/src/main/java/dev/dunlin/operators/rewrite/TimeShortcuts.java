@@ -1,0 +1,50 @@
+package dev.dunlin.operators.rewrite;
+
+import dev.dunlin.core.Lists;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
+import java.util.List;
+
+/** Rewrites sliding windows, sessions and joins bounded in time so that a change costs less. */
+public final class TimeShortcuts {
+  private TimeShortcuts() {}
+
+  /** A plan with the same rows, which is an equal plan if it has none of those. */
+  public static Rel apply(Rel rel) {
+    return rewrite(rel, List.of());
+  }
+
+  /** Only the rows that meet the conditions {@code above} matter. */
+  private static Rel rewrite(Rel rel, List<Expr> above) {
+    return switch (rel) {
+      case Rel.Filter filter ->
+          new Rel.Filter(
+              rewrite(filter.input(), Lists.concat(above, Ops.conjuncts(filter.condition()))),
+              filter.condition());
+      case Rel.Join join -> {
+        int leftWidth = join.left().types().size();
+        List<Expr> onLeft =
+            above.stream()
+                .filter(_ -> join.kind() != Rel.JoinKind.FULL)
+                .filter(condition -> condition.inputs().length() <= leftWidth)
+                .toList();
+        Rel left = rewrite(join.left(), onLeft);
+        yield BandJoins.apply(
+            new Rel.Join(join.kind(), left, apply(join.right()), join.keys(), join.condition()),
+            above);
+      }
+      case Rel.Aggregate written -> {
+        Rel.Aggregate aggregate =
+            new Rel.Aggregate(apply(written.input()), written.keys(), written.calls());
+        yield switch (Chain.sourceOf(aggregate.input())) {
+          case Rel.Repeat repeat -> Slices.apply(aggregate, repeat);
+          case Rel.Window window -> SessionEnds.apply(aggregate, window);
+          default -> aggregate;
+        };
+      }
+      default -> Rels.map(rel, TimeShortcuts::apply, expr -> expr);
+    };
+  }
+}
