@@ -58,6 +58,8 @@ public final class Marks {
     {SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence"},
     {SqlState.LIMIT_EXCEEDED, TOO_MANY_COPIES},
     {SqlState.SUSPENDED, "the view is being suspended, because its query has run away"},
+    {SqlState.INVALID_BUCKETS, "invalid argument to width_bucket"},
+    {SqlState.LIMIT_EXCEEDED, "a series is too long"},
   };
 
   private Marks() {}

@@ -16,6 +16,7 @@ public final class SqlState {
   public static final String INTERVAL_FIELD_OVERFLOW = "22015";
   public static final String INVALID_REGULAR_EXPRESSION = "2201B";
   public static final String INVALID_LOGARITHM = "2201E";
+  public static final String INVALID_BUCKETS = "2201G";
   public static final String INVALID_POWER = "2201F";
   public static final String INVALID_CHARACTER = "22021";
   public static final String INVALID_PARAMETER = "22023";

@@ -3,6 +3,7 @@ package dev.dunlin.expr;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.function.CalendarFunctions;
 import dev.dunlin.expr.function.NumericTypes;
 import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.expr.function.ZonedFunctions;
@@ -47,11 +48,9 @@ public final class Functions {
   private static final Set<String> UNSUPPORTED =
       Set.of(
           """
-          age decode encode format jsonb_build_array jsonb_build_object jsonb_extract_path
-          jsonb_extract_path_text jsonb_set justify_days justify_hours justify_interval make_interval
-          make_timestamp make_timestamptz now overlay random regexp_match regexp_matches
-          regexp_replace regexp_split_to_array string_to_array to_date to_jsonb to_number
-          width_bucket << >> ?| ?& #> #>> #- @? @@ &&\
+          decode encode jsonb_set justify_days justify_hours now overlay random regexp_count
+          regexp_instr regexp_match regexp_matches regexp_split_to_array string_to_array to_number
+          << >> ?| ?& #- @? @@ &&\
           """
               .split("\\s+", -1));
 
@@ -105,7 +104,16 @@ public final class Functions {
       case Ops.NULLIF -> nullIf(counted(name, arguments, 2, 2));
       case "||" -> concatenation(counted(name, arguments, 2, 2));
       case "substring" -> substring(counted(name, arguments, 2, 3));
-      case "to_char", "to_timestamp" -> formatting(name, counted(name, arguments, 1, 2));
+      case "to_char" -> formatting(counted(name, arguments, 2, 2));
+      case "to_date" ->
+          Casts.explicit(call(CalendarFunctions.READ, counted(name, arguments, 2, 2)), Type.DATE);
+      case "to_timestamp" ->
+          arguments.size() == 2
+              ? Casts.implicit(call(CalendarFunctions.READ, arguments), Type.TIMESTAMPTZ)
+              : Resolution.call(name, arguments);
+      case "make_timestamptz" -> timestampInZone(counted(name, arguments, 6, 7));
+      case "regexp_like" -> call("~", counted(name, arguments, 2, 2));
+      case "age" -> age(counted(name, arguments, 1, 2));
       case "date" -> Casts.explicit(counted(name, arguments, 1, 1).getFirst(), Type.DATE);
       default -> Resolution.call(name, arguments);
     };
@@ -191,19 +199,38 @@ public final class Functions {
     if (arguments.stream()
         .skip(1)
         .allMatch(argument -> Types.isText(argument.type()) || Types.isUnknown(argument.type()))) {
-      throw SqlException.notSupported("substring with a pattern");
+      if (arguments.size() > 2) {
+        throw SqlException.notSupported("substring with a SIMILAR pattern");
+      }
+      return Resolution.call("substring", arguments);
     }
     return Resolution.call("substr", arguments);
   }
 
-  /** Of the functions that take a pattern, only the one that writes a time is here. */
-  private static Expr formatting(String name, List<Expr> arguments) {
-    Type value = arguments.getFirst().type();
-    if (arguments.size() == 2
-        && !(name.equals("to_char") && Types.preferred(value) == Type.Kind.TIMESTAMPTZ)) {
-      throw SqlException.notSupported(name + " of " + value.sqlName() + " with a pattern");
+  private static Expr formatting(List<Expr> arguments) {
+    Expr value = arguments.getFirst();
+    if (Types.isExact(value.type()) || Floats.isFloat(value.type())) {
+      return Resolution.call(
+          "to_char", List.of(Casts.explicit(value, Type.NUMERIC), arguments.getLast()));
     }
-    return Resolution.call(name, arguments);
+    if (Types.preferred(value.type()) != Type.Kind.TIMESTAMPTZ) {
+      throw SqlException.notSupported("to_char of " + value.type().sqlName());
+    }
+    return Resolution.call("to_char", arguments);
+  }
+
+  private static Expr timestampInZone(List<Expr> arguments) {
+    Expr reading = call("make_timestamp", arguments.subList(0, 6));
+    return arguments.size() == 6
+        ? Casts.implicit(reading, Type.TIMESTAMPTZ)
+        : call("timezone", List.of(arguments.getLast(), reading));
+  }
+
+  private static Expr age(List<Expr> arguments) {
+    if (arguments.size() == 1) {
+      throw SqlException.notSupported("age with one argument");
+    }
+    return Resolution.call("age", arguments);
   }
 
   private static Expr condition(String construct, Expr value) {

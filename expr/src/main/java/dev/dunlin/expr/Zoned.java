@@ -2,6 +2,7 @@ package dev.dunlin.expr;
 
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.expr.function.ZonedFunctions;
@@ -43,8 +44,11 @@ final class Zoned {
       case "date_trunc" -> arguments.size() == 2 ? withZone("date_trunc", arguments) : call;
       case "extract" -> withZone(ZonedFunctions.EXTRACT, arguments);
       case "date_part" -> withZone(ZonedFunctions.DATE_PART, arguments);
-      case "to_char" -> withTimesAs(Type.TIMESTAMP, call);
-      case "concat", "concat_ws" -> withTimesAs(Type.TEXT, call);
+      case "to_char", "age" -> withTimesAs(Type.TIMESTAMP, call);
+      case "concat", "concat_ws", "format" -> withTimesAs(Type.TEXT, call);
+      case "to_jsonb", "jsonb_build_array", "jsonb_build_object" ->
+          throw SqlException.notSupported(
+              call.function() + " of a timestamptz in a session that is not in UTC");
       default -> call;
     };
   }

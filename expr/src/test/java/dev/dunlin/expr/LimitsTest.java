@@ -79,8 +79,9 @@ class LimitsTest {
             call("~", THOUSAND_LETTERS, quoted("(a)\\1")),
             call("~", THOUSAND_LETTERS, quoted("\\ba")),
             call("~", THOUSAND_LETTERS, quoted("a(?=b)")),
-            call("substring", THOUSAND_LETTERS, quoted("2")),
-            call("to_char", HUGE, quoted("999")),
+            call("substring", THOUSAND_LETTERS, quoted("a+?")),
+            call("substring", THOUSAND_LETTERS, quoted("a"), quoted("#")),
+            call("to_char", HUGE, quoted("999PR")),
             call("to_char", quoted("epoch").cast(Type.DATE), quoted("DDth")))) {
       assertThat(state(term)).as(term.sql()).isEqualTo(SqlState.NOT_SUPPORTED);
     }

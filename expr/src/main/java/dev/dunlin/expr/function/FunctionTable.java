@@ -22,11 +22,14 @@ public final class FunctionTable {
     IntegerFunctions.addTo(table);
     DecimalFunctions.addTo(table);
     FloatFunctions.addTo(table);
+    Histograms.addTo(table);
     TextFunctions.addTo(table);
     PatternFunctions.addTo(table);
     TimeFunctions.addTo(table);
     ZonedFunctions.addTo(table);
+    CalendarFunctions.addTo(table);
     JsonFunctions.addTo(table);
+    JsonBuilders.addTo(table);
     PlanFunctions.addTo(table);
     return table;
   }

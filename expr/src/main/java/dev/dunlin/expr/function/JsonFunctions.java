@@ -5,11 +5,12 @@ import static dev.dunlin.core.Type.INTEGER;
 import static dev.dunlin.core.Type.JSONB;
 import static dev.dunlin.core.Type.TEXT;
 
+import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Json;
-import dev.dunlin.expr.value.JsonText;
-import dev.dunlin.expr.value.Texts;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of JSONB. */
@@ -45,6 +46,18 @@ final class JsonFunctions {
         .define("<@", JSONB, JSONB)
         .returns(BOOLEAN, row -> row.json(1).contains(row.json(0)))
         .neverFails();
+    table.define("#>", JSONB, TEXT).returns(JSONB, JsonFunctions::atPath);
+    table.define("#>>", JSONB, TEXT).returns(TEXT, row -> asText(atPath(row)));
+    table
+        .define("jsonb_extract_path", JSONB, TEXT)
+        .variadic()
+        .returns(JSONB, JsonFunctions::atSteps)
+        .neverFails();
+    table
+        .define("jsonb_extract_path_text", JSONB, TEXT)
+        .variadic()
+        .returns(TEXT, row -> asText(atSteps(row)))
+        .neverFails();
     table.define("-", JSONB, TEXT).returns(JSONB, row -> row.json(0).without(row.text(1)));
     table.define("-", JSONB, INTEGER).returns(JSONB, row -> row.json(0).without(row.whole(1)));
     table.define("||", JSONB, JSONB).returns(JSONB, JsonFunctions::concatenate);
@@ -56,10 +69,30 @@ final class JsonFunctions {
     return value == null ? null : value.asText();
   }
 
-  /** The result is read once more, because it may be a level deeper than is allowed. */
+  private static @Nullable Json atPath(Arguments row) {
+    return follow(row.json(0), ArrayText.parse(row.text(1)));
+  }
+
+  private static @Nullable Json atSteps(Arguments row) {
+    return follow(row.json(0), IntStream.range(1, row.count()).mapToObj(row::text).toList());
+  }
+
+  private static @Nullable Json follow(Json top, List<? extends @Nullable String> path) {
+    Json value = top;
+    for (String step : path) {
+      if (value == null || step == null) {
+        return null;
+      }
+      value =
+          value instanceof Json.Items && step.matches("[-+]?[0-9]{1,10}")
+              ? value.item(Long.parseLong(step))
+              : value.member(step);
+    }
+    return value;
+  }
+
   private static String concatenate(Arguments row) {
-    Texts.checkMadeLength((long) row.text(0).length() + row.text(1).length());
-    return JsonText.normalise(JsonText.format(row.json(0).concatenate(row.json(1))));
+    return JsonBuilders.checked(row.json(0).concatenate(row.json(1)));
   }
 
   private static int arrayLength(Json value) {

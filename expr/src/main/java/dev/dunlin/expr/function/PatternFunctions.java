@@ -6,10 +6,15 @@ import static dev.dunlin.core.Type.TEXT;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.kernel.Arguments;
+import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.kernel.Comparisons;
 import dev.dunlin.expr.value.LikePattern;
+import dev.dunlin.expr.value.Regex;
 import dev.dunlin.expr.value.RegexPattern;
 import dev.dunlin.expr.value.Texts;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +43,41 @@ final class PatternFunctions {
     }
     matching(table.define("~", TEXT, TEXT), (pattern, _) -> RegexPattern.compile(pattern, false));
     matching(table.define("~*", TEXT, TEXT), (pattern, _) -> RegexPattern.compile(pattern, true));
+    finding(table.define("substring", TEXT, TEXT), (regex, row) -> regex.firstGroup(row.text(0)));
+    finding(table.define("regexp_substr", TEXT, TEXT), (regex, row) -> regex.part(row.text(0), 0));
+    for (Type[] parameters : new Type[][] {{TEXT, TEXT, TEXT}, {TEXT, TEXT, TEXT, TEXT}}) {
+      finding(
+          table.define("regexp_replace", parameters),
+          (regex, row) -> regex.replace(row.text(0), row.text(2)));
+    }
+  }
+
+  /** For a function of a text and a pattern, whose fourth argument, if it has one, is the flags. */
+  private static void finding(
+      Overload overload, BiFunction<Regex, Arguments, @Nullable String> body) {
+    overload
+        .returns(
+            TEXT,
+            row ->
+                body.apply(
+                    RegexPattern.finding(row.text(1), row.count() > 3 ? row.text(3) : ""), row))
+        .specialised(call -> {
+          Regex regex = constantRegex(call.arguments());
+          return regex == null ? null : Boxed.strict(call, row -> body.apply(regex, row));
+        });
+  }
+
+  private static @Nullable Regex constantRegex(List<Expr> arguments) {
+    Expr last = arguments.size() > 3 ? arguments.get(3) : new Expr.Literal(TEXT, "");
+    try {
+      return arguments.get(1) instanceof Expr.Literal(Type _, String pattern)
+              && last instanceof Expr.Literal(Type _, String flags)
+          ? RegexPattern.finding(pattern, flags)
+          : null;
+    } catch (SqlException _) {
+      // A bad pattern fails for each row that meets it.
+      return null;
+    }
   }
 
   private static void matching(Overload overload, Compiler compiler) {

@@ -2,14 +2,18 @@ package dev.dunlin.expr.function;
 
 import static dev.dunlin.core.Type.BOOLEAN;
 import static dev.dunlin.core.Type.INTEGER;
+import static dev.dunlin.core.Type.NUMERIC;
 import static dev.dunlin.core.Type.TEXT;
 import static dev.dunlin.core.Type.UNKNOWN;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.kernel.Boxed;
+import dev.dunlin.expr.value.Errors;
+import dev.dunlin.expr.value.NumberPattern;
 import dev.dunlin.expr.value.Texts;
 import java.nio.charset.StandardCharsets;
 import java.util.StringJoiner;
@@ -112,6 +116,17 @@ final class TextFunctions {
         .define("rpad", TEXT, INTEGER, TEXT)
         .returns(TEXT, row -> Texts.padEnd(row.text(0), row.whole(1), row.text(2)));
     table
+        .define("to_char", NUMERIC, TEXT)
+        .returns(TEXT, row -> NumberPattern.format(row.decimal(0), row.text(1)));
+    table
+        .define("format", TEXT)
+        .compilesTo(TEXT, call -> Boxed.strict(call, TextFunctions::format));
+    table
+        .define("format", TEXT, UNKNOWN)
+        .variadic()
+        .compilesTo(
+            TEXT, call -> Boxed.takingNulls(call, row -> row.isNull(0) ? null : format(row)));
+    table
         .define("concat", UNKNOWN)
         .variadic()
         .compilesTo(TEXT, call -> Boxed.takingNulls(call, row -> join(row, 0, "")));
@@ -130,6 +145,26 @@ final class TextFunctions {
         .define(name, TEXT, TEXT)
         .returns(TEXT, row -> trim.apply(row.text(0), row.text(1)))
         .neverFails();
+  }
+
+  private static String format(Arguments row) {
+    String pattern = row.text(0);
+    StringBuilder out = new StringBuilder();
+    int next = 1;
+    for (int at = 0; at < pattern.length(); at++) {
+      if (pattern.charAt(at) != '%' || pattern.startsWith("%", ++at)) {
+        out.append(pattern.charAt(at));
+      } else if (at < pattern.length() && pattern.charAt(at) != 's') {
+        throw SqlException.notSupported("a specifier of format other than %s and %%");
+      } else if (at == pattern.length() || next == row.count()) {
+        throw Errors.invalidParameter("too few arguments for format()");
+      } else {
+        out.append(row.isNull(next) ? "" : TextFormat.format(row.type(next), row.cell(next)));
+        Texts.checkMadeLength(out.length());
+        next++;
+      }
+    }
+    return out.toString();
   }
 
   private static String join(Arguments row, int first, String separator) {

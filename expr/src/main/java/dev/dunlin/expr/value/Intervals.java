@@ -26,7 +26,7 @@ public final class Intervals {
   }
 
   /** An interval of the same length, with as much as fits in months, and then in days. */
-  static Interval canonical(Interval span) {
+  public static Interval canonical(Interval span) {
     long days = wholeDays(span);
     long micros = Timestamps.timeOfDay(span.micros());
     if (days < 0 && micros > 0) {

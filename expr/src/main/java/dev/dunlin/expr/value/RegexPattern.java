@@ -36,28 +36,44 @@ public final class RegexPattern {
 
   private final String source;
   private final boolean ignoreCase;
+  private final boolean captures;
   private final StringBuilder translated = new StringBuilder();
   private final Deque<Integer> groupStarts = new ArrayDeque<>();
   private int at;
   private int size;
   private int atomStart;
 
-  private RegexPattern(String source, boolean ignoreCase) {
+  private RegexPattern(String source, boolean ignoreCase, boolean captures) {
+    this.captures = captures;
     this.source = source;
     this.ignoreCase = ignoreCase;
   }
 
   /** A test of whether the expression matches anywhere in a text. */
   public static Predicate<String> compile(String source, boolean ignoreCase) {
+    return compile(source, ignoreCase, false, false)::isIn;
+  }
+
+  /** An expression that finds text. Of the flags, i ignores case, c heeds it, and g finds all. */
+  public static Regex finding(String source, String flags) {
+    if (!flags.matches("[icg]*")) {
+      throw unsupported("the flags " + Errors.quote(flags));
+    }
+    return compile(
+        source, flags.lastIndexOf('i') > flags.lastIndexOf('c'), true, flags.contains("g"));
+  }
+
+  private static Regex compile(
+      String source, boolean ignoreCase, boolean captures, boolean everyMatch) {
     checkSize(source.length() <= SIZE_MAX);
     boolean flagged = source.startsWith(IGNORE_CASE);
     boolean lowered = ignoreCase || flagged;
     try {
       String translated =
-          new RegexPattern(source.substring(flagged ? IGNORE_CASE.length() : 0), lowered)
+          new RegexPattern(source.substring(flagged ? IGNORE_CASE.length() : 0), lowered, captures)
               .translate();
-      Pattern pattern = Pattern.compile(translated, Pattern.DOTALL);
-      return text -> pattern.matcher(lowered ? Texts.lower(text) : text).find();
+      int flags = Pattern.DOTALL | (captures ? Pattern.LONGEST_MATCH : 0);
+      return new Regex(Pattern.compile(translated, flags), lowered, everyMatch);
     } catch (PatternSyntaxException e) {
       throw invalid(e.getDescription());
     }
@@ -67,8 +83,16 @@ public final class RegexPattern {
     if (source.startsWith("***")) {
       throw unsupported("***");
     }
+    boolean repeats = false;
     while (at < source.length()) {
       int start = size++;
+      if (captures && repeats && source.charAt(at) == '?') {
+        // PostgreSQL makes the whole match as short as it can, which RE2 cannot do.
+        throw unsupported("a non-greedy repeat");
+      }
+      repeats =
+          "*+?".indexOf(source.charAt(at)) >= 0
+              || COUNT.matcher(source).region(at, source.length()).lookingAt();
       switch (source.charAt(at)) {
         case '\\' -> escape();
         case '[' -> bracket();
@@ -94,14 +118,13 @@ public final class RegexPattern {
     translated.append(cased ? "[" + NEVER + (ignoreCase ? Texts.lower(next) : next) + "]" : next);
   }
 
-  /** No group captures, since only the fact of a match is wanted. */
   private void open(int start) {
     boolean plain = source.startsWith("(?:", at);
     if (source.startsWith("(?", at) && !plain) {
       throw unsupported("a look-around or an embedded option");
     }
     groupStarts.push(start);
-    translated.append("(?:");
+    translated.append(captures && !plain ? "(" : "(?:");
     at += plain ? "(?:".length() : 1;
   }
 
