@@ -37,10 +37,15 @@ public final class Faults {
   public static Rel carry(
       Rel rel, Function<RelationId, Relation> relations, Optional<List<Integer>> key) {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
+    // A shortcut's projections would keep filters above it too.
+    Rel shorter = TimeShortcuts.apply(rel);
     Rel ready =
-        Rels.relations(rel).stream().map(relations).allMatch(Relation.Table.class::isInstance)
-            ? TimeShortcuts.apply(rel)
-            : FilterPushdown.apply(TimeShortcuts.apply(rel));
+        shorter.equals(rel)
+                && Rels.relations(rel).stream()
+                    .map(relations)
+                    .allMatch(Relation.Table.class::isInstance)
+            ? rel
+            : FilterPushdown.apply(shorter);
     Rel rewritten = new FaultCarrier(relations).rewrite(ready, key);
     return rewritten.equals(rel) ? rel : rewritten;
   }

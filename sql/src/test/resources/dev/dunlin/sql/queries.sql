@@ -191,3 +191,39 @@ SELECT 16777217 UNION ALL SELECT 1::real UNION ALL SELECT 1::float8
 SELECT id, x = ANY ('{1, 2,NULL}'), x <> ALL ('{}'), x = ANY (NULL), x <> ALL ('{"3"}'::bigint[]) FROM a
 SELECT var_pop(DISTINCT v), round(stddev(DISTINCT v), 6), variance(DISTINCT v::float8)::real FROM (VALUES (2), (-2), (2), (0), (NULL), (4)) s (v)
 SELECT k, var_pop(v), stddev(v), var_samp(DISTINCT v) FROM (VALUES (1, 'NaN'::float8), (2, 'Infinity'), (2, 0), (3, 1), (3, 1)) s (k, v) GROUP BY k
+-- Window functions
+SELECT id, lag(x) OVER w, lead(t, 2) OVER w, lag(n, 1, 0) OVER w, lag(x, -1, id) OVER w, lag(x, 0) OVER w, lead(x, NULL) OVER w FROM a WINDOW w AS (ORDER BY id)
+SELECT id, first_value(t) OVER w, last_value(t) OVER w, last_value(n) OVER (w ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM a WINDOW w AS (PARTITION BY y ORDER BY id DESC)
+SELECT id, count(*) OVER w, sum(n) OVER w, avg(n) OVER w, min(t) OVER w, max(x) OVER w, var_pop(n) OVER w, bool_or(x > 1) OVER w, count(*) FILTER (WHERE n > 1) OVER w FROM a WINDOW w AS (ORDER BY ts RANGE BETWEEN INTERVAL '10 minutes' PRECEDING AND CURRENT ROW)
+SELECT id, sum(x) OVER (), sum(id) OVER (PARTITION BY t), sum(x) OVER (ORDER BY y), avg(x) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE NO OTHERS) FROM a
+SELECT id, count(*) OVER (ORDER BY ts DESC RANGE '1 month' PRECEDING), count(*) OVER (ORDER BY ts::date RANGE BETWEEN '1 day' FOLLOWING AND '2 days' FOLLOWING), count(*) OVER (ORDER BY n RANGE BETWEEN 0.505 PRECEDING AND 2 FOLLOWING) FROM a
+SELECT id, y, sum(f + 1) OVER (ORDER BY f RANGE 1.5 PRECEDING), sum(n) OVER (ORDER BY n NULLS FIRST RANGE BETWEEN 1 PRECEDING AND 1 PRECEDING), avg(f) OVER (PARTITION BY n) FROM c
+SELECT id, sum(x) OVER (ORDER BY x RANGE BETWEEN 9223372036854775807 PRECEDING AND 9223372036854775807 FOLLOWING), sum(x) OVER (ORDER BY id ROWS 9223372036854775807 PRECEDING) FROM b
+SELECT y, sum(n), sum(sum(n)) OVER (ORDER BY y), lag(count(*)) OVER (ORDER BY y), round(100 * sum(n) / sum(sum(n)) OVER (), 2) FROM a GROUP BY y
+SELECT id, ntile(3) OVER w, ntile(20) OVER w, percent_rank() OVER (ORDER BY x), cume_dist() OVER (PARTITION BY y ORDER BY x) FROM a WINDOW w AS (ORDER BY id)
+SELECT y, row_number() OVER w, count(*) OVER (w ROWS UNBOUNDED PRECEDING) FROM (SELECT y FROM a) s WINDOW w AS (ORDER BY y)
+SELECT id, sum(ts - TIMESTAMP '2027-01-01') OVER (ORDER BY id), ts - lag(ts) OVER (ORDER BY ts, id) FROM a
+SELECT id, (SELECT max(s) FROM (SELECT sum(x) OVER (ORDER BY id) AS s FROM b) q), lag((SELECT count(*) FROM b WHERE b.x = a.x)) OVER (ORDER BY id) FROM a
+-- Series
+SELECT * FROM generate_series(1, 5), generate_series(9, 1, -4) g (i)
+SELECT * FROM generate_series(1, 2.6, 0.50) WITH ORDINALITY
+SELECT g FROM generate_series(2147483646, 2147483647, 5) g UNION ALL SELECT * FROM generate_series(3, 1) UNION ALL SELECT * FROM generate_series(NULL, 1)
+SELECT * FROM generate_series(TIMESTAMP '2027-01-31', '2027-06-01', '1 month') m, generate_series(DATE '2027-01-01', DATE '2027-01-02', INTERVAL '11 hours') h
+SELECT id, i FROM a, generate_series(1, x) i
+SELECT id, i, j FROM a CROSS JOIN LATERAL generate_series(y, 3) i JOIN generate_series(i, 4) j ON j > id
+SELECT g, count(id) FROM generate_series(0, 5) g LEFT JOIN a ON x = g GROUP BY g
+SELECT id, g FROM a, generate_series(1, 3) g WHERE g = x
+SELECT w, count(*), sum(n), count(DISTINCT t), max(t) FROM a, generate_series(date_trunc('hour', ts) - INTERVAL '2 hours', date_trunc('hour', ts), INTERVAL '1 hour') w WHERE y < 3 GROUP BY w
+SELECT i, count(*), avg(f), sum(n) FROM c, generate_series(1, 2) i GROUP BY i
+SELECT count(*), sum(x) FROM nothing, generate_series(1, 2) i
+-- Aggregates, grouping sets and more subqueries
+SELECT sum(ts - TIMESTAMP '2027-01-01'), avg(ts - TIMESTAMP '2027-01-01'), avg(DISTINCT y * INTERVAL '1 month') FROM a
+SELECT x, y, count(*), sum(n), GROUPING(x, y) FROM a GROUP BY ROLLUP (x, y)
+SELECT t, y % 2, max(n) FROM a GROUP BY CUBE (t, y % 2) HAVING count(*) > 1 AND GROUPING(y % 2) = 0
+SELECT x, y, t, count(*) FROM a GROUP BY DISTINCT GROUPING SETS ((x, y), ROLLUP (x), ()), t
+SELECT x, count(*) FROM nothing GROUP BY ROLLUP (x)
+SELECT id, (SELECT count(*) FROM b WHERE b.x < a.x), (SELECT t FROM b WHERE b.id <= a.id ORDER BY id DESC LIMIT 1), (SELECT id FROM b WHERE b.id > a.id + 2 AND b.id > 8) FROM a
+SELECT id, (SELECT count(DISTINCT t) FROM a e WHERE e.y = a.y AND e.ts BETWEEN a.ts - INTERVAL '10 minutes' AND a.ts) FROM a
+SELECT id FROM a WHERE x NOT IN (SELECT max(x) FROM b WHERE b.id > a.id GROUP BY y)
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.y = b.y AND a.x IN (SELECT x FROM c) AND b.id > (SELECT min(id) FROM c WHERE c.x = b.x)
+SELECT a.id, e.id FROM a LEFT JOIN a e ON e.ts BETWEEN a.ts - INTERVAL '1 month' AND a.ts - INTERVAL '1 minute'

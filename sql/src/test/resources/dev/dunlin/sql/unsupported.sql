@@ -54,14 +54,8 @@ SELECT * INTO d FROM a -- SELECT INTO
 SELECT * FROM a FOR UPDATE SKIP LOCKED -- FOR
 SELECT * FROM a TABLESAMPLE SYSTEM (10) -- TABLESAMPLE
 SELECT * FROM a, LATERAL (SELECT a.x) s -- LATERAL
-SELECT * FROM generate_series(1, 10) g (i) -- a function in FROM
-SELECT x FROM a GROUP BY ROLLUP (x, y) -- ROLLUP
-SELECT x FROM a GROUP BY GROUPING SETS ((x), ()) -- GROUPING SETS
 SELECT string_agg(t, ',') FROM a -- string_agg
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY x) FROM a -- WITHIN GROUP
-SELECT sum(ts - ts) FROM a -- sum(interval)
-SELECT sum(x) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM a -- sum as a window function
-SELECT lag(x) OVER (ORDER BY id) FROM a -- lag
 SELECT x FROM a ORDER BY x FETCH FIRST 2 ROWS WITH TIES -- WITH TIES
 SELECT ARRAY[1, 2] -- an array
 SELECT x FROM a WHERE x > ANY ('{1,2}') -- an array
@@ -70,11 +64,16 @@ SELECT a FROM a -- a whole row
 SELECT t SIMILAR TO 'a%' FROM a -- SIMILAR TO
 SELECT t COLLATE "en_US" FROM a -- collation "en_US"
 SELECT B'101' -- bit string
-SELECT (SELECT count(*) FROM b WHERE b.x < a.x) FROM a -- correlated by other than =
 SELECT (SELECT max(b.id + a.y) FROM b WHERE b.x = a.x) FROM a -- outer column "a.y"
 SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE EXISTS (SELECT FROM c WHERE c.x = a.x)) -- outer column "a.x"
 SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM b WHERE b.x = a.x) -- correlated aggregate
-SELECT * FROM a LEFT JOIN b ON a.x IN (SELECT x FROM c) -- a subquery
 SELECT x FROM a ORDER BY x USING > -- USING
 SELECT make_interval(days => 1) -- a named argument
 SELECT current_timestamp(0) -- a precision
+SELECT * FROM jsonb_each('{}') -- the function jsonb_each in FROM
+SELECT * FROM a LEFT JOIN generate_series(1, x) i ON true -- this join to a series
+SELECT sum(x) OVER (ORDER BY y GROUPS 1 PRECEDING) FROM a -- GROUPS
+SELECT sum(x) OVER (ORDER BY y ROWS 1 PRECEDING EXCLUDE TIES) FROM a -- EXCLUDE
+SELECT nth_value(x, 2) OVER (ORDER BY y) FROM a -- nth_value
+SELECT lag(x, y) OVER (ORDER BY y) FROM a -- not constant
+SELECT * FROM a LEFT JOIN b ON a.x IN (SELECT x FROM c WHERE c.y = b.y) -- outer column

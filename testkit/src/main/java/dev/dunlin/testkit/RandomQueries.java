@@ -25,7 +25,11 @@ public final class RandomQueries {
           RandomQueries::grouped,
           RandomQueries::grouped,
           RandomQueries::ranked,
-          RandomQueries::limited);
+          RandomQueries::limited,
+          new FramedForm(),
+          new TimeWindowForm(),
+          new BandForm(),
+          new RollupForm());
 
   final RandomValues values;
   private final Random random;

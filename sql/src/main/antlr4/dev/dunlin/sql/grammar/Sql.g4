@@ -182,7 +182,7 @@ from : FROM table (',' table)* ;
 
 where : WHERE expression ;
 
-grouping : '(' ')' | GROUPING SETS parenthesized | expression ;
+grouping : '(' ')' | GROUPING SETS '(' grouping (',' grouping)* ')' | expression ;
 
 orderBy : ORDER BY sortKey (',' sortKey)* ;
 
@@ -208,9 +208,12 @@ tableLeaf
   : ONLY? name alias? (TABLESAMPLE identifier parenthesized)?   # namedTable
   | LATERAL? QUERY_OPEN query ')' alias?                        # derivedTable
   | '(' table ')' alias?                                        # nestedTable
-  | LATERAL? name '(' (expression (',' expression)*)? ')'
+  | LATERAL? name ('(' | QUERY_OPEN TABLE) (expression sessionKey? (',' expression)*)? ')'
     (WITH IDENTIFIER)? alias?                                   # tableFunction
+  | TABLE '(' tableLeaf ')' alias?                              # wrappedTable
   ;
+
+sessionKey : PARTITION BY expression ;
 
 alias : AS? identifier names? ;
 
@@ -220,7 +223,12 @@ window
   : '(' identifier? (PARTITION BY expression (',' expression)*)? orderBy? frame? ')'
   ;
 
-frame : (ROWS | RANGE | GROUPS) (parenthesized | ~('(' | QUERY_OPEN | ')' | ';'))+ ;
+frame
+  : (ROWS | RANGE | GROUPS) (BETWEEN frameEdge AND frameEdge | frameEdge)
+    (EXCLUDE (CURRENT ROW | GROUP | TIES | NO OTHERS))?
+  ;
+
+frameEdge : CURRENT ROW | (UNBOUNDED | operand) (PRECEDING | FOLLOWING) ;
 
 // Expressions, from the tightest binding to the loosest
 
@@ -262,7 +270,7 @@ operand
   | ARRAY ('[' (expression (',' expression)*)? ']' | subquery)                 # array
   | functionName
     '(' (star='*' | (ALL | DISTINCT)? expression (',' expression)* orderBy?)? ')'
-    (WITHIN GROUP parenthesized)? (FILTER '(' where ')')? (OVER (identifier | window))? # call
+    withinGroup? (FILTER '(' where ')')? (OVER (identifier | window))? # call
   | identifier '=>' operand                                                    # namedArgument
   | name                                                                       # column
   | QUERY_OPEN query ')'                                                       # scalarQuery
@@ -285,6 +293,8 @@ functionName
   : IDENTIFIER | QUOTED_IDENTIFIER | identifier '.' label
   | LEFT | RIGHT | CURRENT_SCHEMA | GROUPING | REPLACE | ROW | IF | intervalUnit
   ;
+
+withinGroup : WITHIN GROUP '(' orderBy ')' ;
 
 when : WHEN expression THEN expression ;
 
@@ -326,6 +336,7 @@ identifier
   | SERIALIZABLE | SESSION | SET | SETS | SHOW | SNAPSHOT | START | STDIN | STDOUT | SUBSCRIBE
   | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
   | UNKNOWN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
+  | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED
   ;
 
 reserved
@@ -353,6 +364,7 @@ CONFLICT : 'conflict' ;  CONSTRAINT : 'constraint' ;  COPY : 'copy' ;  CREATE : 
 CROSS : 'cross' ;  CSV : 'csv' ;  CURRENT_CATALOG : 'current_catalog' ;
 CURRENT_DATE : 'current_date' ;  CURRENT_ROLE : 'current_role' ;
 CURRENT_SCHEMA : 'current_schema' ;  CURRENT_TIME : 'current_time' ;
+CURRENT : 'current' ;
 CURRENT_TIMESTAMP : 'current_timestamp' ;  CURRENT_USER : 'current_user' ;  CURSOR : 'cursor' ;
 DATA : 'data' ;  DAY : 'day' ;  DEALLOCATE : 'deallocate' ;  DECLARE : 'declare' ;
 DEFAULT : 'default' ;  DEFERRABLE : 'deferrable' ;  DELETE : 'delete' ;  DELIMITER : 'delimiter' ;
@@ -362,6 +374,7 @@ ELSE : 'else' ;  ENCODING : 'encoding' ;  END : 'end' ;  ESCAPE : 'escape' ;  EX
 EXCLUDE : 'exclude' ;  EXECUTE : 'execute' ;  EXISTS : 'exists' ;  EXPLAIN : 'explain' ;  EXTRACT : 'extract' ;
 FALSE : 'false' ;  FETCH : 'fetch' ;  FILTER : 'filter' ;  FIRST : 'first' ;  FOR : 'for' ;
 FORCE : 'force' ;  FOREIGN : 'foreign' ;  FREEZE : 'freeze' ;  FROM : 'from' ;  FULL : 'full' ;
+FOLLOWING : 'following' ;
 GENERATED : 'generated' ;  GROUP : 'group' ;  GROUPING : 'grouping' ;  GROUPS : 'groups' ;
 HAVING : 'having' ;  HEADER : 'header' ;  HOLD : 'hold' ;  HOUR : 'hour' ;
 IF : 'if' ;  ILIKE : 'ilike' ;  IN : 'in' ;  INHERITS : 'inherits' ;  INITIALLY : 'initially' ;
@@ -377,8 +390,9 @@ NAMES : 'names' ;  NATURAL : 'natural' ;  NEXT : 'next' ;  NO : 'no' ;  NOT : 'n
 NOTHING : 'nothing' ;  NOTNULL : 'notnull' ;  NULL : 'null' ;  NULLS : 'nulls' ;
 OFFSET : 'offset' ;  ON : 'on' ;  ONLY : 'only' ;  OPERATOR : 'operator' ;  OR : 'or' ;
 ORDER : 'order' ;  OUTER : 'outer' ;  OVER : 'over' ;  OVERLAPS : 'overlaps' ;
+OTHERS : 'others' ;
 PARTITION : 'partition' ;  POSITION : 'position' ;  PRECISION : 'precision' ;  PREPARE : 'prepare' ;
-PRIMARY : 'primary' ;  PROGRAM : 'program' ;
+PRECEDING : 'preceding' ;  PRIMARY : 'primary' ;  PROGRAM : 'program' ;
 QUOTE : 'quote' ;
 RANGE : 'range' ;  READ : 'read' ;  RECURSIVE : 'recursive' ;  REFERENCES : 'references' ;
 RELEASE : 'release' ;  REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
@@ -392,7 +406,7 @@ TABLE : 'table' ;  TABLESAMPLE : 'tablesample' ;  TABLESPACE : 'tablespace' ;  T
 TIES : 'ties' ;  TIME : 'time' ;  TIMESTAMP : 'timestamp' ;  TO : 'to' ;  TRAILING : 'trailing' ;
 TRANSACTION : 'transaction' ;  TRIM : 'trim' ;  TRUNCATE : 'truncate' ;  TRUE : 'true' ;
 UNCOMMITTED : 'uncommitted' ;  UNION : 'union' ;  UNIQUE : 'unique' ;  UNKNOWN : 'unknown' ;
-UPDATE : 'update' ;  USER : 'user' ;  USING : 'using' ;
+UNBOUNDED : 'unbounded' ;  UPDATE : 'update' ;  USER : 'user' ;  USING : 'using' ;
 VALUES : 'values' ;  VARYING : 'varying' ;  VERBOSE : 'verbose' ;  VIEW : 'view' ;
 WHEN : 'when' ;  WHERE : 'where' ;  WINDOW : 'window' ;  WITH : 'with' ;  WITHIN : 'within' ;
 WITHOUT : 'without' ;  WORK : 'work' ;  WRITE : 'write' ;

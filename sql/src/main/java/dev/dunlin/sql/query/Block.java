@@ -46,6 +46,9 @@ public record Block(
     if (offset == 0 && limit == Long.MAX_VALUE) {
       return this;
     }
+    if (!correlation.others().isEmpty()) {
+      return byEqualities(binding).settled(binding);
+    }
     Expr place = binding.symbols().fresh(Type.BIGINT);
     List<Expr> bounds = new ArrayList<>();
     if (limit == 0) {
@@ -62,6 +65,15 @@ public record Block(
         flow.rank(Rel.RankKind.ROW_NUMBER, correlation.partition("LIMIT"), order, place)
             .filter(bounds);
     return new Block(kept, outputs, correlation, order, 0, Long.MAX_VALUE);
+  }
+
+  /** The same subquery, tied to the query outside it by equalities alone. */
+  Block byEqualities(Binding binding) {
+    if (correlation.others().isEmpty()) {
+      return this;
+    }
+    OuterValues values = new OuterValues(flow, correlation.conditions(), binding.symbols());
+    return new Block(values.pairs(), outputs, values.correlation(), order, offset, limit);
   }
 
   /** The rows as a plan of their own, with these columns. */

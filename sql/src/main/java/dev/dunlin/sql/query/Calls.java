@@ -104,9 +104,11 @@ public final class Calls {
 
   private Expr call(CallContext node) {
     String name = Names.function(node.functionName());
-    Errors.refuse(node.WITHIN(), "WITHIN GROUP");
+    Errors.refuse(node.withinGroup(), "WITHIN GROUP");
     Errors.refuse(node.functionName().ROW(), "a row as a value");
-    Errors.refuse(node.functionName().GROUPING(), "GROUPING");
+    if (node.functionName().GROUPING() != null) {
+      return binder.aggregates(node).grouping(node);
+    }
     if (node.OVER() != null) {
       return binder.windows(node).bind(name, node);
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.sql.query;
 
+import static dev.dunlin.core.Invariants.check;
 import static dev.dunlin.sql.query.Calls.apply;
 
 import dev.dunlin.core.SqlException;
@@ -44,9 +45,7 @@ public record Correlation(List<Equality> keys, List<Expr> others, Map<Expr, Expr
   /** What a step, named for the error, must take its rows apart by. */
   List<Expr> partition(String step) {
     requireAllRows(step);
-    if (!others.isEmpty()) {
-      throw SqlException.notSupported(step + " in a subquery that is correlated by other than =");
-    }
+    check(others.isEmpty(), "a subquery is taken apart before it is tied by equalities");
     return keys.stream().map(Equality::left).toList();
   }
 

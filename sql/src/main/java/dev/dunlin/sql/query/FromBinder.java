@@ -15,6 +15,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.AliasContext;
+import dev.dunlin.sql.grammar.SqlParser.ColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.DerivedTableContext;
 import dev.dunlin.sql.grammar.SqlParser.FromContext;
 import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
@@ -23,8 +24,12 @@ import dev.dunlin.sql.grammar.SqlParser.JoinKindContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedTableContext;
 import dev.dunlin.sql.grammar.SqlParser.NestedTableContext;
+import dev.dunlin.sql.grammar.SqlParser.QueryContext;
+import dev.dunlin.sql.grammar.SqlParser.ScalarQueryContext;
 import dev.dunlin.sql.grammar.SqlParser.TableContext;
+import dev.dunlin.sql.grammar.SqlParser.TableFunctionContext;
 import dev.dunlin.sql.grammar.SqlParser.TableLeafContext;
+import dev.dunlin.sql.grammar.SqlParser.WrappedTableContext;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.JoinTree;
 import dev.dunlin.sql.relational.Symbols;
@@ -61,7 +66,12 @@ final class FromBinder {
     }
     Source all = null;
     for (TableContext table : clause.table()) {
-      all = all == null ? table(table) : product(all, table(table), table);
+      Source lateral = all == null ? null : lateral(all, table.tableLeaf());
+      if (lateral != null) {
+        all = joins(lateral, table);
+      } else {
+        all = all == null ? table(table) : product(all, table(table), table);
+      }
     }
     return requireNonNull(all);
   }
@@ -117,12 +127,106 @@ final class FromBinder {
   }
 
   private Source table(TableContext node) {
-    Source source = leaf(node.tableLeaf());
+    return joins(leaf(node.tableLeaf()), node);
+  }
+
+  private Source joins(Source first, TableContext node) {
+    Source source = first;
     for (JoinContext join : node.join()) {
-      Source right = leaf(join.tableLeaf());
-      source = join.CROSS() != null ? product(source, right, join) : join(source, right, join);
+      Source lateral = lateral(source, join.tableLeaf());
+      if (lateral != null) {
+        source = on(lateral, join);
+      } else {
+        Source right = leaf(join.tableLeaf());
+        source = join.CROSS() != null ? product(source, right, join) : join(source, right, join);
+      }
     }
     return source;
+  }
+
+  /** The rows with a series that reads them, or null if the item is anything else. */
+  private @Nullable Source lateral(Source rows, TableLeafContext item) {
+    if (!(item instanceof TableFunctionContext node) || !nameOf(node).equals(SeriesBinder.NAME)) {
+      return null;
+    }
+    SeriesBinder series =
+        new SeriesBinder(node, outer.with(rows.ranges(), rows.columns()), binding);
+    if (series.isConstant()) {
+      return null;
+    }
+    Source values = source(series);
+    return new Source(
+        new JoinTree.Lateral(rows.tree(), series::repeat),
+        ranges(rows, values, node),
+        concat(rows.columns(), values.columns()));
+  }
+
+  private Source on(Source lateral, JoinContext node) {
+    if (node.CROSS() != null) {
+      return lateral;
+    }
+    if (node.expression() == null || (node.joinKind() != null && node.joinKind().INNER() == null)) {
+      throw Errors.unsupported(node, "this join to a series that reads its other side");
+    }
+    List<Expr> on = conditions(node, lateral.ranges(), lateral.columns());
+    return new Source(
+        new JoinTree.Lateral(lateral.tree(), rows -> rows.filter(on)),
+        lateral.ranges(),
+        lateral.columns());
+  }
+
+  private List<Expr> conditions(JoinContext node, List<Range> ranges, List<Named> columns) {
+    ExpressionBinder binder =
+        new ExpressionBinder(binding, outer.with(ranges, columns), "JOIN conditions");
+    return Ops.conjuncts(binder.condition(node.expression(), "JOIN/ON"));
+  }
+
+  private Source function(TableFunctionContext node) {
+    String name = nameOf(node);
+    if (name.equals(SeriesBinder.NAME)) {
+      return source(new SeriesBinder(node, outer, binding));
+    }
+    if (!TimeWindows.isNamed(name)) {
+      throw Errors.unsupported(node, "the function " + name + " in FROM");
+    }
+    Source input =
+        switch (node.expression(1) == null || node.WITH() != null
+            ? null
+            : ExpressionBinder.bare(node.expression(0))) {
+          case ColumnContext table -> named(table.name(), null);
+          case ScalarQueryContext query -> derived(query.query(), null);
+          case null, default -> throw TimeWindows.misused(node);
+        };
+    TimeWindows windows = new TimeWindows(node, outer.with(input.ranges()), binding);
+    Flow rows = windows.assign(input.tree().plan(symbols, new ArrayList<>()));
+    Range table = input.ranges().getFirst();
+    Range range =
+        new Range(
+                table.alias(), concat(table.columns(), windows.bounds()), table.hidden(), List.of())
+            .as(node.alias());
+    return new Source(new JoinTree.Leaf(rows), List.of(range), range.columns());
+  }
+
+  private static String nameOf(TableFunctionContext node) {
+    return Names.of(node.name().getStop());
+  }
+
+  private static Source source(SeriesBinder series) {
+    return new Source(
+        new JoinTree.Series(series::repeat), List.of(series.range()), series.range().columns());
+  }
+
+  private Source derived(QueryContext query, @Nullable AliasContext alias) {
+    Block block = binding.nested(() -> QueryBinder.bind(query, outer, binding));
+    return derived("", block.rows(binding), Named.names(block.outputs()), alias);
+  }
+
+  private static Source renamed(Source inner, @Nullable AliasContext alias) {
+    if (alias == null) {
+      return inner;
+    }
+    Range range = Range.of("", inner.columns()).as(alias);
+    return new Source(inner.tree(), List.of(range), range.columns());
   }
 
   private Source leaf(TableLeafContext node) {
@@ -133,18 +237,12 @@ final class FromBinder {
       }
       case DerivedTableContext table -> {
         Errors.refuse(table.LATERAL(), "LATERAL");
-        Block block = binding.nested(() -> QueryBinder.bind(table.query(), outer, binding));
-        yield derived("", block.rows(binding), Named.names(block.outputs()), table.alias());
+        yield derived(table.query(), table.alias());
       }
-      case NestedTableContext nested -> {
-        Source inner = table(nested.table());
-        if (nested.alias() == null) {
-          yield inner;
-        }
-        Range range = Range.of("", inner.columns()).as(nested.alias());
-        yield new Source(inner.tree(), List.of(range), range.columns());
-      }
-      default -> throw Errors.unsupported(node, "a function in FROM");
+      case NestedTableContext nested -> renamed(table(nested.table()), nested.alias());
+      case WrappedTableContext wrapped -> renamed(leaf(wrapped.tableLeaf()), wrapped.alias());
+      case TableFunctionContext function -> function(function);
+      default -> throw Errors.unexpected(node.getStart());
     };
   }
 
@@ -180,9 +278,7 @@ final class FromBinder {
     List<Named> columns = concat(left.columns(), right.columns());
     List<Expr> on = new ArrayList<>();
     if (node.expression() != null) {
-      ExpressionBinder binder =
-          new ExpressionBinder(binding, outer.with(ranges, columns), "JOIN conditions");
-      on.addAll(Ops.conjuncts(binder.condition(node.expression(), "JOIN/ON")));
+      on.addAll(conditions(node, ranges, columns));
     } else {
       List<String> shared = sharedNames(left, right, node);
       List<Named> merged = new ArrayList<>();

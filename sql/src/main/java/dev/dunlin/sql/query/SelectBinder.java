@@ -7,17 +7,13 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.SortKey;
-import dev.dunlin.sql.grammar.SqlParser.CallContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
-import dev.dunlin.sql.grammar.SqlParser.GroupingContext;
 import dev.dunlin.sql.grammar.SqlParser.OrderByContext;
 import dev.dunlin.sql.grammar.SqlParser.SelectContext;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
-import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Literals;
-import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -57,7 +53,7 @@ final class SelectBinder {
         new ArrayList<>(new ExpressionBinder(binding, scope, "WHERE").conjuncts(node.where()));
     Expr having = having();
     List<SortKey> order = Sorting.keys(orderBy, this::sortKey);
-    List<Expr> keys = groupKeys();
+    List<List<Expr>> sets = GroupingSets.of(node, this::groupKey);
     List<Expr> distinctOn =
         node.row() == null
             ? List.of()
@@ -65,19 +61,30 @@ final class SelectBinder {
                 .map(key -> outputOrValue(key, "DISTINCT ON"))
                 .toList();
 
+    boolean groups = node.GROUP() != null || node.HAVING() != null || aggregates.isUsed();
     Flow flow = from.tree().plan(binding.symbols(), where);
     List<Expr> correlated = takeCorrelated(where, flow);
     flow = flow.filter(where).providing(correlated);
     Correlation correlation = Correlation.of(correlated, flow);
+    if (!correlation.others().isEmpty()
+        && (groups || isDistinct() || !windows.symbols().isEmpty())) {
+      OuterValues values = new OuterValues(flow, correlated, binding.symbols());
+      flow = values.pairs();
+      correlation = values.correlation();
+    }
 
-    if (node.GROUP() != null || node.HAVING() != null || !aggregates.calls().isEmpty()) {
+    if (groups) {
       List<Expr> read = new ArrayList<>(Named.values(outputs));
       Stream.of(List.of(having), distinctOn, windows.inputs()).forEach(read::addAll);
       order.forEach(key -> read.add(key.value()));
+      if (sets.size() > 1 && !correlated.isEmpty()) {
+        throw Errors.unsupported(node, "grouping sets in a correlated subquery");
+      }
+      List<Expr> keys = sets.getFirst();
       List<Expr> all = new ArrayList<>(correlation.partition("an aggregate"));
       all.addAll(keys);
       all.addAll(dependents(keys, read));
-      flow = flow.group(all, aggregates.calls());
+      flow = aggregates.group(flow, sets.size() == 1 ? List.of(all) : sets);
       // The whole condition may be a group key, whose parts are not.
       flow = flow.filter(flow.covers(having) ? List.of(having) : Ops.conjuncts(having));
       if (keys.isEmpty()) {
@@ -137,23 +144,7 @@ final class SelectBinder {
     return correlated;
   }
 
-  private List<Expr> groupKeys() {
-    List<Expr> keys = new ArrayList<>();
-    for (GroupingContext grouping : node.grouping()) {
-      Errors.refuse(grouping.SETS(), "GROUPING SETS");
-      if (grouping.expression() != null) {
-        ExpressionBinder.members(grouping.expression()).forEach(key -> keys.add(groupKey(key)));
-      }
-      Limits.checkColumns(keys.size(), "GROUP BY");
-    }
-    return keys;
-  }
-
   private Expr groupKey(ExpressionContext key) {
-    if (ExpressionBinder.bare(key) instanceof CallContext call
-        && List.of("rollup", "cube").contains(Names.function(call.functionName()))) {
-      throw Errors.unsupported(key, Names.keyword(call.getStart()));
-    }
     // Unlike ORDER BY, GROUP BY prefers an input column to an output of the same name.
     boolean isInput =
         Sorting.bareName(key).filter(Named.names(scope.columns())::contains).isPresent();

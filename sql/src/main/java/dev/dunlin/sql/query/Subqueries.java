@@ -38,9 +38,13 @@ final class Subqueries {
   private final Block block;
 
   private Subqueries(ExpressionBinder binder, QueryContext query) {
+    this(binder, QueryBinder.bind(query, binder.scope, binder.binding).settled(binder.binding));
+  }
+
+  private Subqueries(ExpressionBinder binder, Block block) {
     binding = binder.binding;
     symbols = binding.symbols();
-    block = QueryBinder.bind(query, binder.scope, binding).settled(binding);
+    this.block = block;
   }
 
   static Expr exists(ExpressionBinder binder, QueryContext query) {
@@ -78,7 +82,8 @@ final class Subqueries {
   }
 
   static Expr scalar(ExpressionBinder binder, ScalarQueryContext node) {
-    Subqueries subquery = new Subqueries(binder, node.query());
+    Block written = new Subqueries(binder, node.query()).block;
+    Subqueries subquery = new Subqueries(binder, written.byEqualities(binder.binding));
     if (subquery.block.outputs().size() != 1) {
       throw Errors.syntax(node, "subquery must return only one column");
     }

@@ -4,14 +4,19 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.WindowCall;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
 import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedWindowContext;
 import dev.dunlin.sql.grammar.SqlParser.WindowContext;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,32 +24,31 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The window functions of one SELECT. */
 final class Windows {
-  private static final Set<String> UNSUPPORTED =
-      Set.of(
-          "percent_rank",
-          "cume_dist",
-          "ntile",
-          "lag",
-          "lead",
-          "first_value",
-          "last_value",
-          "nth_value");
+  private record Ordered(List<Expr> partition, List<SortKey> order) {}
 
-  private record Window(List<Expr> partition, List<SortKey> order) {}
+  private record Window(Ordered rows, Optional<Frame> frame) {}
 
-  private record Ranking(Rel.RankKind kind, Window window) {}
+  private record Ranking(Rel.RankKind kind, Ordered rows) {}
 
+  private final Binding binding;
+  private final Scope scope;
+  private final Aggregates aggregates;
   private final ExpressionBinder binder;
   private final Map<String, Window> named = new HashMap<>();
   private final Map<Ranking, Expr> rankings = new LinkedHashMap<>();
+  private final Map<Ordered, Map<WindowCall, Expr>> calls = new LinkedHashMap<>();
+  private final List<Expr> symbols = new ArrayList<>();
 
   Windows(Binding binding, Scope scope, Aggregates aggregates, List<NamedWindowContext> clause) {
-    binder = new ExpressionBinder(binding, scope, "window definitions", aggregates, null);
+    this.binding = binding;
+    this.scope = scope;
+    this.aggregates = aggregates;
+    binder = clause("window definitions");
     for (NamedWindowContext definition : clause) {
       String name = Names.of(definition.identifier());
       if (named.put(name, window(definition.window())) != null) {
@@ -57,75 +61,111 @@ final class Windows {
   }
 
   static boolean isWindowFunction(String name) {
-    return kind(name) != null || UNSUPPORTED.contains(name);
+    return WindowFormula.NAMES.contains(name);
   }
 
   Collection<Expr> symbols() {
-    return rankings.values();
+    return symbols;
   }
 
   Expr bind(String name, CallContext node) {
-    Rel.RankKind kind = kind(name);
-    if (kind == null) {
-      throw Errors.unsupported(node, name + " as a window function");
-    }
-    Errors.refuse(node.FILTER(), "FILTER with " + name);
-    if (node.expression(0) != null) {
-      throw Errors.at(
-          node, SqlState.UNDEFINED_FUNCTION, "function " + name + " takes no arguments");
+    ExpressionBinder inner = clause("the arguments of a window function");
+    List<Expr> arguments = node.expression().stream().map(inner::bind).toList();
+    Errors.refuse(node.DISTINCT(), "DISTINCT in a window function");
+    if (node.orderBy() != null) {
+      throw Errors.unsupported(node, "ORDER BY in the arguments of a window function");
     }
     Window window = node.window() != null ? window(node.window()) : lookUp(node.identifier());
-    return rankings.computeIfAbsent(
-        new Ranking(kind, window), _ -> binder.binding.symbols().fresh(Type.BIGINT));
+    Ordered rows = window.rows();
+    WindowFormula formula =
+        new WindowFormula(
+            binding,
+            name,
+            window.frame().orElseGet(() -> Frames.ofDefault(rows.order())),
+            kind -> rankings.computeIfAbsent(new Ranking(kind, rows), _ -> fresh(Type.BIGINT)),
+            call ->
+                calls
+                    .computeIfAbsent(rows, _ -> new LinkedHashMap<>())
+                    .computeIfAbsent(call, _ -> fresh(call.type())));
+    if (isWindowFunction(name)) {
+      Errors.refuse(node.FILTER(), "FILTER with " + name);
+      return binding.made(node, () -> formula.of(arguments));
+    }
+    if (!Aggregates.isAggregate(name)) {
+      Errors.located(node, () -> Functions.call(name, arguments));
+      throw Errors.at(
+          node,
+          SqlState.WRONG_OBJECT_TYPE,
+          "OVER specified, but " + name + " is not a window function nor an aggregate function");
+    }
+    if (!Aggregates.takesFrames(name)) {
+      throw Errors.unsupported(node, name + " as a window function");
+    }
+    Expr filter = Ops.and(clause("FILTER").conjuncts(node.where()));
+    return new AggregateFormula(binding, name, false, filter, formula::over).of(node, arguments);
   }
 
   /**
-   * Adds the place of each row in each ranking, which is taken apart for each of {@code within}.
+   * Adds the results, each taken apart for each of {@code within}. Rankings come first, so that the
+   * others put a row's copies in the order of their numbers.
    */
   Flow addTo(Flow input, List<Expr> within) {
     Flow flow = input;
     for (Map.Entry<Ranking, Expr> entry : rankings.entrySet()) {
-      Window window = entry.getKey().window();
-      List<Expr> partition = Lists.concat(within, window.partition());
-      flow = flow.rank(entry.getKey().kind(), partition, window.order(), entry.getValue());
+      Ordered rows = entry.getKey().rows();
+      List<Expr> partition = Lists.concat(within, rows.partition());
+      flow = flow.rank(entry.getKey().kind(), partition, rows.order(), entry.getValue());
+    }
+    for (Map.Entry<Ordered, Map<WindowCall, Expr>> entry : calls.entrySet()) {
+      Ordered rows = entry.getKey();
+      flow = flow.window(Lists.concat(within, rows.partition()), rows.order(), entry.getValue());
     }
     return flow;
   }
 
-  /** What the rankings read. */
+  /** What the window functions read. */
   List<Expr> inputs() {
     List<Expr> read = new ArrayList<>();
-    for (Ranking ranking : rankings.keySet()) {
-      read.addAll(ranking.window().partition());
-      ranking.window().order().forEach(key -> read.add(key.value()));
-    }
+    Stream.concat(rankings.keySet().stream().map(Ranking::rows), calls.keySet().stream())
+        .forEach(rows -> {
+          read.addAll(rows.partition());
+          rows.order().forEach(key -> read.add(key.value()));
+        });
+    calls.values().forEach(some -> some.keySet().forEach(call -> read.add(call.argument())));
     return read;
   }
 
-  private static Rel.@Nullable RankKind kind(String name) {
-    return switch (name) {
-      case "row_number" -> Rel.RankKind.ROW_NUMBER;
-      case "rank" -> Rel.RankKind.RANK;
-      case "dense_rank" -> Rel.RankKind.DENSE_RANK;
-      default -> null;
-    };
+  private ExpressionBinder clause(String name) {
+    return new ExpressionBinder(binding, scope, name, aggregates, null);
+  }
+
+  private Expr fresh(Type type) {
+    symbols.add(binding.symbols().fresh(type));
+    Limits.checkSize(symbols.size(), Limits.COLUMNS_MAX, "a SELECT", "window functions");
+    return symbols.getLast();
   }
 
   private Window window(WindowContext node) {
-    Errors.refuse(node.frame(), "a window frame");
     List<Expr> partition = node.expression().stream().map(binder::value).toList();
     List<SortKey> order = Sorting.keys(node.orderBy(), binder::value);
-    if (node.identifier() == null) {
-      return new Window(partition, order);
+    if (node.identifier() != null) {
+      Window base = lookUp(node.identifier());
+      if (node.PARTITION() != null
+          || (node.orderBy() != null && !base.rows().order().isEmpty())
+          || base.frame().isPresent()) {
+        throw Errors.at(
+            node,
+            Errors.WINDOWING_ERROR,
+            "cannot override a clause of window " + Errors.quote(Names.of(node.identifier())));
+      }
+      partition = base.rows().partition();
+      order = node.orderBy() == null ? base.rows().order() : order;
     }
-    Window base = lookUp(node.identifier());
-    if (node.PARTITION() != null || (node.orderBy() != null && !base.order().isEmpty())) {
-      throw Errors.at(
-          node,
-          Errors.WINDOWING_ERROR,
-          "cannot override a clause of window " + Errors.quote(Names.of(node.identifier())));
-    }
-    return new Window(base.partition(), node.orderBy() == null ? base.order() : order);
+    return new Window(
+        new Ordered(partition, order),
+        node.frame() == null
+            ? Optional.empty()
+            : Optional.of(Frames.bind(node.frame(), order, binder)));
   }
 
   private Window lookUp(IdentifierContext name) {

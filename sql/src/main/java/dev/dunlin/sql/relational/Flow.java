@@ -5,7 +5,9 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 
 /**
  * A plan under construction, which knows where in its rows each {@link Symbols symbol} is. Every
@@ -178,7 +181,13 @@ public final class Flow {
                           lower(key.left()), right.lower(key.right()), key.nullsMatch())),
               () -> others.add(pairs.lower(condition)));
     }
-    Rel joined = new Rel.Join(kind, rel, right.rel, List.copyOf(keys), Ops.and(others));
+    Rel joined =
+        new Rel.Join(
+            kind,
+            rel,
+            symbols.hasStandIns() ? supply(right.rel) : right.rel,
+            List.copyOf(keys),
+            Ops.and(others));
     return kind == Rel.JoinKind.SEMI || kind == Rel.JoinKind.ANTI
         ? with(joined)
         : pairs.with(joined);
@@ -232,19 +241,53 @@ public final class Flow {
   /** Adds each row's place in its partition, as the symbol {@code place}. */
   public Flow rank(Rel.RankKind kind, List<Expr> partition, List<SortKey> order, Expr place) {
     Flow source = providing(partition).providing(order.stream().map(SortKey::value).toList());
-    List<Expr> cells =
-        partition.stream()
-            .filter(key -> !Symbols.isConstant(key))
-            .map(key -> Casts.canonical(source.lower(key)))
-            .distinct()
-            .toList();
+    List<Expr> cells = source.partitionCells(partition);
     List<SortKey> sorted = order.stream().map(key -> key.map(source::lower)).toList();
     return source.withLast(new Rel.Rank(source.rel, kind, cells, sorted, Long.MAX_VALUE), place);
+  }
+
+  /** Adds the result of each call, as its symbol. */
+  public Flow window(List<Expr> partition, List<SortKey> order, Map<WindowCall, Expr> calls) {
+    Flow source =
+        providing(partition)
+            .providing(order.stream().map(SortKey::value).toList())
+            .providing(calls.keySet().stream().map(WindowCall::argument).toList());
+    Rel computed =
+        new Rel.Window(
+            source.rel,
+            source.partitionCells(partition),
+            order.stream().map(key -> key.map(source::lower)).toList(),
+            calls.keySet().stream().map(call -> call.map(source::lower)).toList());
+    return source.withLast(computed, List.copyOf(calls.values()));
+  }
+
+  /** Each row {@code count} times, with the number of the copy as a symbol. */
+  public Flow repeat(Expr count, Expr number) {
+    Flow source = providing(List.of(count));
+    return source.withLast(new Rel.Repeat(source.rel, source.lower(count)), number);
+  }
+
+  /** Groups of these rows, which hold some keys and results. */
+  public Flow regrouped(Rel groups, List<Expr> held) {
+    return new Flow(
+        symbols, groups, of(symbols, groups, held).columns, new HashSet<>(columns.keySet()));
   }
 
   /** An aggregate that gives one of a group's values. */
   public static AggregateCall representative(Expr value) {
     return new AggregateCall(AggregateCall.Kind.MIN, value, false, Ops.TRUE, value.type());
+  }
+
+  /** A subquery's plan, with the distinct values of these rows for each stand-in for them. */
+  private Rel supply(Rel plan) {
+    symbols.complexity().spend();
+    List<Expr> wanted = symbols.standsFor(plan);
+    if (wanted == null) {
+      return plan instanceof Rel.Values
+          ? plan
+          : Rels.map(plan, this::supply, UnaryOperator.identity());
+    }
+    return wanted.stream().allMatch(this::covers) ? group(wanted, Map.of()).project(wanted) : plan;
   }
 
   private boolean isGroupedBy(Expr.Call call) {
@@ -272,9 +315,24 @@ public final class Flow {
     return new Flow(symbols, next, columns, ungrouped);
   }
 
+  private List<Expr> partitionCells(List<Expr> partition) {
+    return partition.stream()
+        .filter(key -> !Symbols.isConstant(key))
+        .map(key -> Casts.canonical(lower(key)))
+        .distinct()
+        .toList();
+  }
+
   private Flow withLast(Rel next, Expr symbol) {
+    return withLast(next, List.of(symbol));
+  }
+
+  private Flow withLast(Rel next, List<Expr> added) {
     Map<Expr, Expr> more = new HashMap<>(columns);
-    more.put(symbol, new Expr.Input(rel.types().size(), symbol.type()));
+    int place = rel.types().size();
+    for (Expr symbol : added) {
+      more.put(symbol, new Expr.Input(place++, symbol.type()));
+    }
     return new Flow(symbols, next, more, ungrouped);
   }
 }

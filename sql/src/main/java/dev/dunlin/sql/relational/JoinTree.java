@@ -1,15 +1,25 @@
 package dev.dunlin.sql.relational;
 
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** A FROM clause, kept as a tree until the WHERE clause can give its joins their keys. */
 public sealed interface JoinTree {
   /** One table or subquery. */
   record Leaf(Flow flow) implements JoinTree {}
+
+  /** A series of constants. {@code crossJoin} gives some rows each of its values, with no join. */
+  record Series(UnaryOperator<Flow> crossJoin) implements JoinTree {}
+
+  /** Rows that each have a series of their own. */
+  record Lateral(JoinTree rows, UnaryOperator<Flow> step) implements JoinTree {}
 
   /** Items that are separated by commas or CROSS JOIN, and may be joined in any order. */
   record Product(List<JoinTree> items) implements JoinTree {}
@@ -26,19 +36,37 @@ public sealed interface JoinTree {
   default Flow plan(Symbols symbols, List<Expr> filters) {
     return switch (this) {
       case Leaf leaf -> leaf.flow();
-      case Product product ->
-          joinAll(
-              product.items().stream().map(item -> item.plan(symbols, filters)).toList(), filters);
+      case Series series -> series.crossJoin().apply(Flow.oneRow(symbols));
+      case Lateral lateral -> lateral.step().apply(lateral.rows().plan(symbols, filters));
+      case Product product -> joinAll(symbols, product.items(), filters);
       case Joined joined when joined.kind() == Rel.JoinKind.INNER ->
           inner(symbols, joined, filters);
       case Joined joined -> {
         // A filter cannot go below a join that would pad the rows that it drops.
         List<Expr> leftFilters = joined.kind() == Rel.JoinKind.LEFT ? filters : new ArrayList<>();
         Flow left = joined.left().plan(symbols, leftFilters);
-        yield left.join(
-            joined.kind(), joined.right().plan(symbols, new ArrayList<>()), joined.on());
+        yield outer(symbols, joined, left, joined.right().plan(symbols, new ArrayList<>()));
       }
     };
+  }
+
+  /** A subquery in ON is joined beforehand to the one side that it reads. */
+  private static Flow outer(Symbols symbols, Joined joined, Flow leftRows, Flow rightRows) {
+    Flow left = leftRows;
+    Flow right = rightRows;
+    for (Expr symbol : Symbols.in(Ops.and(joined.on()))) {
+      if (symbols.hasSubquery(symbol)) {
+        try {
+          left = left.providing(List.of(symbol));
+        } catch (SqlException readsOthers) {
+          if (!readsOthers.state().equals(SqlState.NOT_SUPPORTED)) {
+            throw readsOthers;
+          }
+          right = right.providing(List.of(symbol));
+        }
+      }
+    }
+    return left.join(joined.kind(), right, joined.on());
   }
 
   private static Flow inner(Symbols symbols, Joined joined, List<Expr> filters) {
@@ -52,8 +80,9 @@ public sealed interface JoinTree {
   }
 
   /** Takes next the first item that has a key to those before it, to avoid cross products. */
-  private static Flow joinAll(List<Flow> items, List<Expr> filters) {
-    List<Flow> waiting = new ArrayList<>(items);
+  private static Flow joinAll(Symbols symbols, List<JoinTree> items, List<Expr> filters) {
+    List<Flow> planned = items.stream().map(item -> item.plan(symbols, filters)).toList();
+    List<Flow> waiting = new ArrayList<>(planned);
     Flow joined = waiting.removeFirst();
     while (!waiting.isEmpty()) {
       Flow left = joined;
@@ -63,7 +92,12 @@ public sealed interface JoinTree {
               .findFirst()
               .orElse(waiting.getFirst());
       waiting.remove(right);
-      joined = left.join(Rel.JoinKind.INNER, right, takeKeys(left, right, filters));
+      List<Expr> keys = takeKeys(left, right, filters);
+      // A join with no key would bring all rows to one shard.
+      joined =
+          keys.isEmpty() && items.get(planned.indexOf(right)) instanceof Series series
+              ? series.crossJoin().apply(left)
+              : left.join(Rel.JoinKind.INNER, right, keys);
     }
     return joined;
   }

@@ -1,8 +1,11 @@
 package dev.dunlin.sql.relational;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.sql.syntax.Errors;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -36,6 +39,7 @@ public final class Symbols {
   private final Complexity complexity = new Complexity();
   private final Map<Expr, Deferred> deferred = new HashMap<>();
   private final IdentityHashMap<Expr, Reference> references = new IdentityHashMap<>();
+  private final Map<Rel, List<Expr>> standIns = new HashMap<>();
   private int count;
 
   public Complexity complexity() {
@@ -55,6 +59,24 @@ public final class Symbols {
     Expr symbol = fresh(type);
     deferred.put(symbol, definition);
     return symbol;
+  }
+
+  /**
+   * Rows that stand in for the distinct values of some symbols of an outer query. The join to that
+   * query puts the real ones in their place.
+   */
+  public Rel standIn(List<Expr> outer) {
+    Rel rows = new Rel.Scan(new RelationId(-1 - standIns.size()), Ops.types(outer));
+    standIns.put(rows, outer);
+    return rows;
+  }
+
+  boolean hasStandIns() {
+    return !standIns.isEmpty();
+  }
+
+  @Nullable List<Expr> standsFor(Rel plan) {
+    return plan instanceof Rel.Scan ? standIns.get(plan) : null;
   }
 
   @Nullable Deferred definition(Expr symbol) {

@@ -1,0 +1,189 @@
+package dev.dunlin.sql.query;
+
+import static dev.dunlin.sql.query.Calls.apply;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.value.Floats;
+import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.AggregateCall.Kind;
+import dev.dunlin.sql.grammar.SqlParser.CallContext;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Literals;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** One aggregate as it was written, in terms of count, sum, min and max. */
+final class AggregateFormula {
+  private final Binding binding;
+  private final String name;
+  private final boolean distinct;
+  private final Expr filter;
+  private final Function<AggregateCall, Expr> symbols;
+
+  /** {@code symbols} gives what stands for a call, over a group or over a frame. */
+  AggregateFormula(
+      Binding binding,
+      String name,
+      boolean distinct,
+      Expr filter,
+      Function<AggregateCall, Expr> symbols) {
+    this.binding = binding;
+    this.name = name;
+    this.distinct = distinct;
+    this.filter = filter;
+    this.symbols = symbols;
+  }
+
+  Expr of(CallContext node, List<Expr> arguments) {
+    if (name.equals("count") && arguments.isEmpty()) {
+      if (node.star == null) {
+        throw Errors.at(
+            node,
+            SqlState.WRONG_OBJECT_TYPE,
+            "count(*) must be used to call a parameterless aggregate function");
+      }
+      return count(Ops.TRUE);
+    }
+    return binding.made(node, () -> of(arguments));
+  }
+
+  private Expr of(List<Expr> arguments) {
+    if (arguments.size() != 1) {
+      throw undefined(name, arguments);
+    }
+    Expr value = arguments.getFirst();
+    boolean isInterval = value.type().equals(Type.INTERVAL);
+    return switch (name) {
+      case "count" -> count(binding.typed(value));
+      case "sum" -> sum(isInterval ? value : number(value));
+      case "avg" -> isInterval ? apply("/", sum(value), count(value)) : average(number(value));
+      case "min" -> extreme(Kind.MIN, ordered(value));
+      case "max" -> extreme(Kind.MAX, ordered(value));
+      case "bool_and", "every" -> extreme(Kind.MIN, truth(value));
+      case "bool_or" -> extreme(Kind.MAX, truth(value));
+      default -> spread(number(value));
+    };
+  }
+
+  private Expr count(Expr value) {
+    boolean everyRow = !distinct && value instanceof Expr.Literal literal && literal.cell() != null;
+    return symbol(Kind.COUNT, everyRow ? Ops.TRUE : counted(value), distinct, Type.BIGINT);
+  }
+
+  private Expr sum(Expr value) {
+    Expr added = counted(value);
+    Type type =
+        switch (added.type().kind()) {
+          case SMALLINT, INTEGER -> Type.BIGINT;
+          case BIGINT -> Type.numeric(Type.ANY, 0);
+          case NUMERIC -> Type.numeric(Type.ANY, added.type().scale());
+          default -> added.type();
+        };
+    return symbol(Kind.SUM, added, distinct, type);
+  }
+
+  private Expr average(Expr value) {
+    return isFloat(value)
+        ? apply("/", sum(Casts.explicit(value, Type.DOUBLE)), count(value))
+        : apply("/", exact(sum(value)), count(value));
+  }
+
+  /** From exact sums, because the difference of two rounded ones can lose every digit. */
+  private Expr spread(Expr value) {
+    if (!isFloat(value)) {
+      return spread(exact(value), count(value));
+    }
+    Expr wide = Casts.explicit(value, Type.DOUBLE);
+    Expr zero = Literals.bigint(0);
+    // NaN for the values that NUMERIC cannot hold, any of which makes the result NaN.
+    Expr taint = apply("*", wide, zero);
+    Expr finite = apply(Ops.CASE, apply(Ops.NOT_EQUAL, taint, zero), zero, wide);
+    // A cast keeps 15 digits, which would make distinct values the same.
+    Expr each = exact(distinct ? Casts.explicit(finite, Type.TEXT) : finite);
+    return apply("+", Casts.explicit(spread(each, count(value)), Type.DOUBLE), sum(taint));
+  }
+
+  private Expr spread(Expr each, Expr howMany) {
+    Expr count = exact(howMany);
+    Expr total = sum(each);
+    Expr numerator = apply("-", apply("*", count, sumOfSquares(each)), apply("*", total, total));
+    Expr freedom = name.endsWith("_pop") ? count : apply("-", count, Literals.bigint(1));
+    Expr zero = Literals.bigint(0);
+    Expr denominator = apply("nullif", apply("*", count, freedom), zero);
+    Expr variance = apply("/", numerator, denominator);
+    Expr result =
+        name.startsWith("stddev")
+            ? apply("round", apply("sqrt", variance), apply("scale", variance))
+            : variance;
+    return apply(Ops.CASE, apply(Ops.EQUAL, variance, zero), exact(zero), result);
+  }
+
+  private Expr sumOfSquares(Expr each) {
+    if (!distinct) {
+      return sum(apply("*", each, each));
+    }
+    // A number and its negative have one square, so each sign is summed apart.
+    Expr above = apply(Ops.GREATEST, each, Literals.bigint(0));
+    Expr below = apply(Ops.LEAST, each, Literals.bigint(0));
+    return apply("+", sum(apply("*", above, above)), sum(apply("*", below, below)));
+  }
+
+  private Expr extreme(Kind kind, Expr value) {
+    return symbol(kind, value, false, value.type());
+  }
+
+  private Expr counted(Expr value) {
+    return distinct ? Casts.canonical(value) : value;
+  }
+
+  private Expr symbol(Kind kind, Expr argument, boolean onlyDistinct, Type type) {
+    binding.symbols().complexity().check(argument);
+    return symbols.apply(new AggregateCall(kind, argument, onlyDistinct, filter, type));
+  }
+
+  private Expr number(Expr value) {
+    return switch (value.type().kind()) {
+      case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> value;
+      case UNKNOWN ->
+          throw new SqlException(
+              Errors.AMBIGUOUS_FUNCTION, "function " + name + "(unknown) is not unique");
+      default -> throw undefined(name, List.of(value));
+    };
+  }
+
+  private Expr ordered(Expr value) {
+    return switch (value.type().kind()) {
+      case BOOLEAN, UUID, JSONB -> throw undefined(name, List.of(value));
+      case VARCHAR, UNKNOWN -> binding.coerce(value, Type.TEXT);
+      default -> value;
+    };
+  }
+
+  private Expr truth(Expr value) {
+    if (!value.type().equals(Type.BOOLEAN) && !value.type().equals(Type.UNKNOWN)) {
+      throw undefined(name, List.of(value));
+    }
+    return binding.coerce(value, Type.BOOLEAN);
+  }
+
+  static SqlException undefined(String function, List<Expr> arguments) {
+    String types =
+        Ops.types(arguments).stream().map(Type::sqlName).collect(Collectors.joining(", "));
+    return new SqlException(
+        SqlState.UNDEFINED_FUNCTION, "function " + function + "(" + types + ") does not exist");
+  }
+
+  private static boolean isFloat(Expr value) {
+    return Floats.isFloat(value.type());
+  }
+
+  private static Expr exact(Expr value) {
+    return value.type().kind() == Type.Kind.NUMERIC ? value : Casts.explicit(value, Type.NUMERIC);
+  }
+}
