@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
@@ -23,6 +26,7 @@ import picocli.CommandLine.Spec;
 /** {@code dunlin chaos}. */
 @Command(
     name = "chaos",
+    modelTransformer = ChaosCommand.Defaults.class,
     description = {
       "Applies faults to node processes under load, and checks each promise against what the clients saw.",
       "Exits with 0 only if none was broken. It works in a new folder, inside --dir if that is given, which stays if the run fails."
@@ -30,6 +34,9 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class ChaosCommand implements Callable<Integer> {
   private static final String HISTORY_FILE = "history.jsonl";
+
+  private static final int CORES_DEFAULT = 2;
+  private static final String MEMORY_DEFAULT = "512m";
 
   @Spec CommandSpec spec;
 
@@ -135,8 +142,8 @@ final class ChaosCommand implements Callable<Integer> {
   private ClusterSettings settings(int places) {
     cluster.nodes = places;
     cluster.port = Objects.requireNonNullElse(cluster.port, 0);
-    cluster.coresPerNode = Objects.requireNonNullElse(cluster.coresPerNode, 2);
-    cluster.memoryPerNode = Objects.requireNonNullElse(cluster.memoryPerNode, "512m");
+    cluster.coresPerNode = Objects.requireNonNullElse(cluster.coresPerNode, CORES_DEFAULT);
+    cluster.memoryPerNode = Objects.requireNonNullElse(cluster.memoryPerNode, MEMORY_DEFAULT);
     ClusterSettings settings = cluster.withDefaults();
     for (Address address : settings.addresses()) {
       if (connect == null && !address.isFree()) {
@@ -144,6 +151,27 @@ final class ChaosCommand implements Callable<Integer> {
       }
     }
     return settings;
+  }
+
+  /** Puts this command's own defaults in the help of the cluster's options. */
+  static final class Defaults implements IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec command) {
+      Map.of(
+              "--port",
+              "0",
+              "--cores-per-node",
+              "" + CORES_DEFAULT,
+              "--memory-per-node",
+              MEMORY_DEFAULT)
+          .forEach((name, value) -> {
+            OptionSpec option = command.findOption(name);
+            String text =
+                option.description()[0].replaceFirst("Default: .*", "Default: " + value + ".");
+            command.remove(option).addOption(option.toBuilder().description(text).build());
+          });
+      return command;
+    }
   }
 
   private Report print(Report report) {

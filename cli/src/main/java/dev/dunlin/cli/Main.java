@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       BenchCommand.class,
+      OverloadCommand.class,
       ChaosCommand.class,
       ClusterCommand.class,
       NodeCommand.class,

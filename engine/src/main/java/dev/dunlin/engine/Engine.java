@@ -238,7 +238,7 @@ public final class Engine {
     custody = new Custody(next, log, residents, membership);
     residents.adopt(next.ring, next.self);
     headroom.adopt(next.ring, next.self);
-    if (next.roster.isActive() && !next.ring.ownedBy(next.self).isEmpty()) {
+    if (next.roster.isReadable() && !next.ring.ownedBy(next.self).isEmpty()) {
       run = new Run(next, environment, settings, log, residents, headroom, gateway.events());
       residents.reportTo(run);
       run.queueTurn();

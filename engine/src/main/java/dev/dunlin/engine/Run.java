@@ -36,8 +36,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * An owner's work under one roster in which every shard is active. It joins the log, the trees and
- * the shards' workers. What it has in flight is dropped with it, and the next run sends that again.
+ * An owner's work under one roster in which every shard is active, or can at least be read. It
+ * joins the log, the trees and the shards' workers. What it has in flight is dropped with it, and
+ * the next run sends that again.
  */
 final class Run implements Cluster, Residents.Listener {
   private static final long CONGESTED_WAIT_MILLIS = 5;
@@ -315,6 +316,7 @@ final class Run implements Cluster, Residents.Listener {
       gateway.advanced(this);
       foreman.advance();
     }
+    epochs.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));
     log.flush();
     if (due < wakeAtMillis) {
       wakeAtMillis = due;

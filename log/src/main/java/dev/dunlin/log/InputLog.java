@@ -94,6 +94,8 @@ public final class InputLog {
         roles.put(shard.id().number(), owners.getLast());
       } else if (shard.active()) {
         roles.put(shard.id().number(), new Replica(shard, storage, fresh, advanced));
+      } else if (shard.owner().equals(self) && shard.complete().contains(self)) {
+        roles.put(shard.id().number(), new Custodian(shard.id().number(), storage));
       }
     }
     flush();
@@ -107,11 +109,6 @@ public final class InputLog {
     roles.clear();
     owners.clear();
     hasAdvanced = false;
-  }
-
-  /** Whether every active shard that it owns is open. Only an open one may be written and read. */
-  public boolean isRecovered() {
-    return post != null && owners.stream().allMatch(Owner::isLevel);
   }
 
   /** Whether every active shard that it owns is open, or waits only for {@link #open}. */
@@ -132,12 +129,12 @@ public final class InputLog {
 
   /** The highest epoch that the owner, or any copy that it heard, was trimmed through. */
   public long trimmedThrough(ShardId shard) {
-    return owner(shard).trimmedThrough();
+    return reading(shard).trimmedThrough();
   }
 
   /** The epoch that an append would land in, from 1. */
   public long openEpoch(ShardId shard) {
-    return owner(shard).openEpoch();
+    return reading(shard).openEpoch();
   }
 
   /** Nobody may change {@code payload} afterwards. */
@@ -154,20 +151,21 @@ public final class InputLog {
    * {@link #peek}. The epoch is no earlier than {@link #trimmedThrough}.
    */
   public void seek(ShardId shard, long afterEpoch, int inputsSkipped) {
-    owner(shard).seek(afterEpoch, inputsSkipped);
+    reading(shard).seek(afterEpoch, inputsSkipped);
   }
 
   /**
-   * The shard's next entry, if all three replicas have synced it.
+   * The shard's next entry, if all three replicas have synced it. Of a shard that is not active,
+   * the next in this node's complete copy, which may not be committed.
    *
    * @throws UnusableLogException if it has gone bad on this disk. A restart repairs that
    */
   public @Nullable Entry peek(ShardId shard) {
-    return owner(shard).peek();
+    return reading(shard).peek();
   }
 
   public void pop(ShardId shard) {
-    owner(shard).pop();
+    reading(shard).pop();
   }
 
   /**
@@ -231,6 +229,10 @@ public final class InputLog {
       hasAdvanced = false;
       out.advanced();
     }
+  }
+
+  private Reading reading(ShardId shard) {
+    return roles.get(shard.number()) instanceof Custodian custodian ? custodian : owner(shard);
   }
 
   private Owner owner(ShardId shard) {

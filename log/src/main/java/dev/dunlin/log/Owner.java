@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The opening record gives the recovered tail this roster's stamp. Without it, a tail that had
  * lost could come back, outrank what a cursor has given since, and replace it.
  */
-final class Owner implements Role {
+final class Owner implements Role, Reading {
   /** Another member of the group, as the owner sees it. */
   private static final class Follower {
     final NodeId node;
@@ -83,11 +83,13 @@ final class Owner implements Role {
     }
   }
 
-  long openEpoch() {
+  @Override
+  public long openEpoch() {
     return history.openEpoch();
   }
 
-  long trimmedThrough() {
+  @Override
+  public long trimmedThrough() {
     return history.base().epoch();
   }
 
@@ -95,15 +97,18 @@ final class Owner implements Role {
     unsent.add(add(kind, payload));
   }
 
-  void seek(long afterEpoch, int inputsSkipped) {
+  @Override
+  public void seek(long afterEpoch, int inputsSkipped) {
     cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, committed);
   }
 
-  @Nullable Entry peek() {
+  @Override
+  public @Nullable Entry peek() {
     return cursor().peek(committed);
   }
 
-  void pop() {
+  @Override
+  public void pop() {
     cursor().pop(committed);
   }
 

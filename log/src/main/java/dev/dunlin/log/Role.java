@@ -2,8 +2,8 @@ package dev.dunlin.log;
 
 import dev.dunlin.core.NodeId;
 
-/** What a node does for one active shard under one roster. */
-sealed interface Role permits Owner, Replica {
+/** What a node does for one shard under one roster. */
+sealed interface Role permits Owner, Custodian, Replica {
   void receive(NodeId from, Note note);
 
   /** Whether this copy has, synced, every committed record, and will have all later ones. */

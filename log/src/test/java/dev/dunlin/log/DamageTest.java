@@ -194,7 +194,7 @@ class DamageTest {
   }
 
   private void requireWaiting(String why) {
-    assertThat(scene.owner().isRecovered()).isFalse();
+    assertThat(scene.owner().isLevel(OneShard.ID)).isFalse();
     assertThat(group.lines).singleElement().asString().contains(why);
   }
 

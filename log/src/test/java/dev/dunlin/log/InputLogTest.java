@@ -69,7 +69,7 @@ class InputLogTest {
         roomy.group.nodes.subList(0, 3).forEach(node -> node.syncs.remove().run());
       }
     }
-    assertThat(roomy.owner().isRecovered()).isTrue();
+    assertThat(roomy.owner().isLevel(ID)).isTrue();
     roomy.owner().seek(ID, 1, 1);
     assertThat(roomy.drain()).containsExactly("2:committed", "2:never sent");
     roomy.group.nodes.forEach(node -> assertThat(node.watched.reads).isZero());

@@ -44,7 +44,7 @@ final class OneShard {
     Roster roster = group.roster(List.of(shard), Set.copyOf(ids(List.of(down))));
     roster.members().stream().filter(Member::isUp).forEach(up -> group.node(up.id()).learn(roster));
     group.settle();
-    if (owner().isRecovered()) {
+    if (owner().isLevel(ID)) {
       owner().seek(ID, owner().trimmedThrough(ID), 0);
     }
   }

@@ -47,7 +47,7 @@ final class Neighbours {
         partners.addAll(shard.holders());
       }
     }
-    if (roster.isActive()) {
+    if (roster.isReadable()) {
       Grid grid = new Grid(roster);
       if (grid.contains(node)) {
         partners.addAll(grid.neighbours(node));

@@ -3,6 +3,7 @@ package dev.dunlin.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.client.ClientOptions;
 import dev.dunlin.client.DunlinClient;
 import dev.dunlin.client.NodeInfo;
 import dev.dunlin.client.RelationInfo;
@@ -88,6 +89,25 @@ class JavaClientTest {
           new WireReader(Frames.read(socket.getInputStream(), Frames.RESPONSE_BYTES_MAX));
       assertThat(answer.readLong()).isZero();
       assertThat(Response.decode(answer)).isInstanceOf(Response.Pong.class);
+    }
+  }
+
+  @Test
+  void aClientMayKeepToItsOwnAddressesAndGatherRowsForLong() throws Exception {
+    List<String> one = cluster.addresses().subList(0, 1);
+    ClientOptions options =
+        ClientOptions.DEFAULT.withLearnsMembers(false).withLinger(Duration.ofHours(1));
+    try (DunlinClient narrow = DunlinClient.connect(one, options);
+        DunlinClient usual = DunlinClient.connect(one)) {
+      CompletableFuture<Long> first = narrow.table("accounts").upsert(1L, 1L);
+      usual.table("accounts").upsert(2L, 2L).get();
+      while (usual.addresses().size() < cluster.size()) {
+        Thread.sleep(10);
+      }
+      assertThat(narrow.table("accounts").upsert(3L, 3L)).isSameAs(first).isNotDone();
+      narrow.flush();
+      assertThat(first.get()).isPositive();
+      assertThat(narrow.addresses()).isEqualTo(one);
     }
   }
 

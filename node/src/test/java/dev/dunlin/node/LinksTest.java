@@ -94,6 +94,18 @@ class LinksTest {
   }
 
   @Test
+  void linksShareOneBoundAndOnlyTheFullestBreaks() throws Exception {
+    try (ServerSocket _ = listen();
+        Peer sender = peer(here, SMALL)) {
+      // Nothing leaves before the welcome. Neither link alone has more than the bound.
+      IntStream.range(0, 9).forEach(_ -> sender.send(there, Lane.BULK, new byte[100_000]));
+      IntStream.range(0, 5).forEach(_ -> sender.send(there, Lane.DATA, new byte[100_000]));
+      assertThat(sender.next()).isSameAs(Peer.BROKEN);
+      assertThat(sender.waitingBytes()).isEqualTo(5 * (Integer.BYTES + 100_000L));
+    }
+  }
+
+  @Test
   void aMessageThatIsNeverConfirmedBreaksItsLink() throws Exception {
     try (ServerSocket server = listen();
         Peer sender = peer(here, new Links.Limits(1 << 20, 100, 1))) {

@@ -53,6 +53,10 @@ final class Peer implements Links.Receiver, AutoCloseable {
     hub.execute(() -> links.send(to.toString(), lane, message));
   }
 
+  long waitingBytes() {
+    return CompletableFuture.supplyAsync(links::waitingBytes, hub).join();
+  }
+
   ByteBuffer next() throws InterruptedException {
     return events.take();
   }

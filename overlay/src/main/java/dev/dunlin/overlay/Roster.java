@@ -61,6 +61,12 @@ public record Roster(
             .allMatch(node -> member(node).filter(Member::isUp).isPresent());
   }
 
+  /** Whether the last version can be read: every shard is active, or its owner has all of it. */
+  public boolean isReadable() {
+    return isActive()
+        || shards.stream().allMatch(shard -> shard.complete().contains(shard.owner()));
+  }
+
   /** Whether epochs can close: that takes every shard. */
   public boolean isActive() {
     return shards.stream().allMatch(Shard::active);

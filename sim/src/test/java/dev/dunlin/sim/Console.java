@@ -2,30 +2,61 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.plan.Query;
 import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
+import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Scheduler;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A healthy cluster with no clients but the test, which makes one call at a time. */
 final class Console {
+  static final String DONE = "00000";
+
   private static final long PATIENCE_MICROS = 60_000_000;
 
   final Scheduler scheduler = new Scheduler(Optional.empty());
   final Cluster cluster;
 
   Console(Layout layout, SplittableRandom random) {
+    this(layout, random, _ -> {});
+  }
+
+  private Console(Layout layout, SplittableRandom random, Consumer<Machine> setUp) {
     cluster = new Cluster(scheduler, layout, random);
+    cluster.machines().forEach(setUp);
     assertThat(scheduler.poll(cluster::isHealthy, PATIENCE_MICROS)).isTrue();
+  }
+
+  /** One with quick disks and links. */
+  static Console quick(int nodes, Settings settings, long heapBytes) {
+    Delay quick = new Delay(500, 1000, 10_000);
+    return new Console(
+        new Layout(nodes, 32, 2, 2, false, settings, quick, quick, quick, 100),
+        new SplittableRandom(1),
+        machine -> machine.setHeapBytes(heapBytes));
+  }
+
+  /** Waits for a call, and gives its SQLSTATE. */
+  String outcome(CompletableFuture<?> call) {
+    assertThat(scheduler.runUntil(call::isDone, 2 * PATIENCE_MICROS)).isTrue();
+    return call.isCompletedExceptionally() ? ((SqlException) call.exceptionNow()).state() : DONE;
+  }
+
+  List<String> outcomes(List<? extends CompletableFuture<?>> calls) {
+    return calls.stream().map(this::outcome).toList();
   }
 
   void define(Database database, String sql) {
@@ -43,8 +74,11 @@ final class Console {
   }
 
   int countRows(Database database, String sql) {
-    Query query = ((Statement.Select) bind(database, sql)).query();
-    return await(database.read(query, 0, false)).rows().size();
+    return await(startRead(database, sql, 0)).rows().size();
+  }
+
+  CompletableFuture<Database.Answer> startRead(Database database, String sql, long versionMin) {
+    return database.read(((Statement.Select) bind(database, sql)).query(), versionMin, false);
   }
 
   private static Statement bind(Database database, String sql) {

@@ -39,6 +39,9 @@ public interface Database {
   /** The views that are building or suspended, as far as this node knows. */
   List<ViewState> viewStates();
 
+  /** Throws if a write would now be refused for overload, so that it need not be decoded first. */
+  void checkRoomForWrite();
+
   /** Completes once all of the write is saved. */
   CompletableFuture<Saved> write(Write write);
 

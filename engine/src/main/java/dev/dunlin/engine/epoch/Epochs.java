@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * reporting   its logs are recovering, and then it tells the {@link Muster} what it has
  * replaying   each shard loads what it lacks, sends again what others lack, and catches up
  * live        every shard of the cluster has closed an epoch under this roster
+ * still       in place of live, if some shard is not active: it has replayed as far as all have
+ *             closed, logs nothing, and only answers reads of that version
  * </pre>
  */
 public final class Epochs {
@@ -63,6 +65,7 @@ public final class Epochs {
   }
 
   private final Ring ring;
+  private final boolean isActive;
   private final Residents residents;
   private final Ledger ledger;
   private final InputLog log;
@@ -89,6 +92,7 @@ public final class Epochs {
       Headroom headroom) {
 
     this.ring = ring;
+    isActive = ring.roster().isActive();
     this.residents = residents;
     this.log = log;
     this.trunk = trunk;
@@ -104,6 +108,16 @@ public final class Epochs {
     return muster != null
         && ledger.current() > muster.firstLive()
         && residents.finished() >= muster.firstLive();
+  }
+
+  /** The version at which the cluster stands still, once this node has got there. */
+  public OptionalLong stillVersion() {
+    return !isActive
+            && muster != null
+            && ledger.current() > muster.lastClosed()
+            && residents.finished() >= muster.lastClosed()
+        ? OptionalLong.of(muster.lastClosed())
+        : OptionalLong.empty();
   }
 
   public boolean isBehindWithCheckpoints() {
@@ -199,13 +213,15 @@ public final class Epochs {
       connectRestored(start);
     }
     takeWords();
-    residents.saveDeltas();
+    if (isActive) {
+      residents.saveDeltas();
+    }
     for (Resident resident : residents.owned()) {
       if (progress(resident.id()).connected) {
         feed(resident, start);
       }
     }
-    if (connectedCount < shards.size()) {
+    if (connectedCount < shards.size() || !isActive) {
       return Long.MAX_VALUE;
     }
     trim(start.safeCut());
@@ -217,7 +233,8 @@ public final class Epochs {
   private void reportIfRecovered() {
     reported =
         log.knowsTails()
-            && shards.values().stream().allMatch(progress -> progress.surveyedCut.isPresent());
+            && (!isActive
+                || shards.values().stream().allMatch(progress -> progress.surveyedCut.isPresent()));
     if (!reported) {
       return;
     }
@@ -228,7 +245,7 @@ public final class Epochs {
       long safeCut =
           Math.max(
               Math.max(ledger.safeCut(), resident.loadTarget()),
-              Math.max(progress.surveyedCut.orElseThrow(), log.trimmedThrough(id)));
+              Math.max(progress.surveyedCut.orElse(0), log.trimmedThrough(id)));
       trunk.send(
           id,
           Routes.MUSTER,
@@ -243,7 +260,7 @@ public final class Epochs {
     for (Resident resident : residents.owned()) {
       Progress progress = progress(resident.id());
       if (!progress.connected
-          && log.isLevel(resident.id())
+          && (log.isLevel(resident.id()) || !ring.shard(resident.id()).active())
           && residents.isRestored(resident, start.safeCut())) {
         progress.connected = true;
         connectedCount++;
@@ -271,9 +288,9 @@ public final class Epochs {
       expiry.setClock(word.clockMicros());
       shortages = word.shortages();
       headroom.review();
-      // Changes are let go of only as epochs pass and cuts become safe.
+
       pace.setHurried(headroom.isTight());
-      if (headroom.isTight()) {
+      if (headroom.wantsEpochs()) {
         pace.want(ledger.current());
       }
 
@@ -282,7 +299,7 @@ public final class Epochs {
   }
 
   private void trim(long safeCut) {
-    if (safeCut > trimmedThrough) {
+    if (isActive && safeCut > trimmedThrough) {
       trimmedThrough = safeCut;
       residents.safe(safeCut);
       shards.keySet().forEach(id -> log.trim(id, safeCut));
@@ -291,7 +308,8 @@ public final class Epochs {
 
   private void feed(Resident resident, Muster start) {
     ShardId id = resident.id();
-    while (resident.closed() < ledger.current()) {
+    while (resident.closed()
+        < Math.min(ledger.current(), isActive ? Long.MAX_VALUE : start.lastClosed())) {
       long epoch = resident.closed() + 1;
       Entry entry = log.peek(id);
       if (entry == null) {

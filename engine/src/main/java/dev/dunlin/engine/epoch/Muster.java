@@ -19,11 +19,17 @@ import java.util.stream.IntStream;
  * @param neededAfter for each shard of the ring, the last epoch whose parcels it has no need of
  * @param wordsAfter the last epoch whose word no node needs
  * @param firstLive the first epoch that no shard had closed
+ * @param lastClosed the last epoch that every shard is known to have closed
  * @param outdated the ring indexes of shards whose logs have lost epochs that they once closed. No
  *     two shards are ever more than one epoch apart, so this shows disks that were rolled back
  */
 record Muster(
-    long safeCut, LongColumn neededAfter, long wordsAfter, long firstLive, List<Integer> outdated) {
+    long safeCut,
+    LongColumn neededAfter,
+    long wordsAfter,
+    long firstLive,
+    long lastClosed,
+    List<Integer> outdated) {
   private static final List<Type> TYPES = Collections.nCopies(5, Type.BIGINT);
 
   /** One shard's report. {@code current} is the epoch whose word its node waits for. */
@@ -51,13 +57,19 @@ record Muster(
     long wordsAfter = Math.max(safeCut, Arrays.stream(longs(rows, 3)).min().orElseThrow() - 1);
     long[] open = longs(rows, 4);
     long firstLive = Arrays.stream(open).max().orElseThrow();
+    // A shard closes an epoch only once it has heard that all closed the one before.
+    long lastClosed =
+        Math.max(
+            Math.max(safeCut, firstLive - 2),
+            Arrays.stream(longs(rows, 3)).max().orElseThrow() - 1);
     List<Integer> outdated =
         IntStream.range(0, rows.size())
             .filter(row -> open[row] < firstLive - 1 || open[row] <= safeCut)
             .mapToObj(row -> (int) ringIndexes[row])
             .sorted()
             .toList();
-    return new Muster(safeCut, new LongColumn(neededAfter), wordsAfter, firstLive, outdated);
+    return new Muster(
+        safeCut, new LongColumn(neededAfter), wordsAfter, firstLive, lastClosed, outdated);
   }
 
   private static long[] longs(Batch rows, int column) {

@@ -24,6 +24,9 @@ final class Desk {
   /** This node as a member. Any thread may read it. */
   record Place(NodeId self, Ring ring) {}
 
+  /** A cluster that takes no writes, as some shard lacks replicas, but has this version to read. */
+  record Standstill(Cluster cluster, long version) {}
+
   final Loop hub;
   final Executor queries;
   final Memory memory;
@@ -38,6 +41,11 @@ final class Desk {
   volatile long clockMicros;
 
   private long lostAtMillis;
+
+  @Nullable Standstill standstill;
+
+  /** Why this node cannot reach all shards, if it knows that it cannot. */
+  @Nullable String obstacle;
 
   Desk(Environment environment) {
     hub = environment.hub();
@@ -70,6 +78,11 @@ final class Desk {
 
   @Nullable Cluster cluster() {
     return cluster;
+  }
+
+  /** The cluster, if it is live or stands still. */
+  @Nullable Cluster readable() {
+    return standstill == null ? cluster : standstill.cluster();
   }
 
   void setCluster(@Nullable Cluster live) {

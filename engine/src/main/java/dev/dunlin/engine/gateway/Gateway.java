@@ -108,8 +108,14 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public void checkRoomForWrite() {
+    writes.checkRoom();
+  }
+
+  @Override
   public CompletableFuture<Saved> write(Write write) {
     return request(result -> {
+      checkRoomForWrite();
       Batch rows = write.mutation().rows();
       if (rows.isEmpty()) {
         result.complete(new Saved(finished, 0, new LongColumn(new long[0]), rows));
@@ -205,6 +211,8 @@ public final class Gateway implements Database {
 
   /** What the rest of the engine tells the gateway, on the hub. */
   public final class Events implements Rulebook.Listener {
+    private @Nullable String rosterObstacle;
+
     private Events() {}
 
     /** The cluster is live, and this node may have finished more of it. */
@@ -227,15 +235,32 @@ public final class Gateway implements Database {
       reads.advance();
     }
 
+    /** Some shard lacks replicas, so this version is the last for now. */
+    public void stoodStill(Cluster cluster, long version) {
+      if (desk.standstill == null && membership.isInTouch()) {
+        desk.standstill = new Desk.Standstill(cluster, version);
+        rules = cluster.rules();
+        reads.advance();
+      }
+    }
+
     /** There is a new roster, and whatever was sent under the last may be lost. */
     public void adopted(Roster roster, Optional<NodeId> self) {
       standing = new NodeStatus(self.orElse(NO_MEMBER.node()), roster, false, 0);
       self.ifPresent(id -> desk.setPlace(new Desk.Place(id, new Ring(roster))));
+      rosterObstacle =
+          !roster.isReadable()
+              ? "No node that is up is known to have all of some shard."
+              : self.isEmpty() || desk.place().ring().ownedBy(self.get()).isEmpty()
+                  ? "This node owns no shard. Use another."
+                  : null;
+      desk.obstacle = rosterObstacle;
       lose();
     }
 
     private void lose() {
       desk.setCluster(null);
+      desk.standstill = null;
       live = false;
       reads.startOver();
       feeds.stop();
@@ -260,9 +285,12 @@ public final class Gateway implements Database {
 
     /** Ends what has waited too long. Called several times a second. */
     public void tick() {
-      if (live && !membership.isInTouch()) {
+      boolean isInTouch = membership.isInTouch();
+      if (desk.readable() != null && !isInTouch) {
         lose();
       }
+      desk.obstacle =
+          isInTouch ? rosterObstacle : "This node cannot reach a majority of the members.";
       writes.tick();
       reads.advance();
       gathers.tick();

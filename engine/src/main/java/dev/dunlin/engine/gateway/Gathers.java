@@ -146,7 +146,7 @@ final class Gathers {
   }
 
   private void send(long ticket, Gather gather) {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = desk.readable();
     if (cluster != null) {
       cluster.want(gather.version);
       cluster.broadcast(

@@ -10,6 +10,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.SplitQuery;
@@ -126,6 +127,14 @@ final class Reads {
       if (cluster != null && tryAsk(read, cluster)) {
         return true;
       }
+      boolean hasWaited = desk.nowMillis() - read.startedAtMillis >= FRESH_WAIT_MILLIS;
+      Desk.Standstill still = desk.standstill;
+      if (still != null && (hasWaited || read.latest) && tryAsk(read, still, hasWaited)) {
+        return true;
+      }
+      if (cluster == null && desk.obstacle != null && hasWaited) {
+        throw unreachable(desk.obstacle);
+      }
       if (desk.outageOutlasts(read.startedAtMillis) || isOverdue(read)) {
         throw Desk.unavailable();
       }
@@ -142,11 +151,7 @@ final class Reads {
         return false;
       }
       read.wantedAtMillis = desk.nowMillis();
-      // The query may read a column that earlier versions lack.
-      read.versionMin = Math.max(read.versionMin, catalog.tableDates().lastAltered());
-      for (RelationId relation : Rels.relations(read.query.rows())) {
-        read.versionMin = Math.max(read.versionMin, catalog.firstVersion(relation));
-      }
+      raiseFloor(read, catalog);
       read.versionWanted =
           Math.max(
               read.versionMin, read.latest ? cluster.finished() : cluster.versionWithAllSaved());
@@ -159,14 +164,43 @@ final class Reads {
         || (stale && desk.nowMillis() - read.wantedAtMillis < FRESH_WAIT_MILLIS)) {
       return false;
     }
-    Optional<Suspension> suspended =
-        ViewStates.suspension(read.query, read.latest, cluster.rules());
+    return tryAskAt(read, version, stale, cluster.rules());
+  }
+
+  private boolean tryAsk(Read read, Desk.Standstill still, boolean hasWaited) {
+    CatalogVersion catalog = still.cluster().rules().catalog();
+    raiseFloor(read, catalog);
+    if (still.version() < read.versionMin && hasWaited) {
+      throw unreachable(
+          "Some shard lacks three replicas, so the cluster stays at version %d, and this read needs %d."
+              .formatted(still.version(), read.versionMin));
+    }
+    if (still.version() < read.versionMin || !gathers.hasRoom()) {
+      return false;
+    }
+    return tryAskAt(read, still.version(), !read.latest, still.cluster().rules());
+  }
+
+  private boolean tryAskAt(Read read, long version, boolean stale, Rules rules) {
+    Optional<Suspension> suspended = ViewStates.suspension(read.query, read.latest, rules);
     if (suspended.isEmpty()) {
-      ask(read, version, stale, catalog);
+      ask(read, version, stale, rules.catalog());
     } else if (version >= suspended.get().since()) {
-      ask(read, suspended.get().lastVersion(), true, catalog);
+      ask(read, suspended.get().lastVersion(), true, rules.catalog());
     }
     return asked.containsKey(read);
+  }
+
+  private static void raiseFloor(Read read, CatalogVersion catalog) {
+    // The query may read a column that earlier versions lack.
+    read.versionMin = Math.max(read.versionMin, catalog.tableDates().lastAltered());
+    for (RelationId relation : Rels.relations(read.query.rows())) {
+      read.versionMin = Math.max(read.versionMin, catalog.firstVersion(relation));
+    }
+  }
+
+  private static SqlException unreachable(String why) {
+    return Desk.unavailable().withDetail(why);
   }
 
   private void ask(Read read, long version, boolean stale, CatalogVersion catalog) {

@@ -35,6 +35,7 @@ final class Writes {
 
   private final Desk desk;
   private final Budget budget;
+  private final Shedding shedding = new Shedding();
   private final Set<PendingWrite> pending = new LinkedHashSet<>();
   private final Deque<PendingWrite> queued = new ArrayDeque<>();
   private final Deque<Paused> paused = new ArrayDeque<>();
@@ -46,6 +47,13 @@ final class Writes {
     budget = new Budget(desk.memory.unfinishedWriteBytesMax());
   }
 
+  /** Any thread may call. */
+  void checkRoom() {
+    if (shedding.isOn()) {
+      throw overloaded();
+    }
+  }
+
   void start(PendingWrite write) {
     Cluster cluster = desk.cluster();
     if (cluster != null && isBarred(write, cluster)) {
@@ -54,6 +62,7 @@ final class Writes {
     }
     if (heldBytes > desk.memory.heldWriteBytesMax()
         || (cluster != null && cluster.isBehindWithCheckpoints())) {
+      shedding.refusedOne(desk.nowMillis());
       write.result.completeExceptionally(cluster == null ? Desk.unavailable() : overloaded());
       return;
     }
@@ -115,18 +124,20 @@ final class Writes {
       } else if (write.phase == PendingWrite.Phase.QUEUED
           && desk.cluster() != null
           && now - write.movedAtMillis > ROOM_WAIT_MILLIS) {
+        shedding.refusedOne(now);
         fail(write, overloaded());
       }
     }
+    reviewQueue();
   }
 
   /** Large writes that have begun take turns with new ones, so that neither starves. */
   private void admit() {
     Cluster cluster = desk.cluster();
-    if (cluster == null || cluster.isShortOf(Shortage.RECENT)) {
-      return;
-    }
-    while (budget.hasRoom() && !(paused.isEmpty() && queued.isEmpty())) {
+    while (cluster != null
+        && !cluster.isShortOf(Shortage.RECENT)
+        && budget.hasRoom()
+        && !(paused.isEmpty() && queued.isEmpty())) {
       if (!paused.isEmpty()) {
         Paused next = paused.removeFirst();
         if (outgrowsMemory(next.write(), cluster)) {
@@ -144,6 +155,15 @@ final class Writes {
         }
       }
     }
+    reviewQueue();
+  }
+
+  /** Writes that wait for a failover to end are no overload. */
+  private void reviewQueue() {
+    long now = desk.nowMillis();
+    shedding.review(
+        desk.cluster() == null || queued.isEmpty() ? 0 : now - queued.getFirst().movedAtMillis,
+        now);
   }
 
   private void begin(PendingWrite write, PendingWrite.Phase phase) {

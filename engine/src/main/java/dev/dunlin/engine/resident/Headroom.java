@@ -52,6 +52,13 @@ public final class Headroom {
     return isTight;
   }
 
+  /**
+   * Whether it waits for memory that comes back only as epochs pass. Operators take deletes late.
+   */
+  public boolean wantsEpochs() {
+    return isTight || isFull;
+  }
+
   /** Called once an epoch. */
   public void review() {
     Memory memory = environment.memory();
@@ -63,7 +70,7 @@ public final class Headroom {
     }
     reviewState(stateBytes, (long) (memory.stateBytesMax() / takeOverFactor));
     isTight = recentBytes > memory.recentBytesMax() / 2;
-    residents.setTight(isTight);
+    residents.setTight(wantsEpochs());
     shortages =
         (environment.disks().isNearlyFull().getAsBoolean() ? Shortage.DISK.bit() : 0)
             | (isFull || memory.isNearlyFull().getAsBoolean() ? Shortage.STATE.bit() : 0)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.Intake;
 import dev.dunlin.engine.rules.Rules;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Delta {
   private static final int PILE_ROWS_MAX = 4096;
+  private static final long PILE_BYTES_MAX = 1 << 20;
   private static final int TURN_ROWS = 16_384;
 
   /** What a step costs before its first row, counted in rows. */
@@ -27,6 +29,7 @@ final class Delta {
   private static final class Pile {
     final List<Batch> batches = new ArrayList<>();
     long rowCount;
+    long bytes;
   }
 
   final long after;
@@ -38,7 +41,10 @@ final class Delta {
   private final Chunker chunker = new Chunker();
   private final Map<Long, Pile> piles = new LinkedHashMap<>();
   private final List<History.Entry> watched = new ArrayList<>();
-  private long watchedBytes;
+
+  /** Of the piles and the watched changes. */
+  private long heldBytes;
+
   private @Nullable Rules rulesOfCut;
 
   Delta(long after) {
@@ -53,14 +59,17 @@ final class Delta {
     Pile pile = piles.computeIfAbsent(store, _ -> new Pile());
     pile.batches.add(rows);
     pile.rowCount += rows.size();
-    if (pile.rowCount >= PILE_ROWS_MAX) {
+    long bytes = RowBytes.onHeap(rows);
+    pile.bytes += bytes;
+    heldBytes += bytes;
+    if (pile.rowCount >= PILE_ROWS_MAX || pile.bytes >= PILE_BYTES_MAX) {
       empty(store, pile);
     }
   }
 
   void add(History.Entry changes) {
     watched.add(changes);
-    watchedBytes += changes.changes().sizeBytes();
+    heldBytes += changes.changes().sizeBytes();
   }
 
   /** The cut's epoch has finished, so nothing more will be added. */
@@ -75,7 +84,7 @@ final class Delta {
   }
 
   long bytes() {
-    return chunker.bytes() + watchedBytes;
+    return chunker.bytes() + heldBytes;
   }
 
   boolean hasWork() {
@@ -103,6 +112,8 @@ final class Delta {
       chunker.add(store, 0, Batch.concat(pile.batches));
       pile.batches.clear();
       pile.rowCount = 0;
+      heldBytes -= pile.bytes;
+      pile.bytes = 0;
     }
   }
 }

@@ -244,6 +244,7 @@ public final class DirectSession {
           SqlState.WRONG_OBJECT_TYPE,
           "cannot change materialized view \"" + relation.name() + "\"");
     }
+    database.checkRoomForWrite();
     Batch sent = BatchCodec.read(new WireReader(request.rows().array()), CellCheck.CELLS_MAX);
     // The client may have described the table before it gained its last columns.
     List<Field> known =

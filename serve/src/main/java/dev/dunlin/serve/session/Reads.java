@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** SELECT, SUBSCRIBE, and cursors over them. */
 record Reads(Session session) {
+  /** Each takes 2 s, so such a write waits through an outage as long as any other. */
+  private static final int FRESH_TRIES_MAX = 5;
+
   Result open(Statement.Source source) throws IOException {
     Rows rows =
         switch (source) {
@@ -61,6 +64,9 @@ record Reads(Session session) {
   /** The rows that a write is made from. Stale ones would leave out rows that it should change. */
   Batch readForWrite(Query query) throws IOException {
     Database.Answer answer = read(query, false);
+    for (int tries = 1; answer.stale() && tries < FRESH_TRIES_MAX; tries++) {
+      answer = read(query, false);
+    }
     if (answer.stale()) {
       throw new SqlException(
               SqlState.UNAVAILABLE, "the rows for this write cannot be read at a fresh version")

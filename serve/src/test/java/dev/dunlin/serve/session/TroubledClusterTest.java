@@ -146,6 +146,9 @@ class TroubledClusterTest {
     }
 
     @Override
+    public void checkRoomForWrite() {}
+
+    @Override
     public CompletableFuture<Catalog> confirmCatalog() {
       return CompletableFuture.completedFuture(this);
     }

@@ -1,0 +1,199 @@
+package dev.dunlin.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.client.DunlinClient;
+import dev.dunlin.client.Subscriber;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Node processes with small heaps are given more than they can hold, and none may die. */
+@Timeout(300)
+class MemoryTest {
+  private static final String SAVED = "00000";
+  private static final String OUT_OF_MEMORY = "53200";
+  private static final int BATCH_ROWS = 500;
+  private static final int TEXT_LENGTH = 2_000;
+  private static final int HEAP_MB = 160;
+
+  @TempDir Path directory;
+  private List<NodeProcess> nodes = List.of();
+  private long rows;
+
+  @AfterEach
+  void stop() {
+    Run.dunlin("cluster", "stop", "--dir", directory).assertSuccess();
+  }
+
+  @Test
+  void aFullClusterRefusesGrowthAndGoesOnWithAllElse() throws Exception {
+    Run.start(
+            directory,
+            "--nodes=4",
+            "--port=0",
+            "--cores-per-node=1",
+            "--shards-per-node=4",
+            "--memory-per-node=" + HEAP_MB + "m")
+        .assertSuccess();
+    nodes = LocalCluster.open(directory).nodes();
+    assertThat(run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)")).isEqualTo(SAVED);
+    assertThat(run("CREATE MATERIALIZED VIEW c AS SELECT g, count(*) AS n FROM t GROUP BY g"))
+        .isEqualTo(SAVED);
+
+    fill();
+    assertThat(rows * TEXT_LENGTH).as("a quarter of all heaps").isGreaterThan((long) HEAP_MB << 20);
+    assertThat(count()).isEqualTo(rows);
+    assertThat(run("CREATE MATERIALIZED VIEW d AS SELECT * FROM t")).isEqualTo(OUT_OF_MEMORY);
+    crowdOneNode();
+
+    nodes.getLast().kill();
+    assertThat(count()).isEqualTo(rows);
+    assertThat(nodes.subList(0, 3)).allMatch(node -> node.process().isPresent());
+    Run.dunlin("cluster", "stop", "--dir", directory).assertSuccess();
+    Run.start(directory).assertSuccess();
+    assertThat(count()).isEqualTo(rows);
+
+    fill();
+    try (DunlinClient client =
+            DunlinClient.connect(List.of(nodes.getFirst().address().toString()));
+        Subscriber counts = client.subscribe("c")) {
+      assertThat(counts.next().rows().size()).isEqualTo(10);
+      assertThat(persist("DELETE FROM t WHERE g < 3", OUT_OF_MEMORY)).isEqualTo(SAVED);
+      while (counts.next().rows().isEmpty()) {
+        // Only progress so far.
+      }
+    }
+    assertThat(count()).isEqualTo(rows / 10 * 7);
+    awaitRoom();
+
+    fill();
+    assertThat(run("DROP TABLE t CASCADE")).isEqualTo(SAVED);
+    assertThat(run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)")).isEqualTo(SAVED);
+    awaitRoom();
+    assertThat(nodes).allMatch(node -> node.process().isPresent());
+  }
+
+  private void crowdOneNode() throws Exception {
+    assertThat(run("SELECT * FROM t")).isEqualTo("54000");
+    assertThat(run("INSERT INTO t (k) VALUES (0)" + ",(0)".repeat(200_000))).isEqualTo("54000");
+
+    String large = "SELECT * FROM t WHERE k < 5000";
+    List<Callable<String>> readers = new ArrayList<>();
+    for (int reader = 0; reader < 30; reader++) {
+      readers.add(() -> run(large));
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(threads.invokeAll(readers))
+          .extracting(Future::get)
+          .containsAnyOf(OUT_OF_MEMORY)
+          .isSubsetOf(SAVED, OUT_OF_MEMORY);
+    }
+
+    assertThat(persist(large, OUT_OF_MEMORY)).isEqualTo(SAVED);
+    try (Connection hoarder = connect();
+        Statement sql = hoarder.createStatement()) {
+      List<String> outcomes =
+          IntStream.range(0, 20)
+              .mapToObj(cursor ->
+                  run(sql, "DECLARE c%d CURSOR WITH HOLD FOR %s".formatted(cursor, large)))
+              .toList();
+      assertThat(outcomes).startsWith(SAVED).endsWith(OUT_OF_MEMORY);
+      assertThat(run(sql, "CLOSE ALL")).isEqualTo(SAVED);
+      assertThat(persist(large, OUT_OF_MEMORY)).isEqualTo(SAVED);
+    }
+
+    List<Connection> crowd = new ArrayList<>();
+    try {
+      while (crowd.size() <= HEAP_MB) {
+        crowd.add(connect());
+      }
+    } catch (SQLException full) {
+      assertThat(full.getSQLState()).isEqualTo("53300");
+    }
+    assertThat(crowd).hasSizeBetween(HEAP_MB - 30, HEAP_MB);
+    assertThat(nodes.getFirst().ask()).isPresent();
+    for (Connection connection : crowd) {
+      connection.close();
+    }
+  }
+
+  private void fill() throws Exception {
+    String state = persist(nextInsert(), "");
+    for (; state.equals(SAVED); state = persist(nextInsert(), "")) {
+      rows += BATCH_ROWS;
+    }
+    assertThat(state).isEqualTo(OUT_OF_MEMORY);
+  }
+
+  private void awaitRoom() throws Exception {
+    assertThat(persist(nextInsert(), OUT_OF_MEMORY)).isEqualTo(SAVED);
+    rows += BATCH_ROWS;
+  }
+
+  private String nextInsert() {
+    return IntStream.range(0, BATCH_ROWS)
+        .mapToObj(row ->
+            "(%d, %d, repeat('x', %d) || '%1$d')".formatted(rows + row, row % 10, TEXT_LENGTH))
+        .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", ""));
+  }
+
+  /** Repeats a statement through overload and failovers, and through one more SQLSTATE. */
+  private String persist(String statement, String passing) throws Exception {
+    for (String state = run(statement); ; state = run(statement)) {
+      if (!List.of("53000", "53300", "57P03", "40003", passing).contains(state)) {
+        return state;
+      }
+      Thread.sleep(Duration.ofMillis(100));
+    }
+  }
+
+  private long count() throws Exception {
+    assertThat(persist("SELECT * FROM c", "")).isEqualTo(SAVED);
+    try (Connection connection = connect();
+        Statement sql = connection.createStatement();
+        ResultSet total = sql.executeQuery("SELECT sum(n) FROM c")) {
+      assertThat(total.next()).isTrue();
+      return total.getLong(1);
+    }
+  }
+
+  private String run(String statement) {
+    try (Connection connection = connect();
+        Statement sql = connection.createStatement()) {
+      return run(sql, statement);
+    } catch (SQLException error) {
+      return error.getSQLState();
+    }
+  }
+
+  private static String run(Statement sql, String statement) {
+    try {
+      sql.execute(statement);
+      return SAVED;
+    } catch (SQLException error) {
+      return error.getSQLState();
+    }
+  }
+
+  private Connection connect() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + nodes.getFirst().address() + "/dunlin?user=test");
+  }
+}

@@ -1,0 +1,16 @@
+package dev.dunlin.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** A shard's log as its owner reads it. {@link InputLog} says what each call means. */
+sealed interface Reading permits Owner, Custodian {
+  long openEpoch();
+
+  long trimmedThrough();
+
+  void seek(long afterEpoch, int inputsSkipped);
+
+  @Nullable Entry peek();
+
+  void pop();
+}

@@ -1,0 +1,193 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Changes;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each case pushes one queue past its share of a small heap, and checks what clients are told. */
+class BoundsTest {
+  private static final long SECOND = 1_000_000;
+  private static final int HEAP_BYTES = 16 << 20;
+  private static final int ROW_BYTES = 10_000;
+
+  private Console console;
+  private Database database;
+  private long sequence;
+
+  /** With three nodes the stuck one cannot be evicted, so the stall lasts. */
+  @Test
+  void aStuckDiskGetsNoMoreWritesHoweverManyAreGivenUp() {
+    start(3, Settings.DEFAULT);
+    Machine stuck = console.cluster.machines().getLast();
+    long before = stuck.log().totalBytes();
+    stuck.log().gate().shut();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (int second = 0; second < 200; second++) {
+      writes.add(insert("t", second, 10));
+      console.scheduler.runFor(SECOND);
+    }
+    assertThat(stuck.log().totalBytes() - before).isLessThan(HEAP_BYTES / 128 + 20 * ROW_BYTES);
+    stuck.log().gate().open();
+    List<String> outcomes = console.outcomes(writes);
+    assertThat(outcomes).contains(SqlState.OUTCOME_UNKNOWN);
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(console.outcome(insert("t", 200, 10))).isEqualTo(Console.DONE);
+    for (int write = 0; write < writes.size(); write++) {
+      if (outcomes.get(write).startsWith("5")) {
+        assertThat(console.countRows(database, "SELECT k FROM t WHERE k / 1000 = " + write))
+            .isZero();
+      }
+    }
+    assertThat(Collections.frequency(outcomes, SqlState.OVERLOADED)).isGreaterThan(150);
+  }
+
+  @Test
+  void aBurstOfWritesIsRefusedPastWhatAGatewayMayHold() {
+    start(3, Settings.DEFAULT);
+    List<String> outcomes =
+        console.outcomes(IntStream.range(0, 50).mapToObj(write -> insert("t", write, 10)).toList());
+    int saved = Collections.frequency(outcomes, Console.DONE);
+    assertThat(outcomes).containsOnly(Console.DONE, SqlState.OVERLOADED);
+    assertThat(saved * 10 * ROW_BYTES).isBetween(HEAP_BYTES / 20, HEAP_BYTES / 14);
+    assertThat(console.countRows(database, "SELECT k FROM t")).isEqualTo(10 * saved);
+  }
+
+  @Test
+  void whileNoCutGetsSafeWritesStopAtWhatCanBeKeptToSendAgain() {
+    start(3, Settings.DEFAULT);
+    console.define(database, "CREATE MATERIALIZED VIEW c AS SELECT v, count(*) FROM t GROUP BY v");
+    Machine stuck = console.cluster.machines().getLast();
+    stuck.checkpoints().gate().shut();
+    long startMicros = console.scheduler.nowMicros();
+    int saved = 0;
+    while (console.outcome(insert("t", 0, 10)).equals(Console.DONE)) {
+      saved++;
+      console.scheduler.runFor(SECOND / 10);
+    }
+    assertThat(console.scheduler.nowMicros() - startMicros)
+        .as("not the limit in time")
+        .isLessThan(20 * SECOND);
+    // Each write sends a row and takes one back, and three nodes share that.
+    assertThat(2 * saved * 10 * ROW_BYTES / 3).isBetween(HEAP_BYTES / 100, HEAP_BYTES / 8);
+    console.scheduler.runFor(10 * SECOND);
+    assertThat(console.outcome(insert("t", 0, 10))).isEqualTo(SqlState.OVERLOADED);
+    stuck.checkpoints().gate().open();
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(console.outcome(insert("t", 0, 10))).isEqualTo(Console.DONE);
+  }
+
+  @Test
+  void aWriteThatFillsTheMemoryOnItsWayStopsInPart() {
+    start(3, Settings.DEFAULT);
+    assertThat(console.outcome(insert("t", 0, 4_000))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+    assertThat(console.countRows(database, "SELECT k FROM t")).isBetween(1_000, 3_000);
+    assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(SqlState.OUT_OF_MEMORY);
+  }
+
+  @Test
+  void manySmallReadsWaitTheirTurnAndLargeOnesShareTheMemory() {
+    start(3, Settings.DEFAULT);
+    console.outcome(insert("t", 0, 200));
+    assertThat(readAtOnce(2_000, "SELECT k FROM t WHERE k < 5")).containsOnly(Console.DONE);
+    assertThat(readAtOnce(1, "SELECT * FROM t")).containsOnly(SqlState.LIMIT_EXCEEDED);
+    String large = "SELECT * FROM t WHERE k < 50";
+    assertThat(readAtOnce(20, large)).containsOnly(Console.DONE, SqlState.OUT_OF_MEMORY);
+    assertThat(readAtOnce(2, large)).containsOnly(Console.DONE);
+
+    setLinkBacklogs(HEAP_BYTES / 4);
+    assertThat(readAtOnce(1, large)).containsOnly(SqlState.OUT_OF_MEMORY);
+    assertThat(readAtOnce(1, "SELECT k FROM t")).containsOnly(Console.DONE);
+  }
+
+  @Test
+  void theSlowestSubscribersAreCutOffWhenTogetherTheyHoldTooMuch() {
+    start(3, Settings.DEFAULT);
+    console.define(database, "CREATE TABLE u (k INT PRIMARY KEY, v TEXT)");
+    Subscription slowest = subscribe("t");
+    Subscription slow = subscribe("u");
+    for (int write = 0; write < 8; write++) {
+      console.outcome(insert("t", 0, 10));
+      console.outcome(insert("u", 0, 7));
+      console.scheduler.runFor(SECOND);
+    }
+    assertThat(console.outcome(slowest.next())).isEqualTo(SqlState.OVERLOADED);
+    int changes = 0;
+    while (changes < 8 * 7) {
+      CompletableFuture<Changes> next = slow.next();
+      assertThat(console.outcome(next)).isEqualTo(Console.DONE);
+      changes += next.join().rows().size();
+    }
+  }
+
+  /** Each roster lets some 500 parcels go before it looks at the links. */
+  @Test
+  void whatIsSentAgainAfterAFailoverWaitsForRoomOnTheLinks() {
+    start(5, Settings.DEFAULT.withEpochMillis(1).withCheckpointMillis(600_000));
+    console.define(
+        database, "CREATE MATERIALIZED VIEW c AS SELECT k % 7, count(*) FROM t GROUP BY 1");
+    console.scheduler.runFor(SECOND);
+    for (int key = 0; key < 2_800; key++) {
+      console.write(database, ++sequence, "INSERT INTO t VALUES (%d, '')".formatted(key));
+      console.scheduler.runFor(SECOND / 100);
+    }
+    setLinkBacklogs(HEAP_BYTES / 8);
+    console.cluster.stop(console.cluster.machines().getLast(), Cluster.Ending.KILL);
+    console.scheduler.runFor(8 * SECOND);
+    assertThat(console.cluster.rosters().newest().isActive()).isTrue();
+    assertThat(console.cluster.isServing()).isFalse();
+    setLinkBacklogs(0);
+    assertThat(console.countRows(database, "SELECT * FROM c WHERE count = 400")).isEqualTo(7);
+  }
+
+  private void start(int nodes, Settings settings) {
+    console = Console.quick(nodes, settings, HEAP_BYTES);
+    database = console.cluster.processes().getFirst().database();
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
+  }
+
+  /** Puts long rows, each different, at the keys from {@code 1000 * block} on. */
+  private CompletableFuture<?> insert(String table, int block, int rows) {
+    sequence++;
+    String values =
+        IntStream.range(1000 * block, 1000 * block + rows)
+            .mapToObj(
+                key -> "(%d, repeat('x', %d) || '%d %d')".formatted(key, ROW_BYTES, key, sequence))
+            .collect(Collectors.joining(", "));
+    return console.startWrite(
+        database,
+        sequence,
+        "INSERT INTO %s VALUES %s ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+            .formatted(table, values));
+  }
+
+  private List<String> readAtOnce(int count, String sql) {
+    return console.outcomes(
+        IntStream.range(0, count).mapToObj(_ -> console.startRead(database, sql, 0)).toList());
+  }
+
+  private Subscription subscribe(String name) {
+    Subscription subscription =
+        database.subscribe(
+            database.catalog().find(name).orElseThrow(), OptionalLong.empty(), false, 0);
+    console.outcome(subscription.next());
+    return subscription;
+  }
+
+  private void setLinkBacklogs(long bytes) {
+    console.cluster.processes().forEach(process -> process.setLinkBacklog(bytes));
+  }
+}
