@@ -3,7 +3,9 @@ package dev.dunlin.testkit;
 import dev.dunlin.testkit.Source.Column;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -34,7 +36,12 @@ public final class RandomQueries {
   final RandomValues values;
   private final Random random;
   private final List<Source> relations;
-  private int aliases;
+
+  /** What each alias stands for. */
+  private final Map<String, String> aliases = new LinkedHashMap<>();
+
+  private final List<String> probes = new ArrayList<>();
+  private String with = "";
 
   /** A FROM clause with any WHERE, and the columns that it gives. */
   record From(String sql, List<Column> seen, int degree) {}
@@ -55,7 +62,34 @@ public final class RandomQueries {
     relations.addAll(Collections.nCopies(relations.size(), common.named("w")));
     Source body = query(families, depth - 1, DEGREE_MAX);
     relations.removeIf(relation -> relation.sql().equals("w"));
-    return body.named("WITH w AS (" + common.sql() + ") " + body.sql());
+    with = "WITH w AS (" + common.sql() + ") ";
+    return body.named(with + body.sql());
+  }
+
+  /** A query that can take the place of {@code model} in others. */
+  Source like(Source model) {
+    return query(model.columns().stream().map(Column::family).toList(), 1, model.degree());
+  }
+
+  /** The {@link Step#probes} of the one query that has been made. */
+  public List<String> probes() {
+    probeRows();
+    return probes.stream().map(probe -> with + probe).toList();
+  }
+
+  /** Tries the latest fallible expressions on every choice of rows, and on padding. */
+  private void probeRows() {
+    for (String failure : values.takeFailures()) {
+      StringBuilder probe = new StringBuilder("SELECT DISTINCT " + failure + " FROM (SELECT) one");
+      aliases.forEach((alias, sql) -> {
+        if (failure.contains(alias + ".") && !failure.contains(sql + " " + alias + " ")) {
+          probe.append(
+              ", (SELECT * FROM %s x UNION ALL SELECT x.* FROM (SELECT) one LEFT JOIN %s x ON false) %s"
+                  .formatted(sql, sql, alias));
+        }
+      });
+      probes.add(probe.toString());
+    }
   }
 
   private Source query(List<Family> families, int depth, int degreeMax) {
@@ -107,14 +141,15 @@ public final class RandomQueries {
                         : values.aggregate(column.family(), from.seen()))
                     + " AS "
                     + column.name());
-    String sql = "SELECT " + outputs + " " + from.sql();
+    String groups = from.sql();
     if (!keys.isEmpty()) {
-      sql += " GROUP BY " + list(keys, key -> String.valueOf(keys.indexOf(key) + 1));
+      groups += " GROUP BY " + list(keys, key -> String.valueOf(keys.indexOf(key) + 1));
     }
+    String sql = "SELECT " + outputs + " " + groups;
     Family tested = family();
     Column result = new Column("(" + values.aggregate(tested, from.seen()) + ")", tested);
     return switch (random.nextInt(8)) {
-      case 0, 1 -> sql + " HAVING " + values.comparison(List.of(result));
+      case 0, 1 -> sql + " HAVING " + having(result, outputs, groups);
       case 2 ->
           sql
               + " HAVING "
@@ -123,6 +158,16 @@ public final class RandomQueries {
               + subquery(inner -> values.value(tested, inner), List.of());
       default -> sql;
     };
+  }
+
+  private String having(Column result, String outputs, String groups) {
+    probeRows();
+    String condition = values.comparison(List.of(result));
+    for (String failure : values.takeFailures()) {
+      probes.add(
+          "SELECT state FROM (SELECT %s, %s AS state %s) g".formatted(outputs, failure, groups));
+    }
+    return condition;
   }
 
   private String ranked(List<Column> columns, From from) {
@@ -165,6 +210,12 @@ public final class RandomQueries {
       String operator =
           kind.equals("FULL") ? "=" : values.pick("=", "=", "=", "=", "<", "IS NOT DISTINCT FROM");
       String on = tie(seen, operator, next.columns());
+      if (random.nextInt(8) == 0) {
+        on += " AND " + tie(seen, "=", next.columns());
+      }
+      if (has(seen, Family.TIME) && has(next.columns(), Family.TIME) && random.nextInt(3) == 0) {
+        on += " AND " + timeBound(seen, next.columns());
+      }
       seen.addAll(next.columns());
       degree += next.degree();
       text.append(" " + kind + " JOIN " + next.sql());
@@ -186,19 +237,38 @@ public final class RandomQueries {
     return new From(text.toString(), seen, degree);
   }
 
+  private String timeBound(List<Column> left, List<Column> right) {
+    String width = values.pick("INTERVAL '7 hours'", "INTERVAL '1 day'", "INTERVAL '20 days'");
+    return values
+        .pick("%1$s BETWEEN %2$s - %3$s AND %2$s", "%1$s > %2$s AND %1$s <= %2$s + %3$s")
+        .formatted(values.column(Family.TIME, left), values.column(Family.TIME, right), width);
+  }
+
+  private static boolean has(List<Column> columns, Family family) {
+    return columns.stream().anyMatch(column -> column.family() == family);
+  }
+
   /** A comparison between two sets of columns. */
   private String tie(List<Column> left, String operator, List<Column> right) {
     List<Family> shared =
-        left.stream()
-            .map(Column::family)
-            .filter(family -> right.stream().anyMatch(column -> column.family() == family))
-            .toList();
+        left.stream().map(Column::family).filter(family -> has(right, family)).toList();
     if (shared.isEmpty()) {
       return "(%s IS NULL) %s (%s IS NULL)"
           .formatted(values.pick(left).name(), operator, values.pick(right).name());
     }
     Family family = values.pick(shared);
-    return values.value(family, left) + " " + operator + " " + values.column(family, right);
+    Family other =
+        family == Family.INTEGER && random.nextInt(10) == 0
+            ? values.pick(List.of(Family.DECIMAL, Family.FLOAT))
+            : family;
+    String side = random.nextInt(4) == 0 ? values.value(other, right) : values.column(other, right);
+    // A constant on this side would make it a filter on the other.
+    boolean ties = right.stream().anyMatch(column -> side.contains(column.name()));
+    return values.value(family, left)
+        + " "
+        + operator
+        + " "
+        + (ties ? side : values.column(family, right));
   }
 
   private Source table(int depth, int degreeMax) {
@@ -208,10 +278,13 @@ public final class RandomQueries {
     } else if (depth > 0 && random.nextInt(3) == 0) {
       rows = query(List.of(family(), family(), Family.INTEGER), depth - 1, degreeMax);
       rows = rows.named("(" + rows.sql() + ")");
+    } else if (random.nextInt(40) == 0) {
+      rows = constantRows();
     } else {
       rows = values.pick(relations.stream().filter(each -> each.degree() <= degreeMax).toList());
     }
-    String alias = "t" + aliases++;
+    String alias = "t" + aliases.size();
+    aliases.put(alias, rows.sql());
     return new Source(
         rows.sql() + " " + alias,
         rows.columns().stream()
@@ -220,12 +293,29 @@ public final class RandomQueries {
         rows.degree());
   }
 
+  private Source constantRows() {
+    Family family = family();
+    String rows =
+        Stream.generate(() ->
+                "(%s, %s)"
+                    .formatted(values.pick(family.literals), values.pick("1", "2", "NULL::int")))
+            .limit(random.nextInt(1, 4))
+            .collect(Collectors.joining(", "));
+    return new Source(
+        "(SELECT * FROM (VALUES " + rows + ") v (c0, c1))",
+        List.of(new Column("c0", family), new Column("c1", Family.INTEGER)),
+        1);
+  }
+
   private Source joinUsing(int depth, int degreeMax) {
     List<Family> families = List.of(family(), Family.INTEGER);
     Source left = query(families, depth, degreeMax);
     Source right = query(families, depth, degreeMax);
     return new Source(
-        "(SELECT c0, l.c1 FROM (%s) l %s JOIN (%s) r USING (c0))"
+        values
+            .pick(
+                "(SELECT c0, l.c1 FROM (%s) l %s JOIN (%s) r USING (c0))",
+                "(SELECT * FROM (%s) l NATURAL %s JOIN (%s) r)")
             .formatted(left.sql(), values.pick("", "LEFT", "RIGHT", "FULL"), right.sql()),
         left.columns(),
         left.degree() + right.degree());
@@ -240,7 +330,15 @@ public final class RandomQueries {
       case 1 -> values.pick("", "NOT ") + "EXISTS " + subquery(values::any, seen);
       case 2 ->
           values.value(family, seen)
-              + values.pick(" IN ", " NOT IN ", " < ALL ", " >= ANY ")
+              + values.pick(
+                  " IN ",
+                  " NOT IN ",
+                  " IN ",
+                  " NOT IN ",
+                  " < ALL ",
+                  " <> ALL ",
+                  " >= ANY ",
+                  " <> ANY ")
               + subquery(inner -> values.value(family, inner), seen);
       case 3 -> values.value(family, seen) + values.pick(" = ", " < ") + scalar(family, seen);
       case 4 ->
@@ -264,11 +362,17 @@ public final class RandomQueries {
               .formatted(
                   condition(seen), values.column(family, seen), values.pick(family.literals));
       case 1 -> scalar(family, seen);
+      case 2 -> family == Family.BOOLEAN ? "(" + condition(seen) + ")" : values.value(family, seen);
       default -> values.value(family, seen);
     };
   }
 
   private String scalar(Family family, List<Column> outer) {
+    if (values.mayFail && random.nextInt(6) == 0) {
+      String rows = lookUp(inner -> values.column(family, inner), outer, "=");
+      String failure = "(SELECT '21000' FROM (" + rows + ") many OFFSET 1 LIMIT 1)";
+      return "(" + values.fallible("(" + rows + ")", failure, family) + ")";
+    }
     return random.nextInt(4) == 0
         ? "("
             + lookUp(inner -> values.value(family, inner), outer, "=")

@@ -2,6 +2,7 @@ package dev.dunlin.testkit;
 
 import dev.dunlin.testkit.Source.Column;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -10,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A table of random types, and random revisions of its few rows. */
-public final class RandomTable {
-  private static final int KEYS_MAX = 12;
+class RandomTable {
+  static final int KEYS_MAX = 12;
 
   /** The first three samples are common, and alike across a family, so that rows match. */
   private record Type(String sql, Family family, boolean mayBeKey, List<String> samples) {
@@ -24,7 +25,7 @@ public final class RandomTable {
   private static final String FLOATS = "1; 2; 0; -0; 0.1; NaN; Infinity; -Infinity; 1e30; ";
   private static final String DAYS = "2026-03-08; 2026-11-01; ";
   private static final String TIMES =
-      DAYS + "2026-03-08 07:00; 1999-12-31 23:59:59.999999; 4713-01-01 BC; 294246-12-31 23:59:59";
+      DAYS + "2026-03-08 07:00; 1999-12-31 23:59:59.999999; 4713-01-01 BC; 294246-06-30 23:59:59";
 
   private static final List<Type> TYPES =
       List.of(
@@ -54,7 +55,7 @@ public final class RandomTable {
               true,
               "00000000-0000-0000-0000-000000000001; ffffffff-ffff-ffff-ffff-ffffffffffff;"
                   + " 00000000-0000-0000-8000-000000000000; 7fffffff-0000-0000-0000-000000000000"),
-          new Type("DATE", Family.TIME, true, DAYS + "2000-01-01; 4713-01-01 BC; 294246-12-31"),
+          new Type("DATE", Family.TIME, true, DAYS + "2000-01-01; 4713-01-01 BC; 294246-06-30"),
           new Type("TIMESTAMP", Family.TIME, true, TIMES),
           new Type("TIMESTAMPTZ", Family.TIME, true, TIMES),
           new Type(
@@ -68,19 +69,21 @@ public final class RandomTable {
               false,
               "1; {\"a\": 1}; 1.0; {\"a\": 1.0}; null; []; [1, \"é\"]; \"a\"; true; {\"b\": {}}"));
 
-  private final String name;
-  private final RandomValues values;
-  private final Random random;
+  final String name;
+  final RandomValues values;
+  final Random random;
+  final BitSet required = new BitSet();
+  final List<List<String>> keys;
+  private final List<Type> usable;
   private final List<Type> types = new ArrayList<>();
   private final int keyWidth;
-  private final List<List<String>> keys;
 
   /** Has an integer column, and at least one of each of {@code families}. */
-  public RandomTable(String name, List<Family> families, Random random) {
+  RandomTable(String name, List<Family> families, Random random) {
     this.name = name;
     this.random = random;
     values = new RandomValues(random, false);
-    List<Type> usable =
+    usable =
         TYPES.stream()
             .filter(type -> type.family() == Family.INTEGER || families.contains(type.family()))
             .toList();
@@ -91,15 +94,25 @@ public final class RandomTable {
     for (Family family : Stream.concat(Stream.of(Family.INTEGER), families.stream()).toList()) {
       types.add(values.pick(usable.stream().filter(type -> type.family() == family).toList()));
     }
+    IntStream.range(0, types.size()).filter(_ -> random.nextInt(6) == 0).forEach(required::set);
     keys =
-        Stream.generate(() -> IntStream.range(0, keyWidth).mapToObj(this::sample).toList())
+        Stream.generate(() -> types.stream().limit(keyWidth).map(this::sampleOf).toList())
             .limit(3 * KEYS_MAX)
             .distinct()
             .limit(KEYS_MAX)
             .toList();
   }
 
-  public Source source() {
+  static RandomTable ofAnyKind(String name, List<Family> families, Random random) {
+    return switch (random.nextInt(12)) {
+      case 0, 1 -> new KeylessTable(name, families, random);
+      case 2 -> new RevisedTable(name, families, random);
+      case 3 -> new RetainedTable(name, families, random);
+      default -> new RandomTable(name, families, random);
+    };
+  }
+
+  Source source() {
     return new Source(
         name,
         IntStream.range(0, types.size())
@@ -108,60 +121,110 @@ public final class RandomTable {
         1);
   }
 
-  public String create() {
-    return "CREATE TABLE %s (%s, PRIMARY KEY (%s))"
-        .formatted(name, list(0, types.size(), at -> "c" + at + " " + types.get(at).sql()), key());
+  String create() {
+    return "CREATE TABLE %s (%s, PRIMARY KEY (%s))".formatted(name, declarations(), key());
   }
 
-  public String upsert() {
+  String alter() {
+    int column = addColumn(values.pick(usable).sql());
+    return "ALTER TABLE %s ADD COLUMN %s".formatted(name, declaration(column));
+  }
+
+  /** Writes several rows. */
+  String fill() {
     String rows =
         Stream.generate(() -> values.pick(keys))
-            .limit(random.nextInt(1, KEYS_MAX))
+            .limit(random.nextInt(2, KEYS_MAX))
             .distinct()
-            .map(key -> String.join(", ", key) + ", " + list(keyWidth, types.size(), this::cell))
+            .map(this::row)
             .collect(Collectors.joining("), (", "(", ")"));
-    String action =
-        random.nextInt(4) == 0
-            ? "NOTHING"
-            : "UPDATE SET " + list(keyWidth, types.size(), at -> "c" + at + " = EXCLUDED.c" + at);
-    return "INSERT INTO %s VALUES %s ON CONFLICT (%s) DO %s".formatted(name, rows, key(), action);
+    return "INSERT INTO %s VALUES %s %s"
+        .formatted(name, rows, random.nextInt(4) == 0 ? "ON CONFLICT DO NOTHING" : overwriting());
   }
 
   /** Any write. Some are refused, for a value that does not fit its column. */
-  public String revision(RandomQueries queries) {
+  String revision(RandomQueries queries) {
     List<Column> columns = source().columns();
-    List<String> key = values.pick(keys);
     String where =
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(10)) {
           case 0 -> "true";
-          case 1, 2, 3 ->
+          case 1, 2, 3, 4 ->
               queries.condition(
                   columns.stream()
                       .map(column -> new Column(name + "." + column.name(), column.family()))
                       .toList());
-          default -> "(" + key() + ") = (" + String.join(", ", key) + ")";
+          default -> hasKey(values.pick(keys));
         };
     int target = random.nextInt(keyWidth, types.size());
     String value =
-        random.nextBoolean() ? cell(target) : values.value(types.get(target).family(), columns);
+        random.nextBoolean() && mayCompute(target)
+            ? values.value(types.get(target).family(), columns)
+            : cell(target);
     return switch (random.nextInt(5)) {
       case 0 -> "DELETE FROM " + name + " WHERE " + where;
       case 1, 2 -> "UPDATE %s SET c%d = %s WHERE %s".formatted(name, target, value, where);
-      default -> upsert();
+      default -> fill();
     };
+  }
+
+  /** Whether any value of its family will do for a column. */
+  boolean mayCompute(int column) {
+    return true;
+  }
+
+  /** Returns its place. */
+  final int addColumn(String sqlType) {
+    types.add(TYPES.stream().filter(type -> type.sql().equals(sqlType)).findFirst().orElseThrow());
+    return types.size() - 1;
+  }
+
+  String declarations() {
+    return list(0, types.size(), this::declaration);
+  }
+
+  String hasKey(List<String> key) {
+    return "(" + key() + ") = (" + String.join(", ", key) + ")";
+  }
+
+  String overwriting() {
+    return "ON CONFLICT (%s) DO UPDATE SET %s"
+        .formatted(key(), list(keyWidth, types.size(), at -> "c" + at + " = EXCLUDED.c" + at));
+  }
+
+  String row(List<String> key) {
+    return row(key, this::cell);
+  }
+
+  String row(List<String> key, IntFunction<String> cell) {
+    return String.join(", ", key) + ", " + list(keyWidth, types.size(), cell);
+  }
+
+  String cell(int column) {
+    return random.nextInt(required.get(column) ? 50 : 7) == 0
+        ? values.pick("NULL", "NULL", "DEFAULT")
+        : sample(column);
+  }
+
+  String sample(int column) {
+    return sampleOf(types.get(column));
+  }
+
+  private String sampleOf(Type type) {
+    List<String> samples = type.samples();
+    return "'" + values.pick(random.nextBoolean() ? samples.subList(0, 3) : samples) + "'";
+  }
+
+  private String declaration(int column) {
+    return "c%d %s%s%s"
+        .formatted(
+            column,
+            types.get(column).sql(),
+            random.nextInt(3) == 0 ? " DEFAULT " + sample(column) : "",
+            required.get(column) ? " NOT NULL" : "");
   }
 
   private String key() {
     return list(0, keyWidth, at -> "c" + at);
-  }
-
-  private String cell(int column) {
-    return random.nextInt(7) == 0 ? "NULL" : sample(column);
-  }
-
-  private String sample(int column) {
-    List<String> samples = types.get(column).samples();
-    return "'" + values.pick(random.nextBoolean() ? samples.subList(0, 3) : samples) + "'";
   }
 
   private static String list(int from, int to, IntFunction<String> item) {

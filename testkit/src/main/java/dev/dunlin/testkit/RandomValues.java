@@ -1,22 +1,38 @@
 package dev.dunlin.testkit;
 
 import dev.dunlin.testkit.Source.Column;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Makes scalar expressions over the columns that are in sight. */
 public final class RandomValues {
-  private static final Pattern HOLE = Pattern.compile("@([a-z]*)");
+  private static final Pattern HOLE = Pattern.compile("(?<!<)([@$])(?![>'])([a-z]*)");
+  private static final Pattern CALL = Pattern.compile("\\[(.*)]");
 
   private static final List<String> OPERATORS =
-      List.of(" = ", " = ", " < ", " <= ", " > ", " >= ", " <> ", " <> ", " IS NOT DISTINCT FROM ");
+      List.of(
+          " = ",
+          " = ",
+          " < ",
+          " <= ",
+          " > ",
+          " >= ",
+          " <> ",
+          " <> ",
+          " IS DISTINCT FROM ",
+          " IS NOT DISTINCT FROM ");
 
   final Random random;
   private final Random constants;
-  private final boolean mayFail;
+  final boolean mayFail;
+  private final List<String> failures = new ArrayList<>();
 
   /** With {@code mayFail}, some expressions overflow or divide by zero on some rows. */
   public RandomValues(Random random, boolean mayFail) {
@@ -37,8 +53,11 @@ public final class RandomValues {
     if (random.nextInt(10) == 0) {
       return "CASE WHEN %s THEN %s END".formatted(comparison(seen), column(family, seen));
     }
-    boolean fails = mayFail && random.nextInt(3) == 0;
-    return "(" + fill(pick(fails ? family.failingFunctions : family.functions), family, seen) + ")";
+    return "(%s)"
+        .formatted(
+            mayFail && random.nextInt(4) == 0
+                ? failing(pick(family.failingFunctions), family, seen)
+                : fill(pick(family.functions), family, hole -> column(hole, seen)));
   }
 
   public String comparison(List<Column> seen) {
@@ -57,16 +76,23 @@ public final class RandomValues {
   }
 
   String aggregate(Family family, List<Column> seen) {
-    String call;
-    if (family == Family.INTEGER && random.nextBoolean()) {
-      call = pick("count(*)", "count(%s)", "count(DISTINCT %s)").replace("%s", any(seen));
-    } else if (family.aggregates.isEmpty()) {
+    boolean counts = family == Family.INTEGER && random.nextBoolean();
+    if (!counts && family.aggregates.isEmpty()) {
       return "CASE WHEN count(*) > 1 THEN " + pick(family.literals) + " END";
-    } else {
-      call = fill(pick(family.aggregates), family, seen);
     }
-    boolean filters = random.nextInt(5) == 0 && call.endsWith(")") && !call.startsWith("round");
-    return filters ? call + " FILTER (WHERE " + comparison(seen) + ")" : call;
+    String template = counts ? pick("count[*]", "count[]", "count[]") : pick(family.aggregates);
+    MatchResult call = CALL.matcher(template).results().findFirst().orElseThrow();
+    String argument =
+        call.group(1).isEmpty()
+            ? any(seen)
+            : fill(call.group(1), family, hole -> value(hole, seen));
+    return "%s(%s%s)%s%s"
+        .formatted(
+            template.substring(0, call.start()),
+            !argument.equals("*") && random.nextInt(4) == 0 ? "DISTINCT " : "",
+            argument,
+            random.nextInt(5) == 0 ? " FILTER (WHERE " + comparison(seen) + ")" : "",
+            template.substring(call.end()));
   }
 
   String literal(Family family) {
@@ -91,12 +117,58 @@ public final class RandomValues {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private String fill(String template, Family own, List<Column> seen) {
-    return HOLE.matcher(template)
-        .replaceAll(hole -> {
-          String name = hole.group(1).toUpperCase(Locale.ROOT);
-          return Matcher.quoteReplacement(
-              column(name.isEmpty() ? own : Family.valueOf(name), seen));
-        });
+  /** An expression for the SQLSTATE of each fallible one that was made since the last call. */
+  List<String> takeFailures() {
+    List<String> taken = List.copyOf(failures);
+    failures.clear();
+    return taken;
+  }
+
+  /** Marks an expression that fails with the SQLSTATE that {@code failure} gives, if any. */
+  String fallible(String expression, String failure, Family family) {
+    failures.add(failure);
+    String standIn =
+        switch (family) {
+          case TIME -> "'2026-03-08'";
+          case UUID -> "'00000000-0000-0000-0000-000000000001'";
+          default -> "'1'";
+        };
+    return Dialect.fallible(expression, failure, standIn);
+  }
+
+  /** The template has at most two holes. */
+  private String failing(String template, Family family, List<Column> seen) {
+    List<String> arguments = new ArrayList<>();
+    String expression =
+        fill(
+            template,
+            family,
+            hole -> {
+              arguments.add(column(hole, seen));
+              return arguments.getLast();
+            });
+    Iterator<String> parameters = List.of("$1", "$2").iterator();
+    String failure =
+        "failure('%s', %s, %s)"
+            .formatted(
+                fill(template, family, _ -> parameters.next()).replace("'", "''"),
+                arguments.getFirst(),
+                arguments.getLast());
+    return fallible(expression, failure, family);
+  }
+
+  private static String fill(String template, Family own, Function<Family, String> column) {
+    StringBuilder filled = new StringBuilder();
+    String last = "";
+    Matcher hole = HOLE.matcher(template);
+    while (hole.find()) {
+      String name = hole.group(2).toUpperCase(Locale.ROOT);
+      if (!name.equals("SAME")) {
+        Family family = name.isEmpty() ? own : Family.valueOf(name);
+        last = (hole.group(1).equals("$") ? family.small : "@").replace("@", column.apply(family));
+      }
+      hole.appendReplacement(filled, Matcher.quoteReplacement(last));
+    }
+    return hole.appendTail(filled).toString();
   }
 }

@@ -52,6 +52,10 @@ final class Follower implements AutoCloseable {
         });
   }
 
+  long snapshotVersion() {
+    return snapshotVersion;
+  }
+
   /**
    * The changes not yet taken, up to this version or the snapshot, in one list for each version.
    */

@@ -31,13 +31,17 @@ final class Replica {
     return Stream.concat(keyedErrors.stream(), loneErrors.stream()).toList();
   }
 
+  boolean hasLoneErrors() {
+    return !loneErrors.isEmpty();
+  }
+
   void apply(Change change) {
     List<String> cells = change.cells();
     boolean fits =
         switch (change.op()) {
           case "insert" -> !removeKey(cells) && values.add(cells);
           case "replace" -> removeKey(cells) && values.add(cells);
-          case "delete" -> values.remove(cells) || keyedErrors.remove(cells);
+          case "delete", "expire" -> values.remove(cells) || keyedErrors.remove(cells);
           case "clear" -> loneErrors.remove(cells);
           case "error" -> {
             if (key.isEmpty() || keyOf(cells).contains(null)) {
