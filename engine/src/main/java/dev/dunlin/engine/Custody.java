@@ -4,12 +4,13 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Finds what this node can report of its replicas under one roster, so that the next can rely on
@@ -22,11 +23,21 @@ final class Custody {
    */
   private static final int GATHER_TICKS_MAX = 50;
 
+  private static final int REST_TICKS_MAX = 200;
+
   private final Seat seat;
   private final InputLog log;
   private final Residents residents;
   private final Membership membership;
-  private final Set<ShardId> chainsHeld = new HashSet<>();
+
+  /** The safe cut that each chain reached first under this roster. */
+  private final Map<ShardId, Long> chainsHeld = new HashMap<>();
+
+  private final boolean restsBetweenSteps;
+  private int ticks;
+  private int firstHeldTick;
+  private int restedTick = REST_TICKS_MAX;
+
   private int gatheringTicks;
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
@@ -36,19 +47,33 @@ final class Custody {
     this.log = log;
     this.residents = residents;
     this.membership = membership;
+    restsBetweenSteps =
+        seat.roster.isRearranging() && seat.roster.members().stream().noneMatch(Member::stopping);
   }
 
   void holdsChain(ShardId shard, long safeCut) {
-    chainsHeld.add(shard);
+    if (chainsHeld.isEmpty()) {
+      firstHeldTick = ticks;
+    }
+    if (safeCut > chainsHeld.computeIfAbsent(shard, _ -> safeCut)) {
+      restedTick = Math.min(restedTick, 2 * ticks - firstHeldTick);
+    }
     toWarm(seat.ring.shard(shard)).forEach(part -> residents.follow(part, safeCut));
   }
 
   void tick() {
+    // A new roster interrupts the recovery from the last. So a step that can wait does so until a
+    // cut has
+    // become safe, which shows that every shard has caught up, and then for as long again.
+    if (++ticks < restedTick && restsBetweenSteps) {
+      return;
+    }
+
     List<ShardId> nowComplete = new ArrayList<>();
     List<ShardId> nowWarm = new ArrayList<>();
     boolean moreToCome = false;
     for (Shard shard : seat.ring.keptBy(seat.self)) {
-      boolean isHeld = chainsHeld.contains(shard.id()) && log.isLevel(shard.id());
+      boolean isHeld = chainsHeld.containsKey(shard.id()) && log.isLevel(shard.id());
       if (shard.active() && !shard.complete().contains(seat.self)) {
         if (isHeld) {
           nowComplete.add(shard.id());

@@ -29,8 +29,6 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
-import dev.dunlin.overlay.Roster;
-import dev.dunlin.overlay.Shard;
 import dev.dunlin.tree.Trees;
 import java.util.List;
 import java.util.function.Consumer;
@@ -86,7 +84,11 @@ final class Run implements Cluster, Residents.Listener {
             residents,
             log,
             new Trunk(),
-            new Pace(settings.epochMillis(), cutMillis(seat.roster, settings), hub),
+            new Pace(
+                settings.epochMillis(),
+                settings.checkpointMillis(),
+                seat.roster.isRearranging(),
+                hub),
             environment.calendar(),
             headroom);
     boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
@@ -98,18 +100,6 @@ final class Run implements Cluster, Residents.Listener {
             () -> isShortOf(Shortage.STATE),
             ownsFirstShard,
             this::log);
-  }
-
-  /**
-   * A new owner replays from the last safe cut, so cuts come more often while a move or a split
-   * waits.
-   */
-  private static long cutMillis(Roster roster, Settings settings) {
-    boolean isMoving =
-        !roster.standby()
-            && roster.shards().stream().anyMatch(shard -> shard.successor().isPresent());
-    boolean isSplitting = roster.shards().stream().anyMatch(Shard::splitting);
-    return settings.checkpointMillis() / (isMoving || isSplitting ? 4 : 1);
   }
 
   Epochs epochs() {

@@ -67,6 +67,12 @@ public record Roster(
         || shards.stream().allMatch(shard -> shard.complete().contains(shard.owner()));
   }
 
+  /** Whether some shard is loaded, as a whole or as halves, only so that it can move or split. */
+  public boolean isRearranging() {
+    return shards.stream()
+        .anyMatch(shard -> shard.splitting() || (!standby && shard.successor().isPresent()));
+  }
+
   /** Whether epochs can close: that takes every shard. */
   public boolean isActive() {
     return shards.stream().allMatch(Shard::active);

@@ -20,6 +20,7 @@ public final class Pace {
 
   private final long epochMillis;
   private final long cutMillis;
+  private final boolean isRearranging;
   private final Loop clock;
   private long closedAtMillis;
   private long cutAtMillis;
@@ -28,13 +29,18 @@ public final class Pace {
   private long wanted;
   private long wantedAtOnce;
 
-  public Pace(long epochMillis, long cutMillis, Loop clock) {
+  /**
+   * While shards move or split, cuts come sooner, even with no input: a new owner replays from the
+   * last safe one, and each step waits for the next.
+   */
+  public Pace(long epochMillis, long cutMillis, boolean isRearranging, Loop clock) {
+    this.isRearranging = isRearranging;
     this.epochMillis = epochMillis;
-    this.cutMillis = cutMillis;
+    this.cutMillis = cutMillis / (isRearranging ? HURRY_FACTOR : 1);
     this.clock = clock;
     closedAtMillis = clock.nowMillis();
     // Rosters can follow each other faster than cuts, so a new one does not start the wait again.
-    cutAtMillis = closedAtMillis - cutMillis;
+    cutAtMillis = closedAtMillis - this.cutMillis;
   }
 
   /** The epoch has inputs, or a reader waits for it. */
@@ -49,7 +55,9 @@ public final class Pace {
 
   long dueAtMillis(long epoch) {
     return closedAtMillis
-        + (epoch <= wantedAtOnce ? 0 : epoch <= wanted ? epochMillis : IDLE_EPOCH_MILLIS);
+        + (epoch <= wantedAtOnce
+            ? 0
+            : epoch <= wanted || isRearranging ? epochMillis : IDLE_EPOCH_MILLIS);
   }
 
   boolean isDue(long epoch) {
@@ -74,7 +82,9 @@ public final class Pace {
    */
   boolean isCutDue(double turn) {
     long waitMillis =
-        isHurried ? cutMillis / HURRY_FACTOR : hasInputSinceCut ? cutMillis : IDLE_CUT_MILLIS;
+        isHurried
+            ? cutMillis / HURRY_FACTOR
+            : hasInputSinceCut || isRearranging ? cutMillis : IDLE_CUT_MILLIS;
     return clock.nowMillis() - cutAtMillis >= waitMillis * (1 + turn);
   }
 
