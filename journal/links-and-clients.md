@@ -54,9 +54,3 @@ which had been drained. Now only a node that is ready can make it drop a member.
 
 The time-out fell from 10 s to 1.5 s. That could starve a large write on a slow link, whose pings wait behind it, so the node speaks up
 while a frame is slow to arrive.
-
-## What still refuses
-
-Growing from 3 one-core nodes to 20 in one step, at 10,000 events/s, stopped writes for about 5 s, with 3,074 refusals. Seventeen new JVMs
-were starting on a saturated machine, and we did not separate that from the cost of the moves. Draining 15 of them at once took 5 s, with
-no refusal.
