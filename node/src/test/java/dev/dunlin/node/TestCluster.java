@@ -2,6 +2,7 @@ package dev.dunlin.node;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.build.BuildSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -37,12 +38,14 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path directory;
   private final Layout layout;
+  private final BuildSettings builds;
   private final List<Address> addresses;
   private final RunningNode[] nodes;
   private final Map<Integer, Long> diskReserves = new ConcurrentHashMap<>();
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
-  private TestCluster(Path directory, int count, Layout layout) {
+  private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
+    this.builds = builds;
     this.directory = directory;
     this.layout = layout;
     addresses = Address.freeLoopbackRange(count);
@@ -51,11 +54,19 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts nodes with their folders in {@code directory}, and waits until they take writes. */
   public static TestCluster start(Path directory, int count) {
-    return start(directory, count, new Layout(3, Layout.GRID_WIDTH_DEFAULT, false));
+    return start(directory, count, BuildSettings.DEFAULT);
+  }
+
+  public static TestCluster start(Path directory, int count, BuildSettings builds) {
+    return start(
+        new TestCluster(directory, count, new Layout(3, Layout.GRID_WIDTH_DEFAULT, false), builds));
   }
 
   public static TestCluster start(Path directory, int count, Layout layout) {
-    TestCluster cluster = new TestCluster(directory, count, layout);
+    return start(new TestCluster(directory, count, layout, BuildSettings.DEFAULT));
+  }
+
+  private static TestCluster start(TestCluster cluster) {
     try {
       cluster.startStopped();
       return cluster;
@@ -103,7 +114,7 @@ public final class TestCluster implements AutoCloseable {
         Optional.of(layout.gridWidth()),
         Optional.of(layout.standby()),
         Optional.ofNullable(diskReserves.get(node)),
-        Settings.DEFAULT.withEpochMillis(5).withCheckpointMillis(200));
+        Settings.DEFAULT.withEpochMillis(5).withCheckpointMillis(200).withBuilds(builds));
   }
 
   /** Applies from the node's next start. */

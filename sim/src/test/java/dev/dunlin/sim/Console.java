@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 
 /** A healthy cluster with no clients but the test, which makes one call at a time. */
 final class Console {
@@ -60,7 +61,11 @@ final class Console {
   }
 
   void define(Database database, String sql) {
-    await(database.define(((Statement.Define) bind(database, sql)).definition()));
+    await(startDefine(database, sql));
+  }
+
+  CompletableFuture<Database.Defined> startDefine(Database database, String sql) {
+    return database.define(((Statement.Define) bind(database, sql)).definition());
   }
 
   void write(Database database, long sequence, String sql) {
@@ -81,11 +86,19 @@ final class Console {
     return database.read(((Statement.Select) bind(database, sql)).query(), versionMin, false);
   }
 
+  Database.Answer read(Database database, String sql, boolean latest) {
+    return await(database.read(((Statement.Select) bind(database, sql)).query(), 0, latest));
+  }
+
+  void awaitUntil(BooleanSupplier condition) {
+    assertThat(scheduler.poll(condition, PATIENCE_MICROS)).isTrue();
+  }
+
   private static Statement bind(Database database, String sql) {
     return Binder.bind(Sql.parse(sql).getFirst(), BindContext.of(database.catalog()));
   }
 
-  private <T> T await(CompletableFuture<T> answer) {
+  <T> T await(CompletableFuture<T> answer) {
     assertThat(scheduler.runUntil(answer::isDone, PATIENCE_MICROS)).isTrue();
     return answer.join();
   }

@@ -95,7 +95,10 @@ final class Exchange implements ShardWorker.Trunk {
       if (epoch > neededAfter[to]) {
         observations.see(Observations.sum(part), "sent", from, to, route, epoch);
       } else {
-        assertThat(part).as("rows for a shard that has finished their epoch").isEmpty();
+        // What is for every shard goes to all of them, or to none.
+        assertThat(part)
+            .as("rows for a shard that has finished their epoch")
+            .allMatch(section -> section.target() instanceof Section.EveryShard);
       }
       for (Section section : part) {
         byLane.merge(
@@ -108,6 +111,9 @@ final class Exchange implements ShardWorker.Trunk {
   }
 
   private Section partFor(Section section, int shard) {
+    if (section.target() instanceof Section.EveryShard) {
+      return section;
+    }
     List<Integer> key = ((Section.ByKey) section.target()).columns();
     return section.withRows(script.byShard(section.rows(), key).take(section.rows(), shard));
   }

@@ -8,6 +8,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Command;
@@ -192,6 +193,8 @@ final class Incarnation implements ShardWorker.Hub {
         reply -> {
           if (reply instanceof Message.Answered answer) {
             observations.see(sum(answer.rows().stream()), "rows", index, relation.id(), version);
+          } else if (((Message.Failed) reply).error().state().equals(SqlState.SUSPENDED)) {
+            observations.see(true, "halted", index, relation.id(), version);
           } else {
             assertThat(rules(closed).catalog().isDropped(relation.id())).as("%s", reply).isTrue();
           }

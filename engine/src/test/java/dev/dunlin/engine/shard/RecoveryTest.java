@@ -8,6 +8,8 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
+import dev.dunlin.dataflow.Scan;
+import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -63,6 +65,48 @@ class RecoveryTest {
       script.closeEpoch();
     }
     assertThat(compare(1, script, 40)).containsKeys("rows", "sent", "delta");
+  }
+
+  /** Cuts fall between the halt and the record that suspends its views, and after that. */
+  @Test
+  void aHaltAndTheVersionBeforeItComeBack() {
+    Script script = scriptWithTable();
+    RelationId table = RandomPlans.TABLES.getFirst();
+    Rel scan = new Rel.Scan(table, RandomPlans.TABLE_TYPES);
+    Expr key = new Expr.Input(1, Type.BIGINT);
+    Rel pairs =
+        new Rel.Join(
+            Rel.JoinKind.INNER, scan, scan, List.of(new Rel.JoinKey(key, key, false)), Ops.TRUE);
+    script.createView(pairs);
+    script.createView(new Rel.Aggregate(pairs, List.of(key), List.of()));
+    script.createView(new Rel.Aggregate(scan, List.of(key), List.of()));
+    int join = 1;
+    script.order(new BuildOrder.Move(0, Scan.TURN));
+    for (int view = 2; view <= 3; view++) {
+      script.order(new BuildOrder.Pass(new RelationId(view)));
+      script.notice(
+          new Command.Watch(Script.GATEWAY, 0, new RelationId(view), Command.Interest.KEEP));
+    }
+    script.closeEpoch();
+    long haltedAt = script.epochCount() + 4;
+    for (long id = 0; script.epochCount() < haltedAt + 10; ) {
+      long epoch = script.epochCount() + 1;
+      BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
+      for (int count = epoch == haltedAt ? 3_000 : 5; count > 0; count--) {
+        rows.add(1, id++, epoch == haltedAt ? 0 : id % 7, 0L, "a");
+      }
+      script.write(new WriteId("p", epoch), table, false, new Mutation.Put(rows.build()));
+      if (epoch == haltedAt + 6) {
+        script.order(new BuildOrder.Suspend(join, haltedAt, BuildOrder.Cause.BURST));
+      }
+      if (epoch % 2 == 0) {
+        script.notice(new Command.Cut());
+      }
+      script.closeEpoch();
+    }
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(compare(seed, script, 60)).containsKeys("halted", "rows", "delta", "history");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.dunlin.node.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.node.TestCluster;
 import dev.dunlin.plan.Catalog;
 import java.io.File;
@@ -24,13 +25,22 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** Three real nodes for one test class, and short ways to talk to them through JDBC. */
 final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
+  private final BuildSettings builds;
   private File folder;
   private TestCluster cluster;
+
+  SqlCluster() {
+    this(BuildSettings.DEFAULT);
+  }
+
+  SqlCluster(BuildSettings builds) {
+    this.builds = builds;
+  }
 
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
     folder = Files.newTemporaryFolder();
-    cluster = TestCluster.start(folder.toPath(), 3);
+    cluster = TestCluster.start(folder.toPath(), 3, builds);
   }
 
   @Override

@@ -1,0 +1,172 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Delay;
+import dev.dunlin.sim.world.Layout;
+import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.NodeProcess;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Builds and runaways, with a fault in the middle of each. */
+class BuildCasesTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 6);
+  private static final String SPEND =
+      "SELECT u.k, count(*) AS n, max(t.id) AS top FROM t JOIN u ON u.id = t.k GROUP BY 1";
+
+  private SplittableRandom random;
+  private Console console;
+  private long sequence;
+
+  @Test
+  void othersFinishABuildWhoseAuthorHasGone() {
+    forEachSeed(() -> {
+      fill("t", 0, 200, 20);
+      fill("u", 0, 20, 3);
+      Machine author = console.cluster.machines().get(random.nextInt(4));
+      var _ = console.startDefine(database(author), "CREATE MATERIALIZED VIEW v AS " + SPEND);
+      double progress = random.nextDouble(0.7);
+      console.awaitUntil(() -> hasBuilt(database(author), progress));
+      assertThat(database(author).catalog().find("v")).isEmpty();
+      console.cluster.stop(author, Cluster.Ending.KILL);
+      console.awaitUntil(console.cluster::isServing);
+      fill("t", 200, 50, 20);
+      console.cluster.start(author);
+      upset();
+      console.awaitUntil(() -> any().catalog().find("v").isPresent());
+      assertThat(rows("SELECT * FROM v", false)).hasSize(3).isEqualTo(rows(SPEND, false));
+    });
+  }
+
+  @Test
+  void aCancelEndsTheBuildEverywhereOrComesTooLate() {
+    forEachSeed(() -> {
+      fill("t", 0, 50, 5);
+      Database author = any();
+      CompletableFuture<Database.Defined> defined =
+          console.startDefine(author, "CREATE MATERIALIZED VIEW v AS " + SPEND);
+      console.scheduler.runFor(random.nextLong(1L << random.nextInt(1, 23)));
+      author.cancel(defined);
+      console.awaitUntil(defined::isDone);
+      upset();
+      for (NodeProcess process : console.cluster.processes()) {
+        assertThat(console.await(process.database().confirmCatalog()).find("v").isEmpty())
+            .isEqualTo(defined.isCompletedExceptionally());
+        assertThat(process.database().viewStates()).isEmpty();
+      }
+    });
+  }
+
+  @Test
+  void aRunawayKeepsItsLastVersionThroughAnyFault() {
+    forEachSeed(() -> {
+      fill("t", 0, 3_000, 1);
+      console.define(
+          any(), "CREATE MATERIALIZED VIEW calm AS SELECT k, count(*) FROM u GROUP BY k");
+      console.define(
+          any(),
+          "CREATE MATERIALIZED VIEW pairs AS SELECT u.id, count(*) FROM t JOIN u ON u.k = t.k GROUP BY 1");
+      console.define(any(), "CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM pairs");
+      fill("u", 0, 2, 1);
+      List<String> before = rows("SELECT * FROM pairs", false);
+
+      // Each shard's piece of this write is enough, even if the pieces fall in different epochs.
+      fill("u", 2, 30_000, 1);
+      console.scheduler.runFor(random.nextLong(1L << random.nextInt(10, 19)));
+      upset();
+      console.awaitUntil(() -> any().viewStates().size() == 2);
+      upset();
+
+      assertThat(rows("SELECT * FROM calm", false)).containsExactly("[0, 30002]");
+      assertThat(rows("SELECT * FROM pairs", true)).hasSize(2).isEqualTo(before);
+      assertThat(rows("SELECT * FROM above", true)).containsExactly("[2]");
+      assertThatThrownBy(() -> rows("SELECT * FROM above", false))
+          .hasMessageContaining("\"above\" is suspended at version");
+    });
+  }
+
+  private void forEachSeed(Runnable run) {
+    for (long seed = 0; seed < SEEDS; seed++) {
+      random = new SplittableRandom(seed);
+      Delay quick = new Delay(500, 1000, 10_000);
+      Settings settings =
+          Settings.DEFAULT
+              .withCheckpointMillis(random.nextLong(10, 200))
+              .withBuilds(BuildSettings.slow(40));
+      try {
+        console =
+            new Console(
+                new Layout(4, 4, 1, 1, random.nextBoolean(), settings, quick, quick, quick, 100),
+                random.split());
+        console.define(any(), "CREATE TABLE t (id INT PRIMARY KEY, k INT)");
+        console.define(any(), "CREATE TABLE u (id INT PRIMARY KEY, k INT)");
+        console.scheduler.runFor(3_000_000);
+        run.run();
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed, failure);
+      }
+    }
+  }
+
+  /** Cuts the power of one machine or of all, or adds machines so that shards split. */
+  private void upset() {
+    List<Machine> all = List.copyOf(console.cluster.machines());
+    int fault = random.nextInt(3);
+    if (fault == 0 && all.size() < 8) {
+      IntStream.range(0, 4).forEach(_ -> console.cluster.start(console.cluster.addMachine()));
+    } else {
+      console.awaitUntil(() -> fault > 1 || console.cluster.isHealthy());
+      List<Machine> hit = fault == 1 ? all : List.of(all.get(random.nextInt(all.size())));
+      hit.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
+      hit.forEach(console.cluster::start);
+    }
+    console.awaitUntil(console.cluster::isHealthy);
+  }
+
+  private static boolean hasBuilt(Database database, double progress) {
+    return database.viewStates().stream()
+        .anyMatch(state ->
+            state instanceof ViewState.Building building && building.progress() > progress);
+  }
+
+  private void fill(String table, int firstId, int count, int keyCount) {
+    String values =
+        IntStream.range(firstId, firstId + count)
+            .mapToObj(id -> "(%s, %s)".formatted(id, id % keyCount))
+            .collect(Collectors.joining(", "));
+    console.write(any(), ++sequence, "INSERT INTO " + table + " VALUES " + values);
+  }
+
+  private List<String> rows(String select, boolean latest) {
+    Batch rows = console.read(any(), select, latest).rows();
+    return IntStream.range(0, rows.size())
+        .mapToObj(row -> rows.row(row).toString())
+        .sorted()
+        .toList();
+  }
+
+  private Database any() {
+    console.awaitUntil(() -> console.cluster.processes().stream().anyMatch(NodeProcess::isReady));
+    return console.cluster.processes().stream()
+        .filter(NodeProcess::isReady)
+        .findFirst()
+        .orElseThrow()
+        .database();
+  }
+
+  private static Database database(Machine machine) {
+    return machine.process().orElseThrow().database();
+  }
+}
