@@ -97,6 +97,7 @@ final class Run implements Cluster, Residents.Listener {
             residents,
             settings.builds(),
             environment,
+            headroom,
             () -> isShortOf(Shortage.STATE),
             ownsFirstShard,
             this::log);

@@ -6,6 +6,7 @@ import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.plan.Relation;
@@ -27,6 +28,7 @@ public final class Foreman {
   private final Residents residents;
   private final BuildSettings settings;
   private final Memory memory;
+  private final Headroom headroom;
   private final BooleanSupplier isShortOfMemory;
   private final boolean movesScans;
   private final Consumer<BuildOrder> log;
@@ -46,6 +48,7 @@ public final class Foreman {
       Residents residents,
       BuildSettings settings,
       Environment environment,
+      Headroom headroom,
       BooleanSupplier isShortOfMemory,
       boolean movesScans,
       Consumer<BuildOrder> log) {
@@ -53,6 +56,7 @@ public final class Foreman {
     this.settings = settings;
     this.movesScans = movesScans;
     this.log = log;
+    this.headroom = headroom;
     this.isShortOfMemory = isShortOfMemory;
     memory = environment.memory();
     stride = new Stride(settings, environment.hub());
@@ -122,7 +126,7 @@ public final class Foreman {
     logged.addAll(orders);
     if (movesScans && survey.preparing()) {
       surveyed = 0;
-    } else if (movesScans && stride.isIdle()) {
+    } else if (movesScans && stride.mayStep(headroom.isTight())) {
       stride.step(plan.scans(), sizes).forEach(log);
     }
     advance();

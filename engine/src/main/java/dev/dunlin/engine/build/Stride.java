@@ -29,6 +29,12 @@ final class Stride {
   /** Nothing says beforehand how many pairs a row makes in a join that multiplies. */
   private static final double AMPLIFIED_SCALE_MIN = 1.0 / 1024;
 
+  /** A step may come to nothing, if one build takes another's place meanwhile. */
+  private static final int GOVERNS_WITHIN_EPOCHS = 3;
+
+  /** A build goes on slowly even if the live views alone keep memory tight. */
+  private static final long TIGHT_GAP_MILLIS = 1_000;
+
   private final BuildSettings settings;
   private final Loop clock;
 
@@ -45,6 +51,9 @@ final class Stride {
   /** The epoch of the last step, once that is known. */
   private long stepEpoch;
 
+  private long loggedAfter;
+  private long loggedAtMillis;
+
   Stride(BuildSettings settings, Loop clock) {
     this.settings = settings;
     this.clock = clock;
@@ -55,7 +64,9 @@ final class Stride {
    * current}.
    */
   void observe(Plan plan, long current, long finishedNow) {
-    if (!unapplied.isEmpty() && plan.scans().stream().noneMatch(this::awaitsMove)) {
+    if (!unapplied.isEmpty()
+        && (current > loggedAfter + GOVERNS_WITHIN_EPOCHS
+            || plan.scans().stream().noneMatch(this::awaitsMove))) {
       unapplied = List.of();
       stepEpoch = current;
     }
@@ -71,8 +82,11 @@ final class Stride {
     }
   }
 
-  boolean isIdle() {
-    return unapplied.isEmpty() && finished >= stepEpoch;
+  /** A step's rows stay in memory until a cut is safe, and must not crowd out live input. */
+  boolean mayStep(boolean isMemoryTight) {
+    return unapplied.isEmpty()
+        && finished >= stepEpoch
+        && (!isMemoryTight || clock.nowMillis() - loggedAtMillis >= TIGHT_GAP_MILLIS);
   }
 
   /** The next step. {@code tableRows} are those of one shard. */
@@ -88,6 +102,9 @@ final class Stride {
     unapplied = scans.stream().map(scan -> move(scan, tableRows)).toList();
     if (scans.isEmpty()) {
       scale = 1;
+    } else {
+      loggedAfter = closed;
+      loggedAtMillis = clock.nowMillis();
     }
     return unapplied;
   }
