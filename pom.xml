@@ -260,7 +260,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED -Duser.timezone=UTC</argLine>
           </configuration>
         </plugin>
         <plugin>

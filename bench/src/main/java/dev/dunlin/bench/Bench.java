@@ -5,6 +5,7 @@ import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.churn.ChurnFigures;
 import dev.dunlin.bench.load.Figures;
 import dev.dunlin.bench.load.Trial;
+import dev.dunlin.bench.load.Waits;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Workload;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -20,9 +22,11 @@ import java.util.function.Consumer;
  * One run of the benchmark, from an empty cluster to its report.
  *
  * @param findsRate whether the trial's rate is only where a search starts
+ * @param probes whether to time single statements beside the load
  * @param trace where to write the times of each write
  */
-public record Bench(Workload workload, Trial trial, boolean findsRate, Optional<Path> trace) {
+public record Bench(
+    Workload workload, Trial trial, boolean findsRate, boolean probes, Optional<Path> trace) {
   /**
    * {@code coresMax} caps the nodes' own count of their cores, for nodes that share one machine.
    */
@@ -36,8 +40,11 @@ public record Bench(Workload workload, Trial trial, boolean findsRate, Optional<
           workload.scenario() == Scenario.CHURN
               ? Optional.of(testbed.startChanges(churn, trial.warmUp()))
               : Optional.empty();
+      Optional<Probes> singles =
+          probes ? Optional.of(testbed.startProbes(trial.warmUp())) : Optional.empty();
       RateSearch.Runner runner = next -> runOne(testbed, next, log);
       Figures figures = findsRate ? RateSearch.search(trial, runner) : runner.run(trial);
+      Map<String, Waits> statements = singles.isPresent() ? singles.get().finish() : Map.of();
       Optional<ChurnFigures> changes =
           changer.isPresent() ? Optional.of(changer.get().finish()) : Optional.empty();
       if (trace.isPresent()) {
@@ -45,7 +52,14 @@ public record Bench(Workload workload, Trial trial, boolean findsRate, Optional<
       }
       int cores = Math.min(coresMax, nodes.stream().mapToInt(NodeInfo::cores).sum());
       return new Report(
-          workload, trial.limit(), nodes.size(), cores, figures, changes, testbed.check());
+          workload,
+          trial.limit(),
+          nodes.size(),
+          cores,
+          figures,
+          statements,
+          changes,
+          testbed.check());
     }
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,6 +24,7 @@ public record Report(
     int nodes,
     int cores,
     Figures figures,
+    Map<String, Waits> statements,
     Optional<ChurnFigures> churn,
     CheckResult check) {
   /** A rate counts as sustained only over so long. */
@@ -64,6 +66,7 @@ public record Report(
     lines.add(waits("  revision to result", figures.revisions()));
     lines.add(waits("  new event to result", figures.newEvents()));
     lines.add(waits("  acknowledgment", figures.acknowledgments()));
+    statements.forEach((kind, waits) -> lines.add(waits("  " + kind, waits)));
     churn.ifPresent(changes -> lines.addAll(describe(changes)));
     lines.add(line("refused", "%.4f%%", 100 * figures.refusedShare()));
     lines.add(
@@ -134,6 +137,8 @@ public record Report(
     putWaits(root.putObject("revision_freshness_ms"), figures.revisions());
     putWaits(root.putObject("new_event_freshness_ms"), figures.newEvents());
     putWaits(root.putObject("acknowledgment_ms"), figures.acknowledgments());
+    statements.forEach(
+        (kind, waits) -> putWaits(root.putObject(kind.replace(' ', '_') + "_ms"), waits));
     churn.ifPresent(changes -> putChurn(root.putObject("churn"), changes));
     ObjectNode checked =
         root.putObject("check")

@@ -117,6 +117,14 @@ public final class Testbed implements AutoCloseable {
     return changer.get();
   }
 
+  Probes startProbes(Duration warmUp) {
+    List<RelationInfo> views =
+        workload.queries().subscribed().stream()
+            .map(query -> readers.describe(query.name()))
+            .toList();
+    return new Probes(addresses, views, workload.scale().history(), warmUp);
+  }
+
   public Figures run(Trial trial) throws InterruptedException {
     return driver.run(trial, audience);
   }

@@ -89,6 +89,12 @@ final class BenchCommand implements Callable<Integer> {
   boolean findRate;
 
   @Option(
+      names = "--probe",
+      description =
+          "Also time single INSERTs and lookups by key through JDBC, 20 a second of each kind on each node.")
+  boolean probe;
+
+  @Option(
       names = "--for",
       paramLabel = "TIME",
       converter = DurationConverter.class,
@@ -192,10 +198,15 @@ final class BenchCommand implements Callable<Integer> {
       if (rate == null && !findRate) {
         throw new IllegalArgumentException("give a --rate, or --find-rate");
       }
+      if (probe && (findRate || workload.scenario() == Scenario.CHURN)) {
+        throw new IllegalArgumentException(
+            "--probe needs a fixed --rate, and a scenario other than churn");
+      }
       return new Bench(
           workload,
           new Trial(rate == null ? SEARCH_START_RATE : rate, warmUp, length, limit, false),
           findRate,
+          probe,
           Optional.ofNullable(trace));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);

@@ -2,6 +2,7 @@ package dev.dunlin.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.cli.shell.CopyData;
 import dev.dunlin.cli.shell.Script;
 import dev.dunlin.cli.shell.Shell;
 import dev.dunlin.node.Address;
@@ -89,31 +90,35 @@ final class SqlCommand implements Callable<Integer> {
   }
 
   private boolean run(Shell shell) throws IOException, SQLException {
-    Script standardInput = Script.of(System.in);
+
     if (sources.isEmpty()) {
       if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
-        return shell.run(standardInput, "stdin", standardInput);
+        return run(shell, System.in, "stdin");
       }
       try (Terminal terminal = TerminalBuilder.builder().system(true).dumb(true).build()) {
         return shell.interact(terminal);
       }
     }
     for (Source source : sources) {
-      if (!run(shell, source, standardInput)) {
+      if (!run(shell, source)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean run(Shell shell, Source source, Script standardInput) throws IOException {
+  private static boolean run(Shell shell, Source source) throws IOException {
     if (source.file == null) {
       byte[] sql = requireNonNull(source.sql).getBytes(StandardCharsets.UTF_8);
-      return shell.run(Script.of(new ByteArrayInputStream(sql)), "", standardInput);
+      return shell.run(Script.of(new ByteArrayInputStream(sql)), "", () -> CopyData.of(System.in));
     }
     try (InputStream bytes = Files.newInputStream(source.file)) {
-      Script script = Script.of(bytes);
-      return shell.run(script, source.file.toString(), script);
+      return run(shell, bytes, source.file.toString());
     }
+  }
+
+  private static boolean run(Shell shell, InputStream bytes, String name) throws IOException {
+    Script script = Script.of(bytes);
+    return shell.run(script, name, () -> CopyData.following(script));
   }
 }

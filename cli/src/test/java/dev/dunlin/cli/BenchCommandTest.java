@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,13 +51,15 @@ class BenchCommandTest {
   void allKindsOfQueryAreRightUnderAStorm() throws IOException {
     Outcome bench =
         run(
-            "bench --count 100 --scenario storm --for 6s --dir "
+            "bench --count 100 --scenario storm --probe --for 6s --dir "
                 + directory
                 + SMALL_CLUSTER
                 + SMALL_RUN);
     JsonNode report = assertRight(bench);
     assertThat(report.at("/check/views").asInt()).isGreaterThanOrEqualTo(50);
     assertThat(report.at("/check/positions").size()).isEqualTo(3);
+    assertThat(Stream.of("insert", "table_lookup", "view_lookup"))
+        .allMatch(kind -> report.at("/" + kind + "_ms/max").asDouble() > 0);
     assertThat(report.get("notes").toString()).contains("shorter than", "smaller than");
     assertNothingIsLeft();
   }

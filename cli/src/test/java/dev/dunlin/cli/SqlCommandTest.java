@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.node.Address;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PipedReader;
 import java.io.PipedWriter;
 import java.io.PrintWriter;
@@ -12,6 +14,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.TimeZone;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
@@ -60,6 +63,34 @@ class SqlCommandTest {
     Path windows = directory.resolve("windows.sql");
     Files.writeString(windows, "\uFEFF" + script.replace("\n", "\r\n"));
     assertThat(sql("-f", windows).assertSuccess()).isEqualTo(expected);
+  }
+
+  @Test
+  void dataFromStandardInputIsLoadedByteForByte() {
+    InputStream usual = System.in;
+    System.setIn(
+        new ByteArrayInputStream("1,\"a\r\n\\.\n\"\r\n2,b\r\n".getBytes(StandardCharsets.UTF_8)));
+    try {
+      assertThat(
+              sql(
+                      "-c",
+                      "CREATE TABLE piped (id INT, note TEXT); COPY piped FROM STDIN CSV; SELECT sum(length(note)) * 111 FROM piped")
+                  .assertSuccess())
+          .contains("COPY 2", "777");
+    } finally {
+      System.setIn(usual);
+    }
+  }
+
+  @Test
+  void theSessionIsInUtcWhateverTheMachinesZone() {
+    TimeZone usual = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+    try {
+      assertThat(sql("-c", "SHOW TIME ZONE").assertSuccess()).contains("UTC");
+    } finally {
+      TimeZone.setDefault(usual);
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Locale;
 import java.util.Properties;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
@@ -26,7 +27,7 @@ public final class Shell implements AutoCloseable {
   private static final Pattern COPY_IN = Pattern.compile("(?is)copy\\b.*\\bfrom\\s+stdin\\b.*");
   private static final Pattern COPY_OUT = Pattern.compile("(?is)copy\\b.*\\bto\\s+stdout\\b.*");
   private static final String COPY_PREFIX = "COPY (";
-  private static final int COPY_CHUNK_CHARACTERS = 64 << 10;
+
   private static final int LOGIN_TIMEOUT_SECONDS = 15;
   private static final String LIST_RELATIONS =
       "SELECT table_name AS name, table_type AS type FROM information_schema.tables"
@@ -58,6 +59,10 @@ public final class Shell implements AutoCloseable {
     PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
     PGProperty.LOGIN_TIMEOUT.set(properties, LOGIN_TIMEOUT_SECONDS);
     String url = "jdbc:postgresql://" + addresses + "/dunlin";
+    // The driver would start in this machine's zone. As with psql, a script must mean the same
+    // anywhere.
+    PGProperty.OPTIONS.set(
+        properties, "-c TimeZone=" + System.getenv().getOrDefault("PGTZ", "UTC"));
     return new Shell(
         DriverManager.getConnection(url, properties).unwrap(BaseConnection.class), out, errors);
   }
@@ -66,9 +71,9 @@ public final class Shell implements AutoCloseable {
    * Runs a script up to its first error, and says whether it had none.
    *
    * @param file names the script in errors, unless it is empty
-   * @param data where COPY FROM STDIN reads, which may be the script itself
+   * @param data where each COPY FROM STDIN reads
    */
-  public boolean run(Script script, String file, Script data) throws IOException {
+  public boolean run(Script script, String file, Supplier<CopyData> data) throws IOException {
     for (Script.Statement next = script.next(); next != null; next = script.next()) {
       if (isQuit(next)) {
         break;
@@ -98,7 +103,7 @@ public final class Shell implements AutoCloseable {
         if (next == null || isQuit(next)) {
           return true;
         }
-        execute(next, "", typed);
+        execute(next, "", () -> CopyData.following(typed));
       } catch (UserInterruptException _) {
         typed.discard();
       }
@@ -124,7 +129,8 @@ public final class Shell implements AutoCloseable {
     return statement.text().equals("\\q");
   }
 
-  private boolean execute(Script.Statement statement, String file, Script data) throws IOException {
+  private boolean execute(Script.Statement statement, String file, Supplier<CopyData> data)
+      throws IOException {
     String text = statement.text();
     boolean subscribes = SUBSCRIBE.matcher(text).matches();
     try {
@@ -136,7 +142,7 @@ public final class Shell implements AutoCloseable {
       } else if (COPY_OUT.matcher(text).matches()) {
         copyOut(text);
       } else if (COPY_IN.matcher(text).matches()) {
-        copyIn(text, data);
+        copyIn(text, data.get());
       } else {
         query(text);
       }
@@ -181,6 +187,10 @@ public final class Shell implements AutoCloseable {
 
   private void copyOut(String sql) throws SQLException {
     CopyOut copy = connection.getCopyAPI().copyOut(sql);
+    if (copy.getFormat() != 0) {
+      connection.abort(Runnable::run);
+      throw new SQLException("binary output is not supported here: use psql", "0A000");
+    }
     for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
       out.print(new String(row, StandardCharsets.UTF_8));
       // This flushes. Without it a subscription would outlive the reader of its pipe.
@@ -191,22 +201,12 @@ public final class Shell implements AutoCloseable {
     }
   }
 
-  private void copyIn(String sql, Script data) throws SQLException, IOException {
+  private void copyIn(String sql, CopyData data) throws SQLException, IOException {
     CopyIn copy = connection.getCopyAPI().copyIn(sql);
     try {
-      StringBuilder chunk = new StringBuilder();
-      String line;
-      do {
-        line = data.nextData();
-        if (line != null) {
-          chunk.append(line).append('\n');
-        }
-        if (line == null || chunk.length() > COPY_CHUNK_CHARACTERS) {
-          byte[] bytes = chunk.toString().getBytes(StandardCharsets.UTF_8);
-          copy.writeToCopy(bytes, 0, bytes.length);
-          chunk.setLength(0);
-        }
-      } while (line != null);
+      for (byte[] bytes = data.next(); bytes.length > 0; bytes = data.next()) {
+        copy.writeToCopy(bytes, 0, bytes.length);
+      }
       out.println("COPY " + copy.endCopy());
     } finally {
       if (copy.isActive()) {

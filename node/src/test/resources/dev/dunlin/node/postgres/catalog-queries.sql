@@ -14,3 +14,4 @@ SELECT CASE relkind WHEN 'r' THEN upper(relname) || '!' END, relnatts * 2 BETWEE
 SELECT table_name, column_name, is_nullable, data_type, udt_name, character_maximum_length, numeric_precision, numeric_scale, datetime_precision, column_default FROM information_schema.columns WHERE table_schema = 'public' AND table_name <> 'fees' ORDER BY 1, ordinal_position
 SELECT k.table_name, k.column_name FROM information_schema.table_constraints t JOIN information_schema.key_column_usage k USING (constraint_name) WHERE t.constraint_type = 'PRIMARY KEY' AND t.table_schema = ANY (current_schemas(false)) ORDER BY 1, k.ordinal_position
 SELECT viewname FROM pg_views WHERE schemaname = current_schema() UNION SELECT matviewname FROM pg_matviews ORDER BY 1
+SELECT quote_literal(name) FROM pg_catalog.pg_timezone_names() WHERE lower(name) LIKE 'europe/par%' UNION ALL SELECT name FROM pg_cursors WHERE name LIKE 'x%' UNION ALL SELECT name FROM pg_prepared_statements WHERE name LIKE 'x%'

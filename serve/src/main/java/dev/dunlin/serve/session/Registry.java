@@ -26,6 +26,10 @@ public final class Registry<T> {
     this.release = release;
   }
 
+  List<String> names() {
+    return byName.keySet().stream().filter(name -> !name.isEmpty()).sorted().toList();
+  }
+
   Optional<T> find(String name) {
     return Optional.ofNullable(byName.get(name));
   }

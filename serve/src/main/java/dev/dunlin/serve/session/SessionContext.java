@@ -10,6 +10,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.system.PostgresCatalog;
+import dev.dunlin.serve.system.SessionFacts;
 import dev.dunlin.serve.system.SystemTables;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.inspect.SystemCatalog;
@@ -93,7 +94,11 @@ final class SessionContext implements BindContext, Catalog {
     return new PostgresCatalog(
         () -> Catalogs.confirmed(session.database()),
         session.login(),
-        new SettingStatements(session)::all);
+        () ->
+            new SessionFacts(
+                new SettingStatements(session).all(),
+                session.statements().names(),
+                session.portals().names()));
   }
 
   @Override

@@ -58,7 +58,9 @@ record PgFunctions(PostgresCatalog of) {
                           ? List.of(Names.CATALOG_SCHEMA, Describing.SCHEMA)
                           : List.of(Describing.SCHEMA));
           case "current_setting" ->
-              unary(Sort.TEXT, setting -> of.settings().get(Cells.text(setting)));
+              unary(Sort.TEXT, setting -> of.session().settings().get(Cells.text(setting)));
+          case "quote_literal" ->
+              unary(Sort.TEXT, text -> "'" + Cells.text(text).replace("'", "''") + "'");
           case "quote_ident" -> unary(Sort.TEXT, text -> Names.quoteIfNeeded(Cells.text(text)));
           default -> null;
         });

@@ -71,9 +71,13 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
               .flag("rolcanlogin", "rolinherit");
       case "pg_user" -> rows.add().set("usesysid", OWNER_OID).set("usename", OWNER);
       case "pg_settings" ->
-          of.settings()
+          of.session()
+              .settings()
               .forEach((setting, value) ->
                   rows.add().set("name", setting).set("setting", value).set("context", "user"));
+      case "pg_prepared_statements" ->
+          of.session().preparedStatements().forEach(each -> rows.add().set("name", each));
+      case "pg_cursors" -> of.session().cursors().forEach(each -> rows.add().set("name", each));
       case "pg_timezone_names" ->
           ZoneId.getAvailableZoneIds().stream()
               .sorted()

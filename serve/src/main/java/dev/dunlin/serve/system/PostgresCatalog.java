@@ -20,18 +20,17 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresCatalog implements SystemCatalog {
   private final Supplier<Catalog> source;
   private final Login login;
-  private final Supplier<Map<String, String>> settings;
+  private final Supplier<SessionFacts> session;
   private @Nullable Catalog catalog;
   private @Nullable Map<Long, Check> checks;
 
   record Check(Relation table, String name, String text) {}
 
   /** {@code source} is asked only if the statement needs to know of relations. */
-  public PostgresCatalog(
-      Supplier<Catalog> source, Login login, Supplier<Map<String, String>> settings) {
+  public PostgresCatalog(Supplier<Catalog> source, Login login, Supplier<SessionFacts> session) {
     this.source = source;
     this.login = login;
-    this.settings = settings;
+    this.session = session;
   }
 
   @Override
@@ -120,7 +119,7 @@ public final class PostgresCatalog implements SystemCatalog {
     return login;
   }
 
-  Map<String, String> settings() {
-    return settings.get();
+  SessionFacts session() {
+    return session.get();
   }
 }

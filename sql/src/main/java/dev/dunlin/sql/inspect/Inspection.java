@@ -41,7 +41,7 @@ public final class Inspection {
 
   private static final Pattern ROUTINE_OR_TYPE =
       Pattern.compile(
-          "(pg_catalog\\.|information_schema\\.)?(_?pg_\\w+|(to_)?reg(class|type|proc|namespace|role)|oid|has_\\w+_privilege|\\w+_description|format_type|current_schemas|quote_ident)");
+          "(pg_catalog\\.|information_schema\\.)?(_?pg_\\w+|(to_)?reg(class|type|proc|namespace|role)|oid|has_\\w+_privilege|\\w+_description|format_type|current_schemas|quote_(ident|literal))");
 
   final BindContext context;
   final SystemCatalog catalog;
