@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 /** Runs a range of seeds on all cores. */
 public final class Seeds {
   private static final String USAGE =
-      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--trace]\nkinds: " + List.of(Fault.values());
+      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring] [--trace]\nkinds: "
+          + List.of(Fault.values());
   private static final String FAULTS = "--faults=";
   private static final int LINE_CHARS_MAX = 400;
   private static final int SEEDS_SHOWN_MAX = 8;
@@ -34,10 +35,13 @@ public final class Seeds {
     List<Long> numbers = new ArrayList<>();
     Optional<List<Fault>> kinds = Optional.empty();
     Optional<Consumer<String>> trace = Optional.empty();
+    boolean expiring = false;
     try {
       for (String argument : arguments) {
         if (argument.equals("--trace")) {
           trace = Optional.of(System.out::println);
+        } else if (argument.equals("--expiring")) {
+          expiring = true;
         } else if (argument.startsWith(FAULTS)) {
           kinds = Optional.of(parseKinds(argument.substring(FAULTS.length())));
         } else {
@@ -52,7 +56,8 @@ public final class Seeds {
       System.exit(2);
     }
     long count = numbers.size() == 2 ? numbers.getLast() : 1;
-    Seeds seeds = run(numbers.getFirst(), count, new Simulation.Options(kinds, trace), System.out);
+    Seeds seeds =
+        run(numbers.getFirst(), count, new Simulation.Options(kinds, trace, expiring), System.out);
     seeds.report(count, System.out);
     System.exit(seeds.failures.isEmpty() ? 0 : 1);
   }

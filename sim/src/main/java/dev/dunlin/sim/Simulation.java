@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import dev.dunlin.sim.client.Workload;
 import dev.dunlin.sim.fault.Fault;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
@@ -37,9 +38,11 @@ public final class Simulation {
    *
    * @param kinds the faults to draw from. If absent, the seed chooses them
    * @param trace hears of faults, rosters and the nodes' log lines. It does not change the run
+   * @param expiring whether the clients are those of tables with a retention
    */
-  public record Options(Optional<List<Fault>> kinds, Optional<Consumer<String>> trace) {
-    public static final Options DEFAULT = new Options(Optional.empty(), Optional.empty());
+  public record Options(
+      Optional<List<Fault>> kinds, Optional<Consumer<String>> trace, boolean expiring) {
+    public static final Options DEFAULT = new Options(Optional.empty(), Optional.empty(), false);
   }
 
   private final SplittableRandom random;
@@ -51,7 +54,9 @@ public final class Simulation {
     random = new SplittableRandom(seed);
     boolean isLight = random.nextInt(8) > 0;
     eventsMax = isLight ? LIGHT_EVENTS_MAX : HEAVY_EVENTS_MAX;
-    stage = new Stage(Layout.draw(random), isLight, random.split(), options.trace());
+    Workload.Mix usual = isLight ? Workload.Mix.LIGHT : Workload.Mix.HEAVY;
+    Workload.Mix mix = options.expiring() ? Workload.Mix.EXPIRING : usual;
+    stage = new Stage(Layout.draw(random), mix, random.split(), options.trace());
     kinds = options.kinds().orElse(drawKinds(random.split()));
   }
 

@@ -43,13 +43,14 @@ final class Stage {
   final Faults faults;
   final Workload workload;
 
-  Stage(Layout layout, boolean isLight, SplittableRandom random, Optional<Consumer<String>> trace) {
+  Stage(
+      Layout layout, Workload.Mix mix, SplittableRandom random, Optional<Consumer<String>> trace) {
     scheduler = new Scheduler(trace);
     scheduler.note(layout::toString);
     cluster = new Cluster(scheduler, layout, random.split());
     checker = new Checker(cluster);
     faults = new Faults(cluster, random.split());
-    workload = new Workload(scheduler, cluster, checker, isLight, random.split());
+    workload = new Workload(scheduler, cluster, checker, mix, random.split());
   }
 
   void inject(Fault fault) {
@@ -143,6 +144,7 @@ final class Stage {
     await(() -> workload.behind(version).isEmpty(), () -> workload.behind(version).toString());
     Invariant.ROSTER_COMES_TO_REST.require(
         cluster.rosters().newest().number() == roster, () -> "for no reason there is " + newest());
+    workload.verifyExpiry();
     checker.compareResults();
   }
 

@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.sim.client.Workload;
 import dev.dunlin.sim.fault.Fault;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Layout;
@@ -308,7 +309,12 @@ class FaultCasesTest {
         .parallel()
         .forEach(seed -> {
           SplittableRandom random = new SplittableRandom(seed);
-          Stage stage = new Stage(Layout.draw(nodes, random), seed > 0, random, Optional.empty());
+          Stage stage =
+              new Stage(
+                  Layout.draw(nodes, random),
+                  seed > 0 ? Workload.Mix.LIGHT : Workload.Mix.HEAVY,
+                  random,
+                  Optional.empty());
           try {
             stage.awaitHealth();
             stage.scheduler.runFor(2 * SECOND);

@@ -7,6 +7,7 @@ import dev.dunlin.sim.fault.Fault;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -38,6 +39,20 @@ class SimulationTest {
     for (Fault fault : Fault.values()) {
       assertThat(seeds.tallies()).containsKey("faults of kind " + fault);
     }
+  }
+
+  @Test
+  void revisionsAndRetentionKeepThePromises() {
+    Simulation.Options options = new Simulation.Options(Optional.empty(), Optional.empty(), true);
+    Seeds seeds = Seeds.run(0, SEEDS / 5, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies())
+        .containsKeys(
+            "results compared",
+            "rows expired",
+            "tables altered",
+            "calls failed with " + SqlState.CHECK_VIOLATION);
   }
 
   @Test

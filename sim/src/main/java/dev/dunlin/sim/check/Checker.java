@@ -197,7 +197,8 @@ public final class Checker {
     versionSeen = Math.max(versionSeen, version);
   }
 
-  void compare(
+  /** Ends the run unless the rows that were given are those expected, if those are known. */
+  public void compare(
       Invariant invariant,
       String what,
       long version,

@@ -51,6 +51,11 @@ public enum Invariant {
    */
   SUBSCRIBERS_LEARN_OF_NEW_COLUMNS,
 
+  /**
+   * A row expires only once the true time is past its retention, in a version that has no write,
+   * and it does not stay for long after.
+   */
+  ONLY_OLD_ROWS_EXPIRE,
   /** The balances of all accounts total 0 at every version. */
   TRANSFERS_TOTAL_ZERO,
   /** A call fails only with a SQLSTATE that its circumstances explain. */

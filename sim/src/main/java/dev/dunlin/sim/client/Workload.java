@@ -9,6 +9,9 @@ import dev.dunlin.sim.model.ViewSpec;
 import dev.dunlin.sim.model.Wording;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Scheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** All the clients of a run. */
 public final class Workload {
@@ -26,16 +30,36 @@ public final class Workload {
   private final List<Follower> followers = new ArrayList<>();
   private final Set<RelationId> followed = new HashSet<>();
 
-  /** Starts the clients. A light load lets a run spend its time on faults. */
+  private final List<Archive> archives = new ArrayList<>();
+
+  /** Which clients a run has. */
+  public enum Mix {
+    /** Lets a run spend its time on faults. */
+    LIGHT,
+    HEAVY,
+    /** Only those of tables with a retention, while one machine has the wrong year. */
+    EXPIRING
+  }
+
+  /** Starts the clients. */
   public Workload(
-      Scheduler scheduler,
-      Cluster cluster,
-      Checker checker,
-      boolean isLight,
-      RandomGenerator random) {
+      Scheduler scheduler, Cluster cluster, Checker checker, Mix mix, RandomGenerator random) {
+    boolean isLight = mix == Mix.LIGHT;
     long slowness = isLight ? 4 : 1;
     followersMax = isLight ? 3 : 10;
     users = new Users(scheduler, cluster, checker, random);
+    if (mix == Mix.EXPIRING) {
+      users
+          .pick(cluster.machines())
+          .setCalendarError(Duration.ofDays(users.oneIn(2) ? 20_000 : -10_000));
+      for (boolean hasKey : List.of(true, false)) {
+        archives.add(
+            new Archive(
+                users, () -> ChronoUnit.MICROS.between(Instant.EPOCH, cluster.calendar()), hasKey));
+        users.repeat(random.nextLong(20_000, 100_000), archives.getLast()::act);
+      }
+      return;
+    }
     int writerCount = random.nextInt(1, 5);
     int paymentCount = random.nextInt(8, users.oneIn(25) ? 800 : 120);
     long writePauseMicros = slowness * writerCount * random.nextLong(4_000, 40_000);
@@ -90,14 +114,23 @@ public final class Workload {
 
   /** The subscribers that have not been given this version yet. */
   public List<String> behind(long version) {
-    return followers.stream()
-        .filter(one -> !one.hasReached(version))
-        .map(Follower::toString)
+    return Stream.concat(
+            followers.stream().filter(one -> !one.hasReached(version)).map(Follower::toString),
+            archives.stream().flatMap(archive -> archive.behind(version).stream()))
         .toList();
+  }
+
+  /** Tells the model when rows expired. Call before results are compared. */
+  public void verifyExpiry() {
+    archives.forEach(Archive::verify);
   }
 
   /** Reads every relation, each on some node of a healthy cluster. */
   public void audit(Invariant invariant) {
+    if (!archives.isEmpty()) {
+      archives.forEach(archive -> archive.audit(invariant));
+      return;
+    }
     Reader reader = new Reader(users);
     for (Relation relation : users.visitReady().catalog().relations()) {
       Users.Visit visit = users.visitReady();

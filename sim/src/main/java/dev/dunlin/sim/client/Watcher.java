@@ -1,0 +1,99 @@
+package dev.dunlin.sim.client;
+
+import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.Changes;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.sim.check.Invariant;
+import dev.dunlin.sim.model.Row;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/** Follows one relation from before its first write, on any node, and keeps all that it is told. */
+final class Watcher {
+  /**
+   * The rows after a version, and those of which the subscriber was told that they expired in it.
+   */
+  record Version(long number, Map<Row, Integer> held, List<Row> expired, long seenAtMicros) {}
+
+  final List<Version> versions = new ArrayList<>();
+  private final Users users;
+  private final Relation relation;
+  private final LongSupplier clockMicros;
+  private final List<Changes> parts = new ArrayList<>();
+
+  Watcher(Users users, Relation relation, LongSupplier clockMicros) {
+    this.users = users;
+    this.relation = relation;
+    this.clockMicros = clockMicros;
+    users.revisit(this::subscribe);
+  }
+
+  long lastVersion() {
+    return versions.isEmpty() ? -1 : versions.getLast().number();
+  }
+
+  private void subscribe(Users.Visit visit) {
+    parts.clear();
+    OptionalLong after = versions.isEmpty() ? OptionalLong.empty() : OptionalLong.of(lastVersion());
+    read(
+        visit,
+        visit.database().subscribe(relation, after, after.isEmpty(), users.checker.versionSaved()));
+  }
+
+  private void read(Users.Visit visit, Subscription subscription) {
+    users.await(
+        visit,
+        subscription.next(),
+        changes -> {
+          parts.add(changes);
+          if (changes.complete()) {
+            take(changes.version());
+          }
+          if (users.oneIn(100)) {
+            subscription.close();
+            users.revisit(this::subscribe);
+          } else {
+            users.within(500, () -> read(visit, subscription));
+          }
+        },
+        error -> {
+          Users.requireReason(Users.isPassing(error), toString(), error);
+          users.revisit(this::subscribe);
+        });
+  }
+
+  private void take(long version) {
+    Invariant.VERSIONS_ONLY_GO_UP.require(version > lastVersion(), () -> this + " got " + version);
+    Map<Row, Integer> held =
+        new LinkedHashMap<>(versions.isEmpty() ? Map.of() : versions.getLast().held());
+    List<Row> expired = new ArrayList<>();
+    for (Changes part : parts) {
+      List<Row> rows = Row.allOf(part.rows(), relation.types());
+      for (int place = 0; place < rows.size(); place++) {
+        Row row = rows.get(place);
+        ChangeOp op = part.ops().get(place);
+        if (op == ChangeOp.REPLACE) {
+          held.keySet().removeIf(old -> old.get(0).equals(row.get(0)));
+        } else if (op == ChangeOp.EXPIRE) {
+          expired.add(row);
+        }
+        held.merge(
+            row,
+            op.removes() ? -1 : 1,
+            (count, change) -> count + change == 0 ? null : count + change);
+      }
+    }
+    parts.clear();
+    versions.add(new Version(version, held, expired, clockMicros.getAsLong()));
+  }
+
+  @Override
+  public String toString() {
+    return "a subscriber of " + relation.name() + " after version " + lastVersion();
+  }
+}
