@@ -28,6 +28,7 @@ public final class Failures {
           Ops.GREATEST,
           Ops.LEAST,
           Ops.UNLESS_ERROR,
+          Ops.KEY_HASH,
           Ops.CANONICAL ->
           false;
       case Ops.NULLIF ->

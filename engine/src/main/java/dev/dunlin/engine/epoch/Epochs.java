@@ -285,7 +285,7 @@ public final class Epochs {
       if (ledger.isCut(ledger.current())) {
         pace.cutCalled();
       }
-      expiry.setClock(word.clockMicros());
+      expiry.setTime(word.time());
       shortages = word.shortages();
       headroom.review();
 

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.epoch;
 
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.TableDates;
@@ -25,8 +26,8 @@ final class Expiry {
   private final Residents residents;
   private final InputLog log;
   private final Map<ShardId, List<byte[]>> held = new HashMap<>();
-  private final Map<ShardId, Long> loggedMicros = new HashMap<>();
-  private long clockMicros;
+  private final Map<ShardId, ClusterTime> logged = new HashMap<>();
+  private ClusterTime time = ClusterTime.UNKNOWN;
 
   Expiry(Residents residents, InputLog log) {
     this.residents = residents;
@@ -34,11 +35,11 @@ final class Expiry {
   }
 
   long clockMicros() {
-    return clockMicros;
+    return time.earliestMicros();
   }
 
-  void setClock(long micros) {
-    clockMicros = micros;
+  void setTime(ClusterTime heard) {
+    time = heard;
   }
 
   boolean isForExpiry(long epoch) {
@@ -49,7 +50,7 @@ final class Expiry {
   boolean isDue() {
     return dates().hasRetention()
         && residents.ownedWorkers().stream()
-            .anyMatch(worker -> clockMicros > worker.expiryPlan().dueAfterMicros());
+            .anyMatch(worker -> clockMicros() > worker.expiryPlan().dueAfterMicros());
   }
 
   /** Logs a piece of a write, in the open epoch or else in the next. */
@@ -58,7 +59,7 @@ final class Expiry {
       held.computeIfAbsent(shard, _ -> new ArrayList<>()).add(piece);
       return;
     }
-    if (dates().hasRetention() && loggedMicros.getOrDefault(shard, 0L) != clockMicros) {
+    if (dates().hasRetention() && !time.equals(logged.get(shard))) {
       tick(shard, List.of());
     }
     log.append(shard, piece);
@@ -67,7 +68,7 @@ final class Expiry {
   /** Closes a shard's open epoch, and says whether the next has writes already. */
   boolean closeEpoch(ShardId shard) {
     ExpiryPlan plan = residents.worker(shard).expiryPlan();
-    if (clockMicros > plan.dueAfterMicros() && isForExpiry(log.openEpoch(shard))) {
+    if (clockMicros() > plan.dueAfterMicros() && isForExpiry(log.openEpoch(shard))) {
       tick(shard, plan.slices());
     }
     log.closeEpoch(shard);
@@ -79,8 +80,8 @@ final class Expiry {
   }
 
   private void tick(ShardId shard, List<Command.Slice> slices) {
-    loggedMicros.put(shard, clockMicros);
-    log.append(shard, new Command.Tick(clockMicros, slices).encode());
+    logged.put(shard, time);
+    log.append(shard, new Command.Tick(time, slices).encode());
   }
 
   private TableDates dates() {

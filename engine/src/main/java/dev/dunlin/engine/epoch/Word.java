@@ -8,11 +8,11 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.expr.value.Timestamps;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -23,9 +23,8 @@ import java.util.stream.IntStream;
  * @param notices those logged in the epoch, by their shards' places on the ring and then in order
  * @param storedCut the last cut that every shard has on three nodes
  * @param shortages the bits of all that any owner is short of
- * @param clockMicros the median of the owners' clocks, or the earlier of the middle two
  */
-record Word(List<Bytes> notices, long storedCut, long shortages, long clockMicros) {
+record Word(List<Bytes> notices, long storedCut, long shortages, ClusterTime time) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 9;
@@ -92,17 +91,6 @@ record Word(List<Bytes> notices, long storedCut, long shortages, long clockMicro
         }
       }
     }
-    return new Word(notices, storedCut, shortages, median(nodesByClock));
-  }
-
-  private static long median(NavigableMap<Long, Long> counts) {
-    long toSkip = (counts.values().stream().mapToLong(Long::longValue).sum() - 1) / 2;
-    for (Map.Entry<Long, Long> entry : counts.entrySet()) {
-      toSkip -= entry.getValue();
-      if (toSkip < 0) {
-        return entry.getKey();
-      }
-    }
-    return 0;
+    return new Word(notices, storedCut, shortages, ClusterTime.of(nodesByClock));
   }
 }

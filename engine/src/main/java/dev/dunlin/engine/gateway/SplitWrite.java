@@ -32,10 +32,7 @@ record SplitWrite(
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
-    Violations.checkCells(
-        write.table(),
-        rows,
-        mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete);
+    Violations.checkCells(write.table(), rows, findsItsKeys(mutation));
     List<Column> key = rows.columns(write.table().primaryKey());
     return new SplitWrite(
         write,
@@ -44,13 +41,29 @@ record SplitWrite(
         mutation instanceof Mutation.Put ? Optional.empty() : Optional.of(findRepeats(write, key)));
   }
 
-  /** The places of the rows to send. A row whose key came earlier is left out. */
+  /**
+   * What names a row in a piece. That is its number in the batch, except in an update or a delete.
+   * A repeat of those may find other keys, so their places follow from the keys, and may tie.
+   */
+  int place(int row) {
+    return findsItsKeys(request.mutation()) ? (int) hashes.values()[row] >>> 2 : row;
+  }
+
+  /** The rows to send, in the order of their places. A row whose key came earlier is left out. */
   int[] rowsToSend() {
     IntStream all = IntStream.range(0, hashes.size());
-    return firstRows
-        .map(first -> all.filter(row -> first.values()[row] == row))
-        .orElse(all)
-        .toArray();
+    IntStream rows =
+        firstRows.map(first -> all.filter(row -> first.values()[row] == row)).orElse(all);
+    return findsItsKeys(request.mutation())
+        ? rows.mapToLong(row -> (long) place(row) << Integer.SIZE | row)
+            .sorted()
+            .mapToInt(both -> (int) both)
+            .toArray()
+        : rows.toArray();
+  }
+
+  private static boolean findsItsKeys(Mutation mutation) {
+    return mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete;
   }
 
   /** Sorts some rows by shard. All those before the place {@code from} are settled. */

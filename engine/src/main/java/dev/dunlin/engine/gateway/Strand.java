@@ -15,7 +15,7 @@ import java.util.Map;
 /**
  * The rows of one write that belong to one shard. They go in pieces, one after another.
  *
- * <p>A piece is named by a run of places in the client's batch, which no split changes. A shard
+ * <p>A piece is named by a run of {@link SplitWrite#place places}, which no split changes. A shard
  * that has settled a piece with the same start says where that one ended, and the strand goes on
  * from there. So a repeat may be cut in another way than the first copy was.
  */
@@ -31,7 +31,7 @@ final class Strand {
   final Shard shard;
   private final SplitWrite write;
 
-  /** Places in the client's batch, rising. */
+  /** Rows of the client's batch, by their places. */
   private final int[] rows;
 
   /** Those that are encoded already, by their starts. */
@@ -75,12 +75,12 @@ final class Strand {
     return pieces.computeIfAbsent(from, _ -> cut(desk));
   }
 
-  /** The rows before this place are settled. Returns the places of those that were not before. */
+  /** The rows before this place are settled. Returns those that were not before. */
   int[] advance(int to) {
     pieces.remove(from);
     from = to;
     int first = doneCount;
-    while (doneCount < rows.length && rows[doneCount] < to) {
+    while (doneCount < rows.length && write.place(rows[doneCount]) < to) {
       doneCount++;
     }
     return Arrays.copyOfRange(rows, first, doneCount);
@@ -101,7 +101,13 @@ final class Strand {
       next = next.slice(0, RowBytes.endOfRun(next, 0, PIECE_BYTES_MAX));
     }
     int end = doneCount + next.size();
-    int to = end == rows.length ? Command.Write.END : rows[end];
+    while (end < rows.length && write.place(rows[end]) == write.place(rows[end - 1])) {
+      end++;
+    }
+    if (end > doneCount + next.size()) {
+      next = mutation.rows().gather(rows, doneCount, end);
+    }
+    int to = end == rows.length ? Command.Write.END : write.place(rows[end]);
     long ticket = desk.newTicket();
     Command command =
         new Command.Write(

@@ -83,7 +83,7 @@ public sealed interface Command {
    * Tells one shard the cluster's time, by which it judges the age of rows from now on, and has it
    * remove the rows of these slices that are past their retention.
    */
-  record Tick(long clockMicros, List<Slice> slices) implements Command {}
+  record Tick(ClusterTime time, List<Slice> slices) implements Command {}
 
   /** A table's oldest rows and tombstones, named by where they end. */
   record Slice(RelationId table, Age rowsEnd, Age tombstonesEnd) {
@@ -171,7 +171,10 @@ public sealed interface Command {
       case Cut _ -> out.writeByte(CUT);
       case Build build -> build.order().write(out.writeByte(BUILD));
       case Tick tick ->
-          out.writeByte(TICK).writeLong(tick.clockMicros()).writeList(tick.slices(), Slice::write);
+          out.writeByte(TICK)
+              .writeLong(tick.time().earliestMicros())
+              .writeLong(tick.time().latestMicros())
+              .writeList(tick.slices(), Slice::write);
       case Watch watch ->
           out.writeByte(WATCH)
               .writeInt(watch.node().number())
@@ -208,7 +211,9 @@ public sealed interface Command {
       case FORGET -> new Forget(in.readLong(), in.readInt());
       case CUT -> new Cut();
       case BUILD -> new Build(BuildOrder.read(in));
-      case TICK -> new Tick(in.readLong(), in.readList(Slice::read));
+      case TICK ->
+          new Tick(new ClusterTime(in.readLong(), in.readLong()), in.readList(Slice::read));
+
       case WATCH ->
           new Watch(
               new NodeId(in.readInt()),

@@ -78,7 +78,7 @@ final class Tables {
     Table table = followed.find(write.table()).isPresent() ? table(write.table(), followed) : null;
     if (earlier == null && table != null && table.knows(write.mutation())) {
       try {
-        var _ = table.effectsOf(write.mutation(), atMicros);
+        var _ = table.effectsOf(write.mutation(), Math.max(atMicros, clockMicros));
       } catch (RuntimeException failure) {
         return new Outcome.Rejected(SqlException.of(failure));
       }
@@ -88,7 +88,7 @@ final class Tables {
 
   void tick(Command.Tick tick, CatalogVersion catalog) {
     follow(catalog);
-    clockMicros = tick.clockMicros();
+    clockMicros = tick.time().correct(clockMicros);
     for (Command.Slice slice : tick.slices()) {
       Table table = tables.get(slice.table());
       if (table != null && !catalog.isDropped(slice.table())) {

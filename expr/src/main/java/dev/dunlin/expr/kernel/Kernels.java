@@ -1,6 +1,8 @@
 package dev.dunlin.expr.kernel;
 
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -55,6 +57,10 @@ public final class Kernels {
       case Ops.GREATEST -> Conditionals.extreme(call, Comparison.GREATER);
       case Ops.LEAST -> Conditionals.extreme(call, Comparison.LESS);
       case Ops.CAST -> cast(call);
+      case Ops.KEY_HASH -> {
+        Kernel[] key = compileAll(arguments);
+        yield rows -> new LongColumn(Hashing.hash(List.of(evaluateAll(key, rows)), rows.count()));
+      }
       case Ops.CANONICAL ->
           Boxed.strict(call, row -> Conversions.canonical(call.type(), row.cell(0)));
       default -> FunctionTable.overloadOf(call).compile(call);

@@ -74,7 +74,15 @@ record Writes(Session session, Reads reads) {
     session.transaction().checkWritable(write.verb().name());
     Mutation mutation = write.mutation();
     if (write.rows().isPresent()) {
-      mutation = mutation.withRows(reads.readForWrite(write.rows().get()));
+      try {
+        mutation = mutation.withRows(reads.readForWrite(write.rows().get()));
+      } catch (SqlException error) {
+        if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
+          throw error;
+        }
+        return Result.done(
+            tag(write.verb(), new PagedWrite(this, write, session.versions().takeWriteId()).run()));
+      }
     }
     Database.Saved saved = save(write.table(), mutation, write.returning().isPresent());
     String tag = tag(write.verb(), saved.rowCount());
@@ -97,7 +105,11 @@ record Writes(Session session, Reads reads) {
    */
   Database.Saved save(Relation.Table table, Mutation mutation, boolean returning) {
     session.waiter().checkCanceled();
-    Optional<WriteId> id = session.versions().takeWriteId();
+    return save(session.versions().takeWriteId(), table, mutation, returning);
+  }
+
+  Database.Saved save(
+      Optional<WriteId> id, Relation.Table table, Mutation mutation, boolean returning) {
     if (mutation.rows().isEmpty()) {
       return new Database.Saved(0, 0, new LongColumn(new long[0]), mutation.rows());
     }

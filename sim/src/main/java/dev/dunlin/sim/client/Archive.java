@@ -23,9 +23,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -58,6 +60,7 @@ final class Archive {
       new ArrayList<>(Collections.nCopies(LASTING_KEYS, YEAR_2099));
 
   private final NavigableMap<Long, Long> shortestRetentionFrom = new TreeMap<>();
+  private final Set<Object> keysSaved = new HashSet<>();
   private int width = FIRST_WIDTH;
   private long sequence;
   private int inFlight;
@@ -244,8 +247,11 @@ final class Archive {
                 : IntStream.of(timeOfKey.size() - 1 - users.random.nextInt(LASTING_KEYS)))
             .mapToObj(key -> draw(key, users.random.nextInt(FIRST_WIDTH, known + 1)))
             .toList();
-    boolean deletes = hasKey && rows.size() == 1 && users.oneIn(4);
     Row first = rows.getFirst();
+    // A delete outlasts only the revisions that are dated before it, or no later than one it has
+    // seen.
+    boolean isDatable = !first.exceeds(TIME, YEAR_2099 - 1) || keysSaved.contains(first.get(KEY));
+    boolean deletes = hasKey && rows.size() == 1 && isDatable && users.oneIn(4);
     String sql =
         deletes
             ? "DELETE FROM %s WHERE k = %s AND rev <= %s"
@@ -301,6 +307,7 @@ final class Archive {
           users.checker.tally("writes saved");
           for (int row = 0; row < inputs.size(); row++) {
             model.saved(saved.positions().values()[row], inputs.get(row));
+            keysSaved.add(inputs.get(row).row().get(KEY));
           }
           inFlight--;
           finish.run();

@@ -49,6 +49,10 @@ final class Users {
   private final Scheduler scheduler;
   private final Cluster cluster;
   private final Map<Long, String> unfinished = new TreeMap<>();
+
+  /** Whether every view of the run is one that {@link ViewSpec} describes. */
+  boolean hasViewSpecs = true;
+
   private long jobs;
   private boolean isWindingDown;
   private long restUntilMicros;
@@ -164,7 +168,9 @@ final class Users {
 
   Visit visit(NodeProcess process) {
     Catalog catalog = process.database().catalog();
-    checker.queries().see(catalog);
+    if (hasViewSpecs) {
+      checker.queries().see(catalog);
+    }
     return new Visit(process, catalog);
   }
 

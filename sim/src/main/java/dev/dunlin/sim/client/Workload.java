@@ -49,6 +49,7 @@ public final class Workload {
     followersMax = isLight ? 3 : 10;
     users = new Users(scheduler, cluster, checker, random);
     if (mix == Mix.EXPIRING) {
+      users.hasViewSpecs = false;
       users
           .pick(cluster.machines())
           .setCalendarError(Duration.ofDays(users.oneIn(2) ? 20_000 : -10_000));
