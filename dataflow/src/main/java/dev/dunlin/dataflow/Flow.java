@@ -1,5 +1,8 @@
 package dev.dunlin.dataflow;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
+import dev.dunlin.store.Probe;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -131,7 +134,7 @@ final class Flow implements ShardFlow {
   }
 
   @Override
-  public boolean scan(RelationId view, long version, Consumer<Batch> rows) {
+  public boolean scan(RelationId view, long version, Optional<Probe> keys, Consumer<Batch> rows) {
     ViewPlan viewPlan = plan.views().find(view.number());
     if (viewPlan == null) {
       return false;
@@ -139,7 +142,13 @@ final class Flow implements ShardFlow {
     Running operator = operators.get(viewPlan.tail().source());
     checkReadable(viewPlan, version);
     sweeper.catchUp(operator, version);
-    operator.timeline.scan(version, batch -> viewPlan.derive(batch, rows));
+    Consumer<Batch> derive = batch -> viewPlan.derive(batch, rows);
+ if (keys.isPresent()) {
+ int keyCount = operator.node.operator().step().keyTypes().size();
+ operator.timeline.lookUp(version, keys.get(), IntStream.range(0, keyCount).boxed().toList(), derive);
+ } else {
+ operator.timeline.scan(version, derive);
+ }
     return true;
   }
 

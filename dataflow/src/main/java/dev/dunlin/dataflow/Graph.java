@@ -250,7 +250,7 @@ final class Graph implements Normaliser.Operators {
       }
       case Step.Keep keep -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
-        Family family = Family.ofRows(stage, step.types(), step.types().size());
+        Family family = Family.ofRows(stage, step.types(), keep.keyCount());
         yield member(number, step, lineage, family, keep.input());
       }
     };

@@ -35,6 +35,11 @@ interface Holder {
    */
   void snapshot(long epoch, Arc arc, Consumer<Batch> rows);
 
+  /** As a snapshot, of the rows whose {@link Step#keyTypes keys} hash onto an arc. */
+  default void lookUp(long epoch, Arc arc, Consumer<Batch> rows) {
+    snapshot(epoch, arc, rows);
+  }
+
   /** Does a little of what a first snapshot of an arc would have to, and says if more is left. */
   default boolean prepareArcs() {
     return false;
@@ -69,7 +74,8 @@ interface Holder {
         yield new Groups(aggregation.newState(holdsEmptyKey));
       }
       case Step.Partitioned step -> new Partitions(PartitionedState.of(step.rel()));
-      case Step.Keep keep -> new Bag(keep.types());
+      case Step.Keep keep ->
+          keep.keyCount() < keep.types().size() ? new KeyedBag(keep) : new Bag(keep.types());
     };
   }
 

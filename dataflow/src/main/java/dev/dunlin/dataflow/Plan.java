@@ -54,4 +54,9 @@ public interface Plan {
 
   /** The operators of one shard, with no state and no epoch yet. */
   ShardFlow newFlow(ShardFlow.Shard shard);
+
+  Optional<ViewIndex> indexOf(RelationId view);
+
+  /** A sampled key as users are shown it, unless its operator is gone. */
+  Optional<KeySamples.Shown> show(KeySamples.Sample sample);
 }

@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import java.util.Optional;
+import dev.dunlin.store.Probe;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
@@ -78,7 +80,12 @@ public interface ShardFlow {
    * this shard's part, in which none is negative. Returns false, with no rows, if the view is gone.
    * Throws an error for the client if the view has halted or is suspended, and lacks that version.
    */
-  boolean scan(RelationId view, long version, Consumer<Batch> rows);
+  default boolean scan(RelationId view, long version, Consumer<Batch> rows) {
+ return scan(view, version, Optional.empty(), rows);
+ }
+
+ /** The same, but only for some keys of the view's {@link ViewIndex} if any are given. */
+ boolean scan(RelationId view, long version, Optional<Probe> keys, Consumer<Batch> rows);
 
   boolean isSuspended(RelationId view);
 

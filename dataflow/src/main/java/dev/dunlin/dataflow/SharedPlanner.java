@@ -4,11 +4,14 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the shared plan: each view is a stateless tail on a graph of shared operators. */
@@ -34,9 +37,25 @@ public final class SharedPlanner implements Planner {
     Arm tail =
         arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()
             ? arms.getFirst()
-            : graph.share(new Step.Keep(arms));
+            : keep(arms, view.key().orElse(List.of()));
     graph.addView(new ViewPlan(view.id(), arms, tail, Optional.empty()));
     plan = null;
+  }
+
+  /** Stores a view's rows with its key in front, if it has one. */
+  private Arm keep(List<Arm> arms, List<Integer> key) {
+    if (key.isEmpty()) {
+      return graph.share(new Step.Keep(arms));
+    }
+    List<Expr> columns = Ops.identity(Arm.types(arms));
+    List<Expr> keyFirst =
+        Stream.concat(key.stream().map(columns::get), columns.stream()).distinct().toList();
+    return graph
+        .share(new Step.Keep(Arm.project(arms, keyFirst), key.size()))
+        .project(
+            columns.stream()
+                .<Expr>map(column -> new Expr.Input(keyFirst.indexOf(column), column.type()))
+                .toList());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.store.Probe;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
@@ -67,6 +68,16 @@ final class Timeline {
   /** Rows whose weights add up to the state at a version, up to which it has caught up. */
   void scan(long version, Consumer<Batch> rows) {
     holder.snapshot(version, Arc.WHOLE, rows);
+    undoAfter(version, rows);
+  }
+
+  /** The same for some keys, which are in these columns. */
+  void lookUp(long version, Probe probe, List<Integer> key, Consumer<Batch> rows) {
+    probe.forEachArc(arc -> holder.lookUp(version, arc, rows));
+    undoAfter(version, changed -> rows.accept(probe.select(changed, key)));
+  }
+
+  private void undoAfter(long version, Consumer<Batch> rows) {
     for (Change change : changes.reversed()) {
       if (change.epoch() <= version) {
         return;

@@ -6,6 +6,7 @@ import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
+import dev.dunlin.sim.client.Workload;
 import dev.dunlin.sim.model.ViewShape;
 import dev.dunlin.sim.model.ViewSpec;
 import dev.dunlin.sim.model.Wording;
@@ -61,7 +62,7 @@ class ChurnTest {
       stage =
           new Stage(
               Layout.draw(NODES, random).withBuilds(BuildSettings.slow(8)),
-              true,
+              Workload.Mix.LIGHT,
               random.split(),
               Optional.empty());
     }

@@ -94,6 +94,13 @@ final class HashSlots {
 
   /** Gives the ids whose hashes are on an arc, in no order. */
   void forEachOn(Arc arc, IntConsumer ids) {
+    if (arc.to() - arc.from() == 1) {
+      int hash = (int) arc.from();
+      for (int id = first(hash); id != RowStore.NONE; id = next(hash, id)) {
+        ids.accept(id);
+      }
+      return;
+    }
     Segment first = segment((int) arc.from());
     for (long at = arc.from(); at < arc.to(); ) {
       Segment segment = segment((int) at);

@@ -106,11 +106,6 @@ public final class KeyedRows {
     return new Found(Arrays.copyOf(places, count), read(Arrays.copyOf(ids, count)));
   }
 
-  /** The rows whose keys have these {@link Hashing hashes}, which are distinct. */
-  public Batch withHashes(long[] hashes) {
-    return read(index.withHashes(hashes));
-  }
-
   /** Gives every row one more column, with this boxed cell in it. */
   public void addColumn(Type type, @Nullable Object cell) {
     rows.addCell(type, cell);

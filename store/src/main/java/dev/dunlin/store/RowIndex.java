@@ -75,19 +75,6 @@ public final class RowIndex {
     return ids;
   }
 
-  /** The ids of the rows whose keys have these hashes, which are distinct. */
-  public int[] withHashes(long[] hashes) {
-    IntArrayList ids = new IntArrayList();
-    for (long hash : hashes) {
-      for (int id = slots.first((int) hash); id != NONE; id = slots.next((int) hash, id)) {
-        if (hash(id) == hash) {
-          ids.add(id);
-        }
-      }
-    }
-    return ids.toArray();
-  }
-
   /**
    * Gives the ids of the rows whose keys hash onto an arc. The index holds all the store's rows.
    */

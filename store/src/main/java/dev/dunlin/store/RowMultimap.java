@@ -2,6 +2,7 @@ package dev.dunlin.store;
 
 import static dev.dunlin.store.RowStore.NONE;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
@@ -150,6 +151,21 @@ public final class RowMultimap {
     }
     headsByRow.scanIndexed(arc, ids);
     followers.scanIndexed(arc, ids);
+  }
+
+  /** Gives the ids of the rows whose keys hash onto an arc. */
+  public void scanKeys(Arc arc, Consumer<int[]> out) {
+    heads.scanIndexed(
+        arc,
+        headIds -> {
+          IntArrayList ids = new IntArrayList();
+          for (int head : headIds) {
+            for (int id = head; id != NONE; id = next(id)) {
+              ids.add(id);
+            }
+          }
+          out.accept(ids.toArray());
+        });
   }
 
   /** Does a page of what the first scan of an arc would have to do, and says if more is left. */

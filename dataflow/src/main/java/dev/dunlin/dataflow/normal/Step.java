@@ -35,6 +35,16 @@ public sealed interface Step {
     };
   }
 
+  /** The first columns of its input, by whose hash its rows are placed, unless it is a join. */
+  default List<Type> keyTypes() {
+    return switch (this) {
+      case Table _, Constants _, Join _ -> List.of();
+      case Aggregate aggregate -> Arm.types(aggregate.input());
+      case Partitioned step -> Arm.types(step.input()).subList(0, step.rel().partition().size());
+      case Keep keep -> Arm.types(keep.input()).subList(0, keep.keyCount());
+    };
+  }
+
   /** Whether views are read from its state. That of a whole table or join would be too much. */
   default boolean canBeScanned() {
     return switch (this) {
@@ -74,9 +84,6 @@ public sealed interface Step {
 
   /** The input's columns are the group key. */
   record Aggregate(List<Arm> input, List<Measure> measures) implements Step {
-    public List<Type> keyTypes() {
-      return Arm.types(input);
-    }
 
     public List<CallShape> calls() {
       return measures.stream().map(Measure::shape).toList();
@@ -96,7 +103,13 @@ public sealed interface Step {
   record Partitioned(List<Arm> input, Rel.Partitioned rel) implements Step {}
 
   /**
-   * Stores its input and passes it on. Each row lives where its hash does, so a split can place it.
+   * Stores its input and passes it on. Each row lives where the hash of its first {@code keyCount}
+   * columns does, so a split can place it and a lookup can find it.
    */
-  record Keep(List<Arm> input) implements Step {}
+  record Keep(List<Arm> input, int keyCount) implements Step {
+    /** One whose rows are placed by all their columns. */
+    public Keep(List<Arm> input) {
+      this(input, Arm.types(input).size());
+    }
+  }
 }

@@ -22,9 +22,13 @@ public sealed interface Question {
   /** The net change of any relation since a recent version, tagged with the version asked about. */
   record Difference(RelationId relation, long after) implements Question {}
 
+  /** Samples of the keys that a shard has lately sent. */
+  record Samples() implements Question {}
+
   default void write(WireWriter out) {
     switch (this) {
       case Rows rows -> out.writeByte(1).writeList(rows.fragments(), RelCodec::write);
+      case Samples _ -> out.writeByte(4);
       case History history ->
           out.writeByte(2).writeInt(history.relation().number()).writeLong(history.after());
       case Difference difference ->
@@ -38,6 +42,7 @@ public sealed interface Question {
       case 1 -> new Rows(in.readList(RelCodec::read));
       case 2 -> new History(new RelationId(in.readInt()), in.readLong());
       case 3 -> new Difference(new RelationId(in.readInt()), in.readLong());
+      case 4 -> new Samples();
       default -> throw new MalformedException("unknown question " + tag);
     };
   }

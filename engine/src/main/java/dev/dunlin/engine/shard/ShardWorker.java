@@ -12,6 +12,7 @@ import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.Intake;
+import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.dataflow.Survey;
@@ -84,6 +85,7 @@ public final class ShardWorker {
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
   private final Outputs outputs;
   private final Footprint footprint;
+  private final KeySamples samples = new KeySamples();
   private final Answers answers;
   private final Map<Long, Rules> rulesOfOpenEpochs = new HashMap<>();
   private final List<Waiting> waiting = new ArrayList<>();
@@ -113,7 +115,7 @@ public final class ShardWorker {
     footprint = new Footprint(() -> tables.bytes() + flow.bytes());
     history = new History(shard.id());
     outputs = new Outputs(history, flow);
-    answers = new Answers(shard.id(), tables, flow, history);
+    answers = new Answers(shard, tables, flow, history, samples);
   }
 
   /**
@@ -453,6 +455,7 @@ public final class ShardWorker {
     @Override
     public void send(int route, long epoch, List<Section> sections) {
       sent.add(route, epoch, sections);
+      samples.add(route, epoch, sections);
       if (connection != null) {
         ShardWorker.this.send(connection, route, epoch, connection.needed(epoch, sections));
       }

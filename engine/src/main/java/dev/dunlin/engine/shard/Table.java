@@ -14,6 +14,7 @@ import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Age;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.Probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -179,6 +180,18 @@ final class Table {
     if (!later.isEmpty()) {
       out.accept(
           Folding.consolidate(arc.select(Batch.concat(later), definition.primaryKey())).negate());
+    }
+  }
+
+  /** The same for some keys. */
+  void lookUp(long version, Probe probe, Consumer<Batch> out) {
+    probe.forEachArc(arc -> rows.rows.scan(arc, out));
+    List<Batch> later =
+        changesAfter(version).stream()
+            .map(changes -> probe.select(changes, definition.primaryKey()))
+            .toList();
+    if (!later.isEmpty()) {
+      out.accept(Folding.consolidate(Batch.concat(later)).negate());
     }
   }
 

@@ -17,9 +17,11 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.Probe;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -161,11 +163,12 @@ final class Tables {
     }
   }
 
-  void scan(Rel.Scan scan, long version, Consumer<Batch> out) {
+  void scan(Rel.Scan scan, long version, Optional<Probe> keys, Consumer<Batch> out) {
     Table table = tables.get(scan.relation());
     if (table != null) {
-      table.scan(
-          version, Arc.WHOLE, rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan)));
+      Consumer<Batch> fit = rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan));
+      keys.ifPresentOrElse(
+          probe -> table.lookUp(version, probe, fit), () -> table.scan(version, Arc.WHOLE, fit));
     }
   }
 

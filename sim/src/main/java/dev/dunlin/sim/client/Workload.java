@@ -48,6 +48,7 @@ public final class Workload {
     long slowness = isLight ? 4 : 1;
     followersMax = isLight ? 3 : 10;
     users = new Users(scheduler, cluster, checker, random);
+    founder = new Definer(users);
     if (mix == Mix.EXPIRING) {
       users.hasViewSpecs = false;
       users
@@ -67,7 +68,7 @@ public final class Workload {
     for (int number = 0; number < writerCount; number++) {
       users.repeat(writePauseMicros, new Writer(users, number, writerCount, paymentCount)::act);
     }
-    founder = new Definer(users);
+
     founder.found();
     users.repeat(20_000, founder::goOn);
     for (int pairs = random.nextInt(1, 3); pairs > 0; pairs--) {

@@ -1,0 +1,53 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.store.Arc;
+import dev.dunlin.store.RowMultimap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Rows that are kept as they are, and can be found by their first columns. */
+final class KeyedBag extends Holder.Buffered {
+  private final RowMultimap state;
+
+  KeyedBag(Step.Keep keep) {
+    state = new RowMultimap(keep.types(), IntStream.range(0, keep.keyCount()).boxed().toList());
+  }
+
+  @Override
+  void take(int part, Batch rows, Consumer<Batch> changes) {
+    load(part, rows);
+    changes.accept(rows);
+  }
+
+  @Override
+  public void load(int part, Batch rows) {
+    state.add(rows, null);
+  }
+
+  @Override
+  public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
+    state.scan(arc, ids -> rows.accept(state.read(ids)));
+  }
+
+  @Override
+  public void lookUp(long epoch, Arc arc, Consumer<Batch> rows) {
+    state.scanKeys(arc, ids -> rows.accept(state.read(ids)));
+  }
+
+  @Override
+  public boolean prepareArcs() {
+    return state.prepareArcs();
+  }
+
+  @Override
+  public void endArcs() {
+    state.endArcs();
+  }
+
+  @Override
+  public long bytes() {
+    return state.bytes();
+  }
+}

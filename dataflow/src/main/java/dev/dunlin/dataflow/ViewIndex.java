@@ -1,0 +1,90 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Failures;
+import dev.dunlin.expr.Ops;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The columns of a view that decide where its rows live, and by which a shard finds them.
+ *
+ * @param columns in the order in which they are hashed
+ * @param mayFail whether a row can have an error in one of them. Such a cell hashes as a NULL does
+ */
+public record ViewIndex(int operator, List<Integer> columns, boolean mayFail) {
+  /** The view's index, if it shows all the cells that place the rows of its operator. */
+  static Optional<ViewIndex> of(ViewPlan view, IntTrie<Node> nodes) {
+    Arm tail = view.tail();
+    Step step = nodes.get(tail.source()).operator().step();
+    List<Expr> key = Ops.identity(step.keyTypes());
+    if (!step.canBeScanned() || !tail.columns().containsAll(key)) {
+      return Optional.empty();
+    }
+    Fallibility fallibility = new Fallibility(nodes);
+    return Optional.of(
+        new ViewIndex(
+            tail.source(),
+            key.stream().map(tail.columns()::indexOf).toList(),
+            IntStream.range(0, key.size())
+                .anyMatch(column -> fallibility.mayFail(tail.source(), column))));
+  }
+
+  /** The point on the ring of each key. */
+  public long[] homes(List<Column> key, int size) {
+    long[] tags = new long[size];
+    Arrays.fill(tags, operator);
+    return Hashing.hash(Lists.concat(List.of(new LongColumn(tags)), key), size);
+  }
+
+  /** Which columns of operators can hold an error. When unsure, it says yes. */
+  private static final class Fallibility {
+    private final IntTrie<Node> nodes;
+    private final Map<List<Integer>, Boolean> known = new HashMap<>();
+
+    Fallibility(IntTrie<Node> nodes) {
+      this.nodes = nodes;
+    }
+
+    boolean mayFail(int operator, int column) {
+      Boolean fails = known.get(List.of(operator, column));
+      if (fails == null) {
+        Node node = nodes.find(operator);
+        fails = node == null || mayFail(node.operator().step(), column);
+        known.put(List.of(operator, column), fails);
+      }
+      return fails;
+    }
+
+    /** An operator's first columns are those of its inputs, end to end. It computes the rest. */
+    private boolean mayFail(Step step, int column) {
+      int place = column;
+      for (List<Arm> input : step.inputs()) {
+        if (place < input.getFirst().columns().size()) {
+          return mayFail(input, place);
+        }
+        place -= input.getFirst().columns().size();
+      }
+      return !(step instanceof Step.Table);
+    }
+
+    private boolean mayFail(List<Arm> input, int column) {
+      return input.stream()
+          .anyMatch(arm -> {
+            Expr value = arm.columns().get(column);
+            return Failures.mayFail(value)
+                || value.inputs().stream().anyMatch(read -> mayFail(arm.source(), read));
+          });
+    }
+  }
+}

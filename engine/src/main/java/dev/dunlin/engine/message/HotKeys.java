@@ -1,0 +1,72 @@
+package dev.dunlin.engine.message;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.Grouping;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.KeySamples;
+import dev.dunlin.dataflow.Plan;
+import dev.dunlin.engine.api.HotKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Turns the shards' samples into the keys that make most of each route's rows. */
+public final class HotKeys {
+  private static final int KEYS_PER_ROUTE = 10;
+
+  /** Route, key and operator. A row's weight is the number of rows that it stands for. */
+  private static final List<Type> TYPES = List.of(Type.INTEGER, Type.TEXT, Type.INTEGER);
+
+  private HotKeys() {}
+
+  public static Batch ofShard(List<KeySamples.Sample> samples, Plan plan) {
+    BatchBuilder rows = new BatchBuilder(TYPES, samples.size());
+    for (KeySamples.Sample sample : samples) {
+      plan.show(sample)
+          .ifPresent(shown ->
+              rows.add(
+                  sample.rowCount(), (long) sample.route(), shown.key(), (long) shown.operator()));
+    }
+    return Folding.consolidate(rows.build());
+  }
+
+  /** By route, and then the hottest first. */
+  public static List<HotKey> ofCluster(List<Tagged> answers) {
+    Batch rows = Folding.consolidate(Batch.concat(answers.stream().map(Tagged::rows).toList()));
+    long[] routes = ((LongColumn) rows.column(0)).values();
+    long[] operators = ((LongColumn) rows.column(2)).values();
+    long[] counts = rows.weights();
+    int[] first = Grouping.firstRows(rows.columns().subList(0, 2), rows.size());
+    long[] keyTotals = new long[rows.size()];
+    int[] busiest = first.clone();
+    Map<Long, Long> routeTotals = new TreeMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      routeTotals.merge(routes[row], counts[row], Long::sum);
+      keyTotals[first[row]] += counts[row];
+      busiest[first[row]] = counts[row] > counts[busiest[first[row]]] ? row : busiest[first[row]];
+    }
+    List<HotKey> hottest = new ArrayList<>();
+    routeTotals.forEach((route, total) ->
+        IntStream.range(0, rows.size())
+            .filter(row -> first[row] == row && routes[row] == route)
+            .mapToObj(row ->
+                new HotKey(
+                    route.intValue(),
+                    (String) requireNonNull(rows.column(1).cell(row)),
+                    keyTotals[row],
+                    (double) keyTotals[row] / total,
+                    (int) operators[busiest[row]]))
+            .sorted(Comparator.comparingLong(HotKey::rowCount).reversed())
+            .limit(KEYS_PER_ROUTE)
+            .forEach(hottest::add));
+    return hottest;
+  }
+}

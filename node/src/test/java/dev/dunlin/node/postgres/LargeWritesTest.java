@@ -1,0 +1,118 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.node.Layout;
+import dev.dunlin.node.TestCluster;
+import dev.dunlin.plan.Query;
+import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.ClientServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** Updates and deletes whose keys fill several pieces on each shard, and more than one read. */
+@Timeout(120)
+class LargeWritesTest {
+  private static final int ROWS = 90_000;
+
+  @TempDir Path folder;
+
+  @Test
+  void aRepeatThatFindsOtherKeysChangesNoRowTwice() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0);
+        Connection limited = withSmallReads(cluster.database(1))) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE bag (id INT, n INT)");
+      String csv =
+          IntStream.range(0, ROWS)
+              .mapToObj(id -> id + "," + id % 10 + "\n")
+              .collect(Collectors.joining());
+      for (String table : List.of("t", "bag")) {
+        plain
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY " + table + " FROM STDIN (FORMAT csv)", new StringReader(csv));
+        String totals = "SELECT count(*), sum(n) FROM " + table;
+        for (Connection each : List.of(limited, plain, limited)) {
+          run(each, "SET write_id = '" + table + ":1'");
+          run(each, "UPDATE " + table + " SET n = n + 1 WHERE n < 9");
+          assertThat(rows(plain, totals)).containsExactly(ROWS + "|" + ROWS / 10 * 54);
+        }
+        assertThat(
+                stateOf(
+                    limited,
+                    "DELETE FROM %s WHERE n >= (SELECT min(n) FROM %s)".formatted(table, table)))
+            .isEqualTo("54000");
+        assertThat(run(limited, "DELETE FROM " + table + " WHERE n > 1")).isEqualTo(ROWS / 10 * 9);
+        assertThat(rows(plain, totals)).containsExactly(ROWS / 10 + "|" + ROWS / 10);
+      }
+    }
+  }
+
+  /** A session of a node whose reads fail as too large once they have half of the rows. */
+  private static Connection withSmallReads(Database database) throws Exception {
+    Database limited =
+        (Database)
+            Proxy.newProxyInstance(
+                Database.class.getClassLoader(),
+                new Class<?>[] {Database.class},
+                (_, method, arguments) ->
+                    method.getName().equals("read")
+                        ? database
+                            .read((Query) arguments[0], (long) arguments[1], (boolean) arguments[2])
+                            .thenApply(LargeWritesTest::requireSmall)
+                        : method.invoke(database, arguments));
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> serveOne(listener, limited));
+      return DriverManager.getConnection(
+          "jdbc:postgresql://127.0.0.1:" + listener.getLocalPort() + "/d?user=u&sslmode=disable");
+    }
+  }
+
+  private static Database.Answer requireSmall(Database.Answer answer) {
+    if (answer.rows().size() > ROWS / 2) {
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, "the result is too large");
+    }
+    return answer;
+  }
+
+  private static void serveOne(ServerSocket listener, Database database) {
+    try (Socket socket = listener.accept()) {
+      new ClientServer(database, new Memory(2L << 30, () -> false))
+          .serve(new Streams(socket.getInputStream(), socket.getOutputStream()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private record Streams(InputStream input, OutputStream output) implements ClientConnection {
+    @Override
+    public void close() throws IOException {
+      input.close();
+    }
+  }
+}
