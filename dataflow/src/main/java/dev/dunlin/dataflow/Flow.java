@@ -1,8 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
-import dev.dunlin.store.Probe;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -13,13 +10,16 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.store.Probe;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,12 +143,13 @@ final class Flow implements ShardFlow {
     checkReadable(viewPlan, version);
     sweeper.catchUp(operator, version);
     Consumer<Batch> derive = batch -> viewPlan.derive(batch, rows);
- if (keys.isPresent()) {
- int keyCount = operator.node.operator().step().keyTypes().size();
- operator.timeline.lookUp(version, keys.get(), IntStream.range(0, keyCount).boxed().toList(), derive);
- } else {
- operator.timeline.scan(version, derive);
- }
+    if (keys.isPresent()) {
+      int keyCount = operator.node.operator().step().keyTypes().size();
+      operator.timeline.lookUp(
+          version, keys.get(), IntStream.range(0, keyCount).boxed().toList(), derive);
+    } else {
+      operator.timeline.scan(version, derive);
+    }
     return true;
   }
 

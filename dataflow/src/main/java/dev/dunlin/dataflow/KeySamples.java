@@ -1,21 +1,23 @@
 package dev.dunlin.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Section;
+import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.TextFormat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import dev.dunlin.core.Hashing;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.dunlin.core.Section;
-import dev.dunlin.dataflow.normal.Step;
 import java.util.StringJoiner;
-import dev.dunlin.expr.TextFormat;
 import java.util.TreeMap;
-import dev.dunlin.core.Type;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A few keys of what one shard has lately sent on each route. A row is drawn in proportion to the
  * rows that were folded into it, at the cost of two passes over the weights.
@@ -29,14 +31,18 @@ public final class KeySamples {
   public record Sample(int route, long epoch, int lane, List<@Nullable Object> key, long rowCount) {
     /** A family's rows start with their operator's number. Only a partial's first part counts. */
     Optional<Shown> show(Inlet inlet, IntTrie<Node> nodes) {
-      int operator = inlet instanceof Inlet.JoinSide side ? side.join() : ((Long) requireNonNull(key.getFirst())).intValue();
+      int operator =
+          inlet instanceof Inlet.JoinSide side
+              ? side.join()
+              : ((Long) requireNonNull(key.getFirst())).intValue();
       Node node = nodes.find(operator);
       if (node == null || lane != inlet.firstLane()) {
         return Optional.empty();
       }
       Step step = node.operator().step();
       List<Type> types =
-          inlet instanceof Inlet.JoinSide side && side.target() instanceof Section.ByKey(List<Integer> columns)
+          inlet instanceof Inlet.JoinSide side
+                  && side.target() instanceof Section.ByKey(List<Integer> columns)
               ? columns.stream().map(Arm.types(step.inputs().get(side.side()))::get).toList()
               : step.keyTypes();
       StringJoiner text = new StringJoiner(", ", "(", ")");
@@ -102,7 +108,10 @@ public final class KeySamples {
     kept.add(new Sample(route, epoch, section.lane(), key, rowCount));
   }
 
-  /** A partial in which a revision's two halves have met weighs nothing. The cap keeps sums in range. */
+  /**
+   * A partial in which a revision's two halves have met weighs nothing. The cap keeps sums in
+   * range.
+   */
   private static long rowsIn(long weight) {
     return Math.clamp(Math.abs(weight), 1, Integer.MAX_VALUE);
   }

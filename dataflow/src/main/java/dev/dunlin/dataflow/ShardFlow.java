@@ -1,13 +1,13 @@
 package dev.dunlin.dataflow;
 
-import java.util.Optional;
-import dev.dunlin.store.Probe;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.Probe;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -81,11 +81,11 @@ public interface ShardFlow {
    * Throws an error for the client if the view has halted or is suspended, and lacks that version.
    */
   default boolean scan(RelationId view, long version, Consumer<Batch> rows) {
- return scan(view, version, Optional.empty(), rows);
- }
+    return scan(view, version, Optional.empty(), rows);
+  }
 
- /** The same, but only for some keys of the view's {@link ViewIndex} if any are given. */
- boolean scan(RelationId view, long version, Optional<Probe> keys, Consumer<Batch> rows);
+  /** The same, but only for some keys of the view's {@link ViewIndex} if any are given. */
+  boolean scan(RelationId view, long version, Optional<Probe> keys, Consumer<Batch> rows);
 
   boolean isSuspended(RelationId view);
 

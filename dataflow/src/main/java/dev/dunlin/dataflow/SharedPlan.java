@@ -133,12 +133,14 @@ record SharedPlan(
 
   @Override
   public Optional<ViewIndex> indexOf(RelationId view) {
-    return Optional.ofNullable(views.find(view.number())).flatMap(found -> ViewIndex.of(found, nodes));
+    return Optional.ofNullable(views.find(view.number()))
+        .flatMap(found -> ViewIndex.of(found, nodes));
   }
 
   @Override
   public Optional<KeySamples.Shown> show(KeySamples.Sample sample) {
-    return Optional.ofNullable(inletsByLane.find(sample.lane())).flatMap(inlet -> sample.show(inlet, nodes));
+    return Optional.ofNullable(inletsByLane.find(sample.lane()))
+        .flatMap(inlet -> sample.show(inlet, nodes));
   }
 
   /** The operator that a view is read from. */

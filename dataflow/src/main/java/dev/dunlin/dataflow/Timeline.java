@@ -1,11 +1,11 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.store.Probe;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.dataflow.match.ColumnFiller;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -8,7 +8,6 @@ import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
-import dev.dunlin.expr.Ops;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -27,17 +26,35 @@ public record ViewIndex(int operator, List<Integer> columns, boolean mayFail) {
   static Optional<ViewIndex> of(ViewPlan view, IntTrie<Node> nodes) {
     Arm tail = view.tail();
     Step step = nodes.get(tail.source()).operator().step();
-    List<Expr> key = Ops.identity(step.keyTypes());
-    if (!step.canBeScanned() || !tail.columns().containsAll(key)) {
+    List<Integer> places =
+        IntStream.range(0, step.keyTypes().size())
+            .mapToObj(column -> placeIn(tail, step, column))
+            .toList();
+    if (!step.canBeScanned() || places.contains(-1)) {
       return Optional.empty();
     }
     Fallibility fallibility = new Fallibility(nodes);
     return Optional.of(
         new ViewIndex(
             tail.source(),
-            key.stream().map(tail.columns()::indexOf).toList(),
-            IntStream.range(0, key.size())
+            places,
+            IntStream.range(0, places.size())
                 .anyMatch(column -> fallibility.mayFail(tail.source(), column))));
+  }
+
+  /** Where a view shows one of its operator's first columns, or a copy of it. -1 if it does not. */
+  private static int placeIn(Arm tail, Step step, int column) {
+    List<Arm> input = step.inputs().getFirst();
+    for (int place = 0; place < tail.columns().size(); place++) {
+      if (tail.columns().get(place) instanceof Expr.Input shown
+          && shown.index() < input.getFirst().columns().size()
+          && input.stream()
+              .allMatch(
+                  arm -> arm.columns().get(shown.index()).equals(arm.columns().get(column)))) {
+        return place;
+      }
+    }
+    return -1;
   }
 
   /** The point on the ring of each key. */

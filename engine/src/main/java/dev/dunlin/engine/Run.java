@@ -221,6 +221,10 @@ final class Run implements Cluster, Residents.Listener {
       case Message.Try trial -> requireOwned(trial.shard());
       case Message.Ask ask ->
           require(grid.contains(ask.gateway()), "its sender is not in the grid");
+      case Message.AskOne one -> {
+        requireOwned(one.shard());
+        vetted(one.ask());
+      }
       case Message.Reply _ -> {}
     }
     return message;
@@ -268,16 +272,20 @@ final class Run implements Cluster, Residents.Listener {
                   trial.command().array(),
                   epochs.clockMicros() + TRIAL_LEAD_MICROS);
       case Message.Ask ask -> {
-        Allowance allowance =
-            new Allowance(
-                memory.answerBytesMax(),
-                own ->
-                    !memory.isNearlyFull().getAsBoolean()
-                        && network.waitingBytes() - own < memory.congestedBytes());
+        Allowance allowance = newAllowance();
         residents.ownedWorkers().forEach(worker -> worker.ask(ask, allowance));
       }
+      case Message.AskOne one -> residents.worker(one.shard()).ask(one.ask(), newAllowance());
       case Message.Reply reply -> gateway.reply(reply);
     }
+  }
+
+  private Allowance newAllowance() {
+    return new Allowance(
+        memory.answerBytesMax(),
+        own ->
+            !memory.isNearlyFull().getAsBoolean()
+                && network.waitingBytes() - own < memory.congestedBytes());
   }
 
   private void sendOnRoute(ShardId shard, int route, long epoch, List<Section> sections) {

@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a statement's names and parameters mean. Only the catalog is required. */
@@ -55,6 +56,14 @@ public interface BindContext {
 
   /** What answers a SELECT that needs more of PostgreSQL's catalog than the virtual relations. */
   default Optional<SystemCatalog> systemCatalog() {
+    return Optional.empty();
+  }
+
+  /**
+   * What a new row holds for each {@code gen_random_uuid()}, until whoever runs the statement
+   * replaces it.
+   */
+  default Optional<UUID> uuidStandIn() {
     return Optional.empty();
   }
 

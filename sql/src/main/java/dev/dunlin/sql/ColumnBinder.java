@@ -3,7 +3,6 @@ package dev.dunlin.sql;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.plan.NewUuids;
 import dev.dunlin.sql.grammar.SqlParser.ColumnConstraintContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnDefinitionContext;
 import dev.dunlin.sql.grammar.SqlParser.OperandContext;
@@ -66,7 +65,7 @@ record ColumnBinder(Field field, Expr initial) {
     }
     Expr stored = TableColumns.assign(value, field, node, binding);
     Expr now = Errors.located(node, () -> Defaults.resolve(stored, binding));
-    if (Defaults.makesUuid(stored) && !NewUuids.isStandIn(now)) {
+    if (Defaults.makesUuid(stored) && !Defaults.isNewUuid(now, binding)) {
       throw Errors.unsupported(node, "gen_random_uuid() as a part of a default");
     }
     // A default that fails is refused now, not by each INSERT.

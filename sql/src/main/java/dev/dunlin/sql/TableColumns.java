@@ -6,7 +6,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.plan.NewUuids;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
@@ -82,8 +81,8 @@ final class TableColumns {
       Binding binding) {
     if (table.types().get(place).equals(Type.UUID)
         && ExpressionBinder.bare(node) instanceof CallContext call
-        && call.getText().equalsIgnoreCase(NewUuids.FUNCTION + "()")) {
-      return NewUuids.STAND_IN;
+        && call.getText().equalsIgnoreCase(Defaults.UUID_FUNCTION + "()")) {
+      return Defaults.newUuid(binding);
     }
     return ExpressionBinder.bare(node) instanceof KeywordValueContext word
             && word.getStart().getType() == SqlLexer.DEFAULT

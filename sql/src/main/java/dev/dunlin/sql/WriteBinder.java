@@ -6,7 +6,6 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.NewUuids;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.AssignmentContext;
@@ -16,6 +15,7 @@ import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
 import dev.dunlin.sql.grammar.SqlParser.OnConflictContext;
 import dev.dunlin.sql.grammar.SqlParser.WriteContext;
 import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.Defaults;
 import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.Named;
 import dev.dunlin.sql.query.Outputs;
@@ -197,7 +197,7 @@ final class WriteBinder {
         }
         Expr value =
             lower.apply(TableColumns.value(values.get(given), table, place, binder, binding));
-        if (NewUuids.isStandIn(value)) {
+        if (Defaults.isNewUuid(value, binding)) {
           throw Errors.unsupported(values.get(given), "gen_random_uuid() in SET");
         }
         if (!table.primaryKey().contains(place)) {

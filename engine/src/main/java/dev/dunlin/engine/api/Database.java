@@ -39,6 +39,9 @@ public interface Database {
   /** The views that are building or suspended, as far as this node knows. */
   List<ViewState> viewStates();
 
+  /** The keys that have lately made the most rows on each route, by every shard's samples. */
+  CompletableFuture<List<HotKey>> hotKeys();
+
   /** Throws if a write would now be refused for overload, so that it need not be decoded first. */
   void checkRoomForWrite();
 

@@ -10,6 +10,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.ViewState;
@@ -100,6 +101,11 @@ public final class Gateway implements Database {
   @Override
   public void cancel(CompletableFuture<Defined> definition) {
     desk.hub.execute(() -> definitions.cancel(definition));
+  }
+
+  @Override
+  public CompletableFuture<List<HotKey>> hotKeys() {
+    return request(result -> desk.hub.execute(() -> reads.hotKeys(result)));
   }
 
   @Override

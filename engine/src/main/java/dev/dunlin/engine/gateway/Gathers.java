@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Memory;
@@ -7,31 +8,43 @@ import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks every shard one question about one version, and collects the answers. */
+/**
+ * Asks every shard, or those of some keys, one question about one version, and collects the
+ * answers.
+ */
 final class Gathers {
 
   /** One question under way. */
   static final class Gather {
     private final long version;
     private final Question question;
+    private final Optional<LongColumn> homes;
     private final long askedAtMillis;
     private final Consumer<List<Tagged>> done;
     private final Consumer<SqlException> failed;
     private final Map<ShardId, List<Tagged>> answers = new TreeMap<>();
     private final Allowance allowance;
 
+    /** How many shards it was last sent to. */
+    private int askedCount;
+
     private Gather(
         long version,
         Question question,
+        Optional<LongColumn> homes,
         long askedAtMillis,
         Consumer<List<Tagged>> done,
         Consumer<SqlException> failed,
@@ -39,6 +52,7 @@ final class Gathers {
       this.allowance = allowance;
       this.version = version;
       this.question = question;
+      this.homes = homes;
       this.askedAtMillis = askedAtMillis;
       this.done = done;
       this.failed = failed;
@@ -72,8 +86,19 @@ final class Gathers {
   /** Calls one of the two, once, unless the returned ticket is cancelled first. */
   long ask(
       long version, Question question, Consumer<List<Tagged>> done, Consumer<SqlException> failed) {
+    return ask(version, question, Optional.empty(), done, failed);
+  }
+
+  /** The same. If {@code homes} are given, only the shards that hold those hashes are asked. */
+  long ask(
+      long version,
+      Question question,
+      Optional<LongColumn> homes,
+      Consumer<List<Tagged>> done,
+      Consumer<SqlException> failed) {
     long ticket = desk.newTicket();
-    Gather gather = new Gather(version, question, desk.nowMillis(), done, failed, newAllowance());
+    Gather gather =
+        new Gather(version, question, homes, desk.nowMillis(), done, failed, newAllowance());
     open.put(ticket, gather);
     send(ticket, gather);
     return ticket;
@@ -109,7 +134,7 @@ final class Gathers {
       failed(answer.ticket(), error);
       return;
     }
-    if (gather.answers.size() == desk.place().ring().roster().shards().size()) {
+    if (gather.answers.size() == gather.askedCount) {
       close(answer.ticket());
       gather.done.accept(Tagged.once(gather.answers.values()));
     }
@@ -149,8 +174,22 @@ final class Gathers {
     Cluster cluster = desk.readable();
     if (cluster != null) {
       cluster.want(gather.version);
-      cluster.broadcast(
-          new Message.Ask(desk.place().self(), ticket, gather.version, gather.question));
+      Message.Ask ask =
+          new Message.Ask(desk.place().self(), ticket, gather.version, gather.question);
+      Ring ring = desk.place().ring();
+      List<Shard> shards = ring.roster().shards();
+      if (gather.homes.isEmpty()) {
+        gather.askedCount = shards.size();
+        cluster.broadcast(ask);
+        return;
+      }
+      int[] asked =
+          Arrays.stream(gather.homes.get().values()).mapToInt(ring::indexOf).distinct().toArray();
+      gather.askedCount = asked.length;
+      for (int index : asked) {
+        cluster.sendToOwner(
+            shards.get(index).id(), new Message.AskOne(shards.get(index).id(), ask));
+      }
     }
   }
 }

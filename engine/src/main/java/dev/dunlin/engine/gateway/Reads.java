@@ -7,9 +7,12 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.HotKey;
+import dev.dunlin.engine.message.HotKeys;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.Lookup;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.Faults;
@@ -28,8 +31,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
- * One-off queries: picks a version, runs the query's fragments on every shard, and finishes it
- * here.
+ * One-off queries: picks a version, runs the query's fragments on the shards, and finishes it here.
  */
 final class Reads {
   /**
@@ -84,6 +86,19 @@ final class Reads {
     if (!leaves(read)) {
       waiting.add(read);
     }
+  }
+
+  void hotKeys(CompletableFuture<List<HotKey>> result) {
+    Cluster cluster = desk.cluster();
+    if (cluster == null) {
+      result.completeExceptionally(Desk.unavailable());
+      return;
+    }
+    gathers.ask(
+        cluster.finished(),
+        new Question.Samples(),
+        samples -> desk.compute(result, () -> HotKeys.ofCluster(samples)),
+        result::completeExceptionally);
   }
 
   /** Starts the reads whose version has come, and ends those that have waited too long. */
@@ -184,9 +199,9 @@ final class Reads {
   private boolean tryAskAt(Read read, long version, boolean stale, Rules rules) {
     Optional<Suspension> suspended = ViewStates.suspension(read.query, read.latest, rules);
     if (suspended.isEmpty()) {
-      ask(read, version, stale, rules.catalog());
+      ask(read, version, stale, rules);
     } else if (version >= suspended.get().since()) {
-      ask(read, suspended.get().lastVersion(), true, rules.catalog());
+      ask(read, suspended.get().lastVersion(), true, rules);
     }
     return asked.containsKey(read);
   }
@@ -203,13 +218,14 @@ final class Reads {
     return Desk.unavailable().withDetail(why);
   }
 
-  private void ask(Read read, long version, boolean stale, CatalogVersion catalog) {
-    SplitQuery split = split(read.query, version, catalog::require);
+  private void ask(Read read, long version, boolean stale, Rules rules) {
+    SplitQuery split = split(read.query, version, rules.catalog()::require);
     asked.put(
         read,
         gathers.ask(
             version,
             new Question.Rows(split.fragments()),
+            Lookup.homes(split.fragments(), rules),
             parts -> {
               gathers.hold(parts, read.result);
               desk.compute(

@@ -26,6 +26,9 @@ public sealed interface Message {
   /** Goes to every shard, which answers once it has finished {@code version}. */
   record Ask(NodeId gateway, long ticket, long version, Question question) implements Message {}
 
+  /** An Ask that goes to one shard alone. */
+  record AskOne(ShardId shard, Ask ask) implements Message {}
+
   /** Answers an Append or a Try. */
   record Written(long ticket, Outcome outcome) implements Reply {}
 
@@ -51,6 +54,7 @@ public sealed interface Message {
                       .writeInt(ask.gateway().number())
                       .writeLong(ask.ticket())
                       .writeLong(ask.version()));
+      case AskOne one -> one.ask().write(out.writeByte(7).writeInt(one.shard().number()));
       case Written written -> written.outcome().write(out.writeByte(4).writeLong(written.ticket()));
       case Answered answered ->
           out.writeByte(5)
@@ -66,11 +70,22 @@ public sealed interface Message {
     return switch (tag) {
       case 1 -> new Append(new ShardId(in.readInt()), new Bytes(in.readBytes()));
       case 2 -> new Try(new ShardId(in.readInt()), in.readLong(), new Bytes(in.readBytes()));
-      case 3 -> new Ask(new NodeId(in.readInt()), in.readLong(), in.readLong(), Question.read(in));
+      case 3 -> readAsk(in);
       case 4 -> new Written(in.readLong(), Outcome.read(in));
       case 5 -> new Answered(in.readLong(), new ShardId(in.readInt()), in.readList(Tagged::read));
       case 6 -> new Failed(in.readLong(), SqlException.read(in));
+      case 7 -> {
+        ShardId shard = new ShardId(in.readInt());
+        if (in.readByte() != 3) {
+          throw new MalformedException("a question for one shard holds no question");
+        }
+        yield new AskOne(shard, readAsk(in));
+      }
       default -> throw new MalformedException("unknown message " + tag);
     };
+  }
+
+  private static Ask readAsk(WireReader in) {
+    return new Ask(new NodeId(in.readInt()), in.readLong(), in.readLong(), Question.read(in));
   }
 }

@@ -60,7 +60,10 @@ public record Lookup(LongColumn homes, LongColumn hashes) {
       }
       homes.add(lookup.get().homes());
     }
-    return homes.isEmpty() ? Optional.empty() : Optional.of((LongColumn) Column.concat(homes));
+    // With no key to go by, all shards are asked, which the callers of an empty read rely on.
+    return homes.stream().allMatch(each -> each.size() == 0)
+        ? Optional.empty()
+        : Optional.of((LongColumn) Column.concat(homes));
   }
 
   /** The keys that live in one shard. */

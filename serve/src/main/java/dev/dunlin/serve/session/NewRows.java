@@ -5,7 +5,6 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.NewUuids;
 import dev.dunlin.plan.Relation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -20,6 +20,7 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What the binder asks of a session, for one statement. */
@@ -80,9 +81,17 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public Optional<VirtualRelation> virtualRelation(String schema, String name) {
     return new SystemTables(
-            this::catalog, session.database()::viewStates, session.database().status())
+            this::catalog,
+            session.database()::viewStates,
+            () -> Waiter.outcome(session.database().hotKeys()),
+            session.database().status())
         .find(schema, name)
         .or(() -> postgresCatalog().virtualRelation(schema, name));
+  }
+
+  @Override
+  public Optional<UUID> uuidStandIn() {
+    return Optional.of(NewUuids.STAND_IN);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.overlay.Holdings;
@@ -25,13 +26,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of the schema {@code dunlin}. */
 public record SystemTables(
-    Supplier<Catalog> catalog, Supplier<List<ViewState>> viewStates, NodeStatus status) {
+    Supplier<Catalog> catalog,
+    Supplier<List<ViewState>> viewStates,
+    Supplier<List<HotKey>> hotKeys,
+    NodeStatus status) {
   public Optional<BindContext.VirtualRelation> find(String schema, String name) {
     Listing listing =
         switch (schema + "." + name) {
           case "dunlin.nodes" -> nodes();
           case "dunlin.shards" -> shards();
           case "dunlin.queries" -> queries();
+          case "dunlin.hot_keys" -> listHotKeys();
           case "dunlin.query_versions" -> queryVersions();
           default -> null;
         };
@@ -127,6 +132,19 @@ public record SystemTables(
                 .collect(Collectors.joining(", ")),
             view.sql());
       }
+    }
+    return rows;
+  }
+
+  private Listing listHotKeys() {
+    Listing rows = new Listing("route:INTEGER, key, rows:BIGINT, share:DOUBLE, operator:INTEGER");
+    for (HotKey hot : hotKeys.get()) {
+      rows.add(
+          hot.route(),
+          hot.key(),
+          hot.rowCount(),
+          Double.doubleToLongBits(Math.round(1000 * hot.share()) / 1000.0),
+          hot.operator());
     }
     return rows;
   }

@@ -12,6 +12,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
@@ -202,6 +203,11 @@ class TroubledClusterTest {
 
     @Override
     public void cancel(CompletableFuture<Defined> definition) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<HotKey>> hotKeys() {
       throw new UnsupportedOperationException();
     }
 

@@ -4,7 +4,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Constants;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.plan.NewUuids;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,8 @@ import java.util.Optional;
  * UUID as it was written, and the statement that writes a row works it out, before it is logged.
  */
 public final class Defaults {
+  public static final String UUID_FUNCTION = "gen_random_uuid";
+
   private static final Map<String, Type> LATE =
       Map.of(
           "now",
@@ -29,11 +30,11 @@ public final class Defaults {
           Type.TIMESTAMP,
           "current_date",
           Type.DATE,
-          NewUuids.FUNCTION,
+          UUID_FUNCTION,
           Type.UUID);
 
   /** A call that {@link #resolve} replaces with a new UUID. */
-  public static final Expr NEW_UUID = new Expr.Call(NewUuids.FUNCTION, List.of(), Type.UUID);
+  private static final Expr NEW_UUID = new Expr.Call(UUID_FUNCTION, List.of(), Type.UUID);
 
   private Defaults() {}
 
@@ -50,13 +51,16 @@ public final class Defaults {
         table.id(), table.name(), table.fields(), table.primaryKey(), defaults, table.options());
   }
 
-  /** A default's value for this statement, in which a new UUID is a {@link NewUuids#STAND_IN}. */
+  /**
+   * A default's value for this statement, in which a new UUID is a {@link BindContext#uuidStandIn
+   * stand-in}.
+   */
   public static Expr resolve(Expr value, Binding binding) {
     if (!(value instanceof Expr.Call call)) {
       return value;
     }
     if (call.equals(NEW_UUID)) {
-      return NewUuids.STAND_IN;
+      return newUuid(binding);
     }
     if (late(call.function(), call.arguments()).isPresent()) {
       return binding
@@ -66,6 +70,25 @@ public final class Defaults {
     }
     List<Expr> arguments = call.arguments().stream().map(part -> resolve(part, binding)).toList();
     return Constants.fold(new Expr.Call(call.function(), arguments, call.type()));
+  }
+
+  public static Expr newUuid(Binding binding) {
+    return new Expr.Literal(
+        Type.UUID,
+        binding
+            .context()
+            .uuidStandIn()
+            .orElseThrow(() -> SqlException.notSupported(UUID_FUNCTION + "()")));
+  }
+
+  /** Whether a value is the stand-in for a new UUID, or its text. */
+  public static boolean isNewUuid(Expr value, Binding binding) {
+    return value instanceof Expr.Literal literal
+        && binding
+            .context()
+            .uuidStandIn()
+            .filter(id -> id.equals(literal.cell()) || id.toString().equals(literal.cell()))
+            .isPresent();
   }
 
   /** Whether a value calls for a new UUID, at any depth. */

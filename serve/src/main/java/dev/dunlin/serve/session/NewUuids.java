@@ -1,6 +1,4 @@
-package dev.dunlin.plan;
-
-import static java.util.Objects.requireNonNull;
+package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
@@ -8,10 +6,10 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Relation;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -21,26 +19,20 @@ import org.jspecify.annotations.Nullable;
  * is replaced just before the rows are sent. In the key of a named write the values follow from the
  * write's name, since a retry must bring the same keys to the same shards.
  */
-public final class NewUuids {
-  public static final String FUNCTION = "gen_random_uuid";
+final class NewUuids {
 
   /** It is never stored, and no user can learn it. */
-  public static final Expr.Literal STAND_IN = new Expr.Literal(Type.UUID, UUID.randomUUID());
+  static final UUID STAND_IN = UUID.randomUUID();
 
   private NewUuids() {}
 
-  /** Whether a value is the stand-in, as a UUID or as text. */
-  public static boolean isStandIn(Expr value) {
-    return value instanceof Expr.Literal literal
-        && Objects.equals(literal.cell(), standIn(literal.type()));
-  }
-
   /** New rows of a table, with a UUID of its own wherever the stand-in was. */
-  public static Batch fill(Batch rows, Relation.Table table, Optional<WriteId> id) {
+  static Batch fill(Batch rows, Relation.Table table, Optional<WriteId> id) {
     List<Column> columns = new ArrayList<>(rows.columns());
     for (int c = 0; c < table.fields().size(); c++) {
       Type type = table.fields().get(c).type();
-      if (type.kind() == Type.Kind.UUID || isStandIn(table.defaults().get(c))) {
+      if (type.kind() == Type.Kind.UUID
+          || table.defaults().get(c).equals(new Expr.Literal(type, STAND_IN.toString()))) {
         Object standIn = standIn(type);
         Optional<WriteId> seed = table.primaryKey().contains(c) ? id : Optional.empty();
         @Nullable Object[] cells = ((ObjectColumn) rows.column(c)).values().clone();
@@ -57,8 +49,7 @@ public final class NewUuids {
   }
 
   private static Object standIn(Type type) {
-    Object cell = requireNonNull(STAND_IN.cell());
-    return type.kind() == Type.Kind.UUID ? cell : cell.toString();
+    return type.kind() == Type.Kind.UUID ? STAND_IN : STAND_IN.toString();
   }
 
   private static UUID derived(WriteId id, int column, int row) {

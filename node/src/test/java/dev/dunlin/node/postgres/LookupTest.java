@@ -1,0 +1,66 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Reads by key, and the table of hot keys. */
+@Timeout(120)
+class LookupTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  @Test
+  void aKeyThatFailedStillFailsTheLookupsThatItMightAnswer() throws Exception {
+    try (Connection connection = CLUSTER.connect(0)) {
+      run(
+          connection,
+          "CREATE TABLE codes (id INT PRIMARY KEY, code TEXT); INSERT INTO codes VALUES (1, '7'), (2, '8')");
+      run(
+          connection,
+          "CREATE MATERIALIZED VIEW numbers AS SELECT code::int AS n, count(*) FROM codes GROUP BY 1");
+      assertThat(rows(connection, "SELECT * FROM numbers WHERE n IN (7, 9)"))
+          .containsExactly("7|1");
+      run(connection, "INSERT INTO codes VALUES (3, 'nine')");
+      assertThat(rows(connection, "SELECT * FROM numbers WHERE n = 7")).containsExactly("7|1");
+      for (int absent = 9; absent < 30; absent++) {
+        assertThat(stateOf(connection, "SELECT * FROM numbers WHERE n = " + absent))
+            .isEqualTo("22P02");
+      }
+    }
+  }
+
+  @Test
+  void everyNodeNamesTheHotKeyOfEachRoute() throws Exception {
+    try (Connection connection = CLUSTER.connect(0);
+        Connection other = CLUSTER.connect(2)) {
+      run(
+          connection,
+          "CREATE TABLE sales (id INT PRIMARY KEY, shop TEXT, day DATE); CREATE TABLE shops (shop TEXT PRIMARY KEY)");
+      run(
+          connection,
+          "CREATE MATERIALIZED VIEW daily AS SELECT shop, day, count(*) FROM sales GROUP BY 1, 2");
+      run(
+          connection,
+          "CREATE MATERIALIZED VIEW known AS SELECT id FROM sales JOIN shops USING (shop)");
+      for (int first = 0; first < 10_000; first += 1000) {
+        run(
+            connection,
+            IntStream.range(first, first + 1000)
+                .mapToObj(id ->
+                    "(%d, '%s', '2027-01-04')".formatted(id, id % 4 > 0 ? "big" : "shop " + id))
+                .collect(Collectors.joining(", ", "INSERT INTO sales VALUES ", "")));
+        rows(other, "SELECT count(*) FROM known");
+      }
+      assertThat(rows(other, "SELECT key FROM dunlin.hot_keys WHERE share > 0.5 AND rows > 1000"))
+          .containsExactlyInAnyOrder("(big)", "(2027-01-04, big)");
+    }
+  }
+}
