@@ -220,13 +220,16 @@ final class Graph implements Normaliser.Operators {
     return operator;
   }
 
+  Lineage lineage(Step step) {
+    return Lineage.of(
+        step,
+        source -> nodes.get(source).operator().lineage(),
+        table -> requireNonNull(primaryKeys.get(table)));
+  }
+
   private Operator place(int number, Step step) {
     Set<Integer> upstream = upstream(step);
-    Lineage lineage =
-        Lineage.of(
-            step,
-            source -> nodes.get(source).operator().lineage(),
-            table -> requireNonNull(primaryKeys.get(table)));
+    Lineage lineage = lineage(step);
     return switch (step) {
       case Step.Table _, Step.Constants _ ->
           new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());

@@ -27,6 +27,15 @@ public interface Planner {
    */
   void add(Relation.View view);
 
+  /**
+   * As {@link #add}, but the view's filters come before each join that can multiply rows, so it
+   * shares such a join only with views that have the same filters.
+   */
+  void addFilteringFirst(Relation.View view);
+
+  /** Whether {@link #addFilteringFirst} would have planned a view otherwise. */
+  boolean filtersLate(RelationId view);
+
   /** Removes a view that no other view reads. */
   void remove(RelationId view);
 

@@ -8,16 +8,19 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the shared plan: each view is a stateless tail on a graph of shared operators. */
 public final class SharedPlanner implements Planner {
   private final Graph graph = new Graph();
-  private final Normaliser normaliser = new Normaliser(graph);
+  private final Set<RelationId> filteringLate = new HashSet<>();
   private @Nullable Plan plan;
 
   @Override
@@ -33,7 +36,28 @@ public final class SharedPlanner implements Planner {
 
   @Override
   public void add(Relation.View view) {
-    List<Arm> arms = normaliser.arms(view.query());
+    add(
+        view,
+        join -> {
+          if (graph.lineage(join).multiplies()) {
+            filteringLate.add(view.id());
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void addFilteringFirst(Relation.View view) {
+    add(view, join -> !graph.lineage(join).multiplies());
+  }
+
+  @Override
+  public boolean filtersLate(RelationId view) {
+    return filteringLate.contains(view);
+  }
+
+  private void add(Relation.View view, Predicate<Step> mayFilterAfter) {
+    List<Arm> arms = new Normaliser(graph, mayFilterAfter).arms(view.query());
     Arm tail =
         arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()
             ? arms.getFirst()
@@ -61,6 +85,7 @@ public final class SharedPlanner implements Planner {
   @Override
   public void remove(RelationId view) {
     graph.removeView(view);
+    filteringLate.remove(view);
     plan = null;
   }
 

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Lifts a join's filters and projections above it where that gives the same rows. What is left
@@ -19,6 +20,7 @@ import java.util.function.Function;
  */
 final class JoinSharing {
   private final Normaliser.Operators operators;
+  private final Predicate<Step> mayFilterAfter;
   private final Rel.JoinKind kind;
   private final JoinConditions conditions;
 
@@ -32,18 +34,29 @@ final class JoinSharing {
    */
   private record Side(List<Arm> stored, List<Integer> key, List<Expr> lifted, List<Expr> columns) {}
 
-  JoinSharing(Normaliser.Operators operators, Rel.JoinKind kind, JoinConditions conditions) {
+  JoinSharing(
+      Normaliser.Operators operators,
+      Predicate<Step> mayFilterAfter,
+      Rel.JoinKind kind,
+      JoinConditions conditions) {
     this.operators = operators;
+    this.mayFilterAfter = mayFilterAfter;
     this.kind = kind;
     this.conditions = conditions;
   }
 
   Arm join(List<Arm> leftInput, List<Arm> rightInput) {
-    List<Rel.JoinKey> keys = conditions.keys();
     // With no key, or a source joined to itself, pairs are likely to be many to many. There the
     // filters are all that keeps the output small, so they stay below.
-    boolean lifts =
-        !keys.isEmpty() && Collections.disjoint(origins(leftInput), origins(rightInput));
+    return join(
+        leftInput,
+        rightInput,
+        !conditions.keys().isEmpty()
+            && Collections.disjoint(origins(leftInput), origins(rightInput)));
+  }
+
+  private Arm join(List<Arm> leftInput, List<Arm> rightInput, boolean lifts) {
+    List<Rel.JoinKey> keys = conditions.keys();
     boolean inner = kind == Rel.JoinKind.INNER;
     boolean full = kind == Rel.JoinKind.FULL;
     Side left =
@@ -67,6 +80,9 @@ final class JoinSharing {
             right.key(),
             keys.stream().map(Rel.JoinKey::nullsMatch).toList(),
             Ops.and(within));
+    if (lifts && !after.isEmpty() && !mayFilterAfter.test(join)) {
+      return join(leftInput, rightInput, false);
+    }
     boolean leftOnly = kind == Rel.JoinKind.SEMI || kind == Rel.JoinKind.ANTI;
     return operators.share(join).filter(after).project(leftOnly ? left.columns() : both);
   }

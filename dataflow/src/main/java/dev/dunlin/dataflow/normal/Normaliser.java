@@ -8,6 +8,7 @@ import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Brings a plan to arms over shared operators, composing all filters and projections between. */
@@ -28,8 +29,14 @@ public final class Normaliser {
   }
 
   private final Operators operators;
+  private final Predicate<Step> mayFilterAfter;
 
-  public Normaliser(Operators operators) {
+  /**
+   * {@code mayFilterAfter} is asked of each join that would be shared by leaving filters till
+   * later.
+   */
+  public Normaliser(Operators operators, Predicate<Step> mayFilterAfter) {
+    this.mayFilterAfter = mayFilterAfter;
     this.operators = operators;
   }
 
@@ -76,7 +83,7 @@ public final class Normaliser {
     JoinConditions conditions = JoinConditions.of(join, above);
     List<Arm> left = arms(join.left(), conditions.left());
     List<Arm> right = arms(join.right(), conditions.right());
-    return new JoinSharing(operators, join.kind(), conditions)
+    return new JoinSharing(operators, mayFilterAfter, join.kind(), conditions)
         .join(left, right)
         .filter(conditions.after());
   }

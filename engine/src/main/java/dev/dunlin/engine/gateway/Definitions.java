@@ -185,6 +185,6 @@ final class Definitions {
         addWithInputs(input, change, catalog, planner, added);
       }
     }
-    change.plan(view, catalog, planner);
+    planner.add(change.prepare(view, catalog, planner));
   }
 }

@@ -50,8 +50,11 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     return new ViewChange(List.copyOf(views), replaced);
   }
 
-  /** Gives a planner a view, with its errors carried to the rows that they belong to. */
-  public void plan(Relation.View view, CatalogVersion catalog, Planner planner) {
+  /**
+   * Tells a planner of a view's tables, and returns the view as the planner takes it, with its
+   * errors carried to the rows that they belong to.
+   */
+  public Relation.View prepare(Relation.View view, CatalogVersion catalog, Planner planner) {
     Function<RelationId, Relation> relations =
         id ->
             views.stream()
@@ -64,7 +67,7 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
         planner.addTable(input, table.primaryKey());
       }
     }
-    planner.add(view.withQuery(Faults.carry(view.query(), relations, view.key())));
+    return view.withQuery(Faults.carry(view.query(), relations, view.key()));
   }
 
   /** The name that its statement gave. */

@@ -72,7 +72,7 @@ final class ViewChanges {
       }
     }
     byTicket.put(ticket, change);
-    change.views().forEach(view -> change.plan(view, catalog, planner));
+    change.views().forEach(view -> planner.add(change.prepare(view, catalog, planner)));
     return catalog.reserving(change.views().getLast());
   }
 
@@ -107,6 +107,7 @@ final class ViewChanges {
    * small tables that is in the very epoch of their definition.
    */
   CatalogVersion endEpoch(CatalogVersion catalog, long version) {
+    byTicket.values().forEach(change -> retryIfRanAway(change, catalog));
     moves.forEach(move -> planner.moveCursor(move.operator(), move.cursor()));
     moves.clear();
     Plan plan = planner.plan();
@@ -129,6 +130,23 @@ final class ViewChanges {
       }
     }
     return next;
+  }
+
+  /** A join that is shared by leaving its filters till later may be small once they come first. */
+  private void retryIfRanAway(ViewChange change, CatalogVersion catalog) {
+    List<RelationId> ids = change.views().stream().map(Relation::id).toList();
+    boolean inputsLive =
+        change.views().stream()
+            .flatMap(view -> Rels.relations(view.query()).stream())
+            .allMatch(input -> ids.contains(input) || planner.suspension(input).isEmpty());
+    if (inputsLive
+        && ids.stream()
+            .anyMatch(id -> planner.filtersLate(id) && planner.suspension(id).isPresent())) {
+      ids.reversed().forEach(planner::remove);
+      change
+          .views()
+          .forEach(view -> planner.addFilteringFirst(change.prepare(view, catalog, planner)));
+    }
   }
 
   /** Gives up the change whose statement gave this name, if there is one. */

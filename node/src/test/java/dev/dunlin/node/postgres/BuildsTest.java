@@ -136,6 +136,10 @@ class BuildsTest {
       assertThat(rows(author, "SELECT * FROM total")).containsExactly("5000");
       assertThat(stateOf(author, "CREATE OR REPLACE " + pairs + "a.k = b.k")).isEqualTo("54000");
       assertThat(rows(author, states)).containsExactly("calm|live", "pairs|live", "total|live");
+
+      // The same join is small once this filter comes first.
+      run(author, "CREATE OR REPLACE " + pairs + "a.k = b.k WHERE b.id = 3");
+      assertThat(rows(author, "SELECT * FROM total")).containsExactly("20000");
     }
   }
 
