@@ -77,9 +77,15 @@ public final class Residents {
     return ownedWorkers;
   }
 
-  /** Those of successors too. */
+  /**
+   * Those of successors too. Halves only borrow the room that is kept for a failover, so that a
+   * split stops no write.
+   */
   List<Footprint> footprints() {
-    return residents.values().stream().map(resident -> resident.worker().footprint()).toList();
+    return residents.values().stream()
+        .filter(resident -> !isHalf(resident.id()))
+        .map(resident -> resident.worker().footprint())
+        .toList();
   }
 
   void setTight(boolean tight) {
@@ -203,6 +209,10 @@ public final class Residents {
 
   public Resident resident(ShardId shard) {
     return requireNonNull(residents.get(shard));
+  }
+
+  private boolean isHalf(ShardId id) {
+    return id.lineage().stream().skip(1).anyMatch(shards::containsKey);
   }
 
   private void listOwned() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
@@ -19,6 +20,7 @@ import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -147,6 +149,21 @@ final class Incarnation implements ShardWorker.Hub {
     assertThat(through).isEqualTo(finished + 1);
     observations.see(List.of(after, Chains.sum(chunks)), "delta", index, through);
     chain.put(through, chunks);
+    for (Chunk chunk : chunks) {
+      if (List.of(Store.TABLE, Store.TOMBSTONES, Store.OPERATOR)
+          .contains(Store.of(chunk.store()))) {
+        requireOneHome(chunk, rules(through));
+      }
+    }
+  }
+
+  /** A split could not place a row that another shard would take too, or that its own would not. */
+  private void requireOneHome(Chunk chunk, Rules rules) {
+    Batch rows = chunk.rows();
+    for (Shard shard : script.ring.roster().shards()) {
+      assertThat(new ShardSieve(shard, rules, 0, 0).keep(chunk.store(), rows).size())
+          .isEqualTo(script.ring.indexOf(shard.first()) == index ? rows.size() : 0);
+    }
   }
 
   private void loadTo(long cut) {
