@@ -23,10 +23,18 @@ import org.jspecify.annotations.Nullable;
  * thread takes.
  */
 final class Outlet implements Subscription {
+  /** What a version's changes come of. */
+  enum Cause {
+    INPUTS,
+    SEVERAL_EPOCHS,
+    SWITCH
+  }
+
   /** {@code rows} is null for a version with no changes. */
   private record Version(
       long number,
       int queryVersion,
+      Cause cause,
       ChangeOp removal,
       @Nullable Supplier<List<Batch>> rows,
       long bytes) {}
@@ -83,11 +91,10 @@ final class Outlet implements Subscription {
     fetchedBytes += heapBytes;
   }
 
-  /** {@code isOneEpoch} if the rows are only what the inputs of that version changed. */
   synchronized void add(
       long version,
       int queryVersion,
-      boolean isOneEpoch,
+      Cause cause,
       @Nullable Supplier<List<Batch>> rows,
       long rowBytes) {
     if (end != null) {
@@ -99,12 +106,17 @@ final class Outlet implements Subscription {
     }
     Cluster cluster = desk.cluster();
     boolean expires =
-        isOneEpoch
+        cause == Cause.INPUTS
             && cluster != null
             && cluster.rules().catalog().tableDates().isForExpiry(version);
     versions.add(
         new Version(
-            version, queryVersion, expires ? ChangeOp.EXPIRE : ChangeOp.DELETE, rows, rowBytes));
+            version,
+            queryVersion,
+            cause,
+            expires ? ChangeOp.EXPIRE : ChangeOp.DELETE,
+            rows,
+            rowBytes));
     bytes += rowBytes;
     serve();
   }
@@ -155,7 +167,10 @@ final class Outlet implements Subscription {
 
   private Changes pair(Version version, List<Batch> rows) {
     if (rows.stream().anyMatch(Suspension::isSignIn)) {
-      SqlException reason = Suspension.halted(relation.name());
+      SqlException reason =
+          version.cause() == Cause.SWITCH
+              ? differenceTooLarge(version.number())
+              : Suspension.halted(relation.name());
       cutOff(reason);
       throw reason;
     }
@@ -167,6 +182,14 @@ final class Outlet implements Subscription {
     return nextPart(
         new ChangePairing(
             relation, version.number(), version.queryVersion(), fitted, version.removal()));
+  }
+
+  private SqlException differenceTooLarge(long version) {
+    return new SqlException(
+            SqlState.VERSION_TOO_OLD,
+            "\"%s\" was replaced at version %d, and the difference is too large to send, or a query had run away"
+                .formatted(relation.name(), version))
+        .withDetail("Subscribe again, and start from the new snapshot.");
   }
 
   private synchronized Changes nextPart(ChangePairing pairing) {

@@ -234,7 +234,10 @@ final class Subscriber {
   private void give(long version, @Nullable Supplier<List<Batch>> rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
     given = version;
-    boolean isOneEpoch = version != netVersion && !queryVersions.switchesAt(version);
-    outlet.add(version, queryVersions.at(version).number(), isOneEpoch, rows, bytes);
+    Outlet.Cause cause =
+        queryVersions.switchesAt(version)
+            ? Outlet.Cause.SWITCH
+            : version == netVersion ? Outlet.Cause.SEVERAL_EPOCHS : Outlet.Cause.INPUTS;
+    outlet.add(version, queryVersions.at(version).number(), cause, rows, bytes);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Folding;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
@@ -27,17 +26,26 @@ import java.util.function.UnaryOperator;
 final class Outputs {
   private record StageEpoch(int stage, long epoch) {}
 
+  /** A new query version, with what has been taken of its difference from the last. */
+  private record Switch(Relation live, Difference difference) {}
+
   private final Map<StageEpoch, Map<RelationId, List<Batch>>> gathering = new HashMap<>();
 
   /** The new query versions whose rows are still to be taken. */
-  private final Map<StageEpoch, List<Relation>> switching = new HashMap<>();
+  private final Map<StageEpoch, List<Switch>> switching = new HashMap<>();
 
   private final History history;
   private final ShardFlow flow;
+  private volatile long differenceBytesMax = Long.MAX_VALUE;
 
   Outputs(History history, ShardFlow flow) {
     this.history = history;
     this.flow = flow;
+  }
+
+  /** Any thread may call. */
+  void limitDifferences(long bytes) {
+    differenceBytesMax = bytes;
   }
 
   /**
@@ -53,8 +61,9 @@ final class Outputs {
       Relation last = before.catalog().findByOrigin(origin).orElse(live);
       if (!last.id().equals(live.id())) {
         StageEpoch place = new StageEpoch(rules.plan().stageOf(live.id()), epoch);
-        switching.computeIfAbsent(place, _ -> new ArrayList<>()).add(live);
-        scan(last, epoch - 1, Batch::negate, parts(place, origin));
+        Difference difference = new Difference(live.types());
+        switching.computeIfAbsent(place, _ -> new ArrayList<>()).add(new Switch(live, difference));
+        scan(last, epoch - 1, Batch::negate, difference);
       }
     }
   }
@@ -65,7 +74,7 @@ final class Outputs {
     if (watched != null) {
       StageEpoch place = new StageEpoch(watched.stage(), epoch);
       if (switching.getOrDefault(place, List.of()).stream()
-          .noneMatch(live -> live.id().equals(relation))) {
+          .noneMatch(one -> one.live().id().equals(relation))) {
         parts(place, origin).add(changes);
       }
     }
@@ -74,14 +83,14 @@ final class Outputs {
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
   List<Section> finish(int stage, long epoch, Watches watches, Delta delta) {
     StageEpoch place = new StageEpoch(stage, epoch);
-    for (Relation live : requireNonNullElse(switching.remove(place), List.<Relation>of())) {
-      List<Batch> parts = parts(place, live.origin());
-      parts.add(Batch.empty(live.types()));
-      scan(live, epoch, UnaryOperator.identity(), parts);
-      // Most rows are the same in both versions, and on the same shard.
-      Batch difference = Folding.consolidate(Batch.concat(parts));
-      parts.clear();
-      parts.add(difference);
+    for (Switch one : requireNonNullElse(switching.remove(place), List.<Switch>of())) {
+      Relation live = one.live();
+      scan(live, epoch, UnaryOperator.identity(), one.difference());
+      parts(place, live.origin())
+          .add(
+              one.difference()
+                  .finish(differenceBytesMax)
+                  .orElseGet(() -> Suspension.sign(live.types())));
     }
     Map<RelationId, List<Batch>> gathered = gathering.remove(place);
     if (gathered == null) {
@@ -106,15 +115,15 @@ final class Outputs {
   }
 
   /** A view that has run away lacks the version, and so its subscribers cannot cross the switch. */
-  private void scan(Relation view, long version, UnaryOperator<Batch> signed, List<Batch> parts) {
+  private void scan(Relation view, long version, UnaryOperator<Batch> signed, Difference into) {
     try {
       check(
-          flow.scan(view.id(), version, rows -> parts.add(signed.apply(rows))),
+          flow.scan(view.id(), version, rows -> into.add(signed.apply(rows))),
           "view %d is not there at version %d",
           view.id().number(),
           version);
     } catch (SqlException _) {
-      parts.add(Suspension.sign(view.types()));
+      into.add(Suspension.sign(view.types()));
     }
   }
 }

@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardWorker {
   private static final int RESEND_TURN_ROWS = 32_768;
 
+  /** A small view may have all its rows on one shard. */
+  private static final long DIFFERENCE_BYTES_MIN = 1 << 20;
+
   /** What a parcel costs before its first row, counted in rows. */
   private static final int PARCEL_COST_ROWS = 64;
 
@@ -281,6 +284,15 @@ public final class ShardWorker {
   /** How much it may keep for subscribers who resume. It queues nothing. */
   public void limitHistory(long bytes) {
     history.limitTo(bytes);
+  }
+
+  /**
+   * Takes how much one node can hold of a replace's difference, of which this shard gets its share.
+   * It queues nothing.
+   */
+  public void limitDifferences(long bytes) {
+    double share = ((double) shard.last() - (double) shard.first()) / 0x1p64;
+    outputs.limitDifferences(Math.max(DIFFERENCE_BYTES_MIN, (long) (share * (double) bytes)));
   }
 
   public Footprint footprint() {
