@@ -9,6 +9,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -167,6 +168,14 @@ public final class RandomPlans {
       case SUM ->
           new AggregateCall(kind, value(Type.BIGINT, types), distinct, filter, Type.NUMERIC);
       case MIN, MAX -> new AggregateCall(kind, argument, false, filter, argument.type());
+      case ORDERED ->
+          new AggregateCall(
+              kind,
+              argument,
+              false,
+              filter,
+              argument.type(),
+              new Reading(Reading.Form.REACHED, 0.5, random.nextBoolean(), ""));
     };
   }
 

@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.operators.Faults;
+import dev.dunlin.operators.rewrite.FaultCarrier;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Rel;
@@ -13,6 +14,7 @@ import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Defines tables and views from SQL, as the engine does. */
 final class SqlViews implements Catalog {
@@ -26,9 +28,18 @@ final class SqlViews implements Catalog {
   }
 
   Relation.View view(String select) {
+    return view(select, true);
+  }
+
+  /** Without {@code shortcuts}, sliding windows, sessions and joins in time run as written. */
+  Relation.View view(String select, boolean shortcuts) {
     String sql = "CREATE MATERIALIZED VIEW v" + nextId().number() + " AS " + select;
     Relation.View view = (Relation.View) bind(sql);
-    Rel query = Faults.carry(view.query(), id -> find(id).orElseThrow(), view.key());
+    Function<RelationId, Relation> lookUp = id -> find(id).orElseThrow();
+    Rel query =
+        shortcuts
+            ? Faults.carry(view.query(), lookUp, view.key())
+            : new FaultCarrier(lookUp).rewrite(view.query(), view.key());
     return register(view.withId(nextId()).withQuery(query));
   }
 

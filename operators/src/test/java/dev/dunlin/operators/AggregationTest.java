@@ -16,6 +16,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Rows.Failed;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.AggregateCall.Kind;
+import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.store.Arc;
 import java.math.BigDecimal;
@@ -168,6 +169,13 @@ class AggregationTest {
 
   private static AggregateCall randomCall(Random random) {
     Kind kind = pick(random, List.of(Kind.values()));
+    if (kind == Kind.ORDERED) {
+      Expr value = pick(random, COLUMNS);
+      Reading.Form form =
+          pick(random, List.of(Reading.Form.REACHED, Reading.Form.BEFORE, Reading.Form.AFTER));
+      Reading reading = new Reading(form, random.nextInt(5) / 4.0, random.nextBoolean(), "");
+      return new AggregateCall(kind, value, false, Ops.TRUE, value.type(), reading);
+    }
     Expr argument = pick(random, kind == Kind.SUM ? COLUMNS.subList(3, 8) : COLUMNS);
     Type type = argument.type();
     if (kind == Kind.COUNT) {

@@ -104,7 +104,14 @@ final class RandomPlans {
   }
 
   private AggregateCall aggregate(List<Type> types) {
-    AggregateCall.Kind kind = pick(random, List.of(AggregateCall.Kind.values()));
+    AggregateCall.Kind kind =
+        pick(
+            random,
+            List.of(
+                AggregateCall.Kind.COUNT,
+                AggregateCall.Kind.SUM,
+                AggregateCall.Kind.MIN,
+                AggregateCall.Kind.MAX));
     Expr argument = value(types);
     boolean keepsType = kind == AggregateCall.Kind.MIN || kind == AggregateCall.Kind.MAX;
     return random.nextInt(5) == 0

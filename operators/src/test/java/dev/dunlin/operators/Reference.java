@@ -11,6 +11,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ordering;
 import dev.dunlin.operators.Rows.Failed;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rel.JoinKind;
 import dev.dunlin.plan.SortKey;
@@ -190,7 +191,16 @@ final class Reference {
       case MIN -> values.keySet().stream().min(order).orElse(null);
       case MAX -> values.keySet().stream().max(order).orElse(null);
       case SUM -> values.isEmpty() ? null : sum(call, values);
+      case ORDERED -> values.isEmpty() ? null : percentile(call.reading(), values, order);
     };
+  }
+
+  private static Object percentile(
+      Reading reading, Map<Object, Long> values, Comparator<Object> order) {
+    List<Object> all = new ArrayList<>();
+    values.forEach((cell, n) -> all.addAll(Collections.nCopies(n.intValue(), cell)));
+    all.sort(order);
+    return all.get((int) reading.place(all.size()));
   }
 
   private static Object sum(AggregateCall call, Map<Object, Long> values) {

@@ -119,6 +119,11 @@ public final class RelCodec {
     ExprCodec.write(call.argument(), out.writeEnum(call.kind()));
     ExprCodec.write(call.filter(), out.writeBoolean(call.distinct()));
     call.type().write(out);
+    Reading reading = call.reading();
+    out.writeBoolean(reading != null);
+    if (reading != null) {
+      reading.write(out);
+    }
   }
 
   private static AggregateCall readCall(WireReader in) {
@@ -127,7 +132,8 @@ public final class RelCodec {
         ExprCodec.read(in),
         in.readBoolean(),
         ExprCodec.read(in),
-        Type.read(in));
+        Type.read(in),
+        in.readBoolean() ? Reading.read(in) : null);
   }
 
   private static void writeSortKey(SortKey key, WireWriter out) {

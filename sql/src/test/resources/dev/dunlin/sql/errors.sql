@@ -168,3 +168,7 @@ SELECT sum(1 / (x - 1)) OVER (ORDER BY id) FROM a
 SELECT * FROM generate_series(1, 3, 0)
 SELECT * FROM generate_series(1.5::float8, 3)
 SELECT x, y FROM a GROUP BY ROLLUP (x)
+SELECT percentile_cont(2) WITHIN GROUP (ORDER BY x) FROM a
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY t) FROM a
+SELECT string_agg(x, ',') FROM a
+SELECT string_agg(DISTINCT t, ',' ORDER BY x) FROM a

@@ -227,3 +227,11 @@ SELECT id, (SELECT count(DISTINCT t) FROM a e WHERE e.y = a.y AND e.ts BETWEEN a
 SELECT id FROM a WHERE x NOT IN (SELECT max(x) FROM b WHERE b.id > a.id GROUP BY y)
 SELECT a.id, b.id FROM a LEFT JOIN b ON a.y = b.y AND a.x IN (SELECT x FROM c) AND b.id > (SELECT min(id) FROM c WHERE c.x = b.x)
 SELECT a.id, e.id FROM a LEFT JOIN a e ON e.ts BETWEEN a.ts - INTERVAL '1 month' AND a.ts - INTERVAL '1 minute'
+SELECT generate_series(1, 3), 'x' ORDER BY 1 DESC LIMIT 2
+SELECT y, 10 * generate_series(1, count(*)) AS i FROM a GROUP BY y
+SELECT make_interval(days => x + 1, hours => 2), make_interval(1, secs => n) FROM a
+SELECT string_agg(t, ', ' ORDER BY id DESC), string_agg(DISTINCT t, '' ORDER BY t DESC), string_agg(DISTINCT t, NULL), string_agg(id::text, ':' ORDER BY t DESC NULLS LAST, ts, id) FILTER (WHERE id > 1) FROM a
+SELECT string_agg(id || ':' || y, ' ' ORDER BY n - 2, id, y), string_agg(t, ' ' ORDER BY -n DESC, t), string_agg(t, ' ' ORDER BY f - 1 NULLS FIRST, t), string_agg(t, ' ' ORDER BY x * INTERVAL '-20 days', t) FROM c
+SELECT y, percentile_cont(0.5) WITHIN GROUP (ORDER BY n), percentile_disc(0.5) WITHIN GROUP (ORDER BY t), percentile_disc(0) WITHIN GROUP (ORDER BY ts DESC) FROM a GROUP BY y
+SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY n DESC), percentile_cont(0.33) WITHIN GROUP (ORDER BY ts - TIMESTAMP '2027-01-01') FILTER (WHERE id > 1), percentile_disc(0.34) WITHIN GROUP (ORDER BY x), percentile_disc(NULL) WITHIN GROUP (ORDER BY x) FROM a
+SELECT percentile_cont(1) WITHIN GROUP (ORDER BY x), string_agg(x::text, ',') FROM nothing

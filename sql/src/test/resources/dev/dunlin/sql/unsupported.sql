@@ -54,8 +54,6 @@ SELECT * INTO d FROM a -- SELECT INTO
 SELECT * FROM a FOR UPDATE SKIP LOCKED -- FOR
 SELECT * FROM a TABLESAMPLE SYSTEM (10) -- TABLESAMPLE
 SELECT * FROM a, LATERAL (SELECT a.x) s -- LATERAL
-SELECT string_agg(t, ',') FROM a -- string_agg
-SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY x) FROM a -- WITHIN GROUP
 SELECT x FROM a ORDER BY x FETCH FIRST 2 ROWS WITH TIES -- WITH TIES
 SELECT ARRAY[1, 2] -- an array
 SELECT x FROM a WHERE x > ANY ('{1,2}') -- an array
@@ -68,7 +66,7 @@ SELECT (SELECT max(b.id + a.y) FROM b WHERE b.x = a.x) FROM a -- outer column "a
 SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE EXISTS (SELECT FROM c WHERE c.x = a.x)) -- outer column "a.x"
 SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM b WHERE b.x = a.x) -- correlated aggregate
 SELECT x FROM a ORDER BY x USING > -- USING
-SELECT make_interval(days => 1) -- a named argument
+SELECT round(v => 1) -- a named argument
 SELECT current_timestamp(0) -- a precision
 SELECT * FROM jsonb_each('{}') -- the function jsonb_each in FROM
 SELECT * FROM a LEFT JOIN generate_series(1, x) i ON true -- this join to a series
@@ -77,3 +75,9 @@ SELECT sum(x) OVER (ORDER BY y ROWS 1 PRECEDING EXCLUDE TIES) FROM a -- EXCLUDE
 SELECT nth_value(x, 2) OVER (ORDER BY y) FROM a -- nth_value
 SELECT lag(x, y) OVER (ORDER BY y) FROM a -- not constant
 SELECT * FROM a LEFT JOIN b ON a.x IN (SELECT x FROM c WHERE c.y = b.y) -- outer column
+SELECT array_agg(t) FROM a -- array_agg
+SELECT mode() WITHIN GROUP (ORDER BY x) FROM a -- WITHIN GROUP
+SELECT string_agg(t, t) FROM a -- not constant
+SELECT string_agg(t, ',') OVER () FROM a -- as a window function
+SELECT generate_series(1, 2), generate_series(1, 3) -- a second series
+SELECT 1 FROM a WHERE x = generate_series(1, 2) -- a series in WHERE

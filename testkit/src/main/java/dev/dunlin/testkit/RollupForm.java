@@ -3,7 +3,7 @@ package dev.dunlin.testkit;
 import dev.dunlin.testkit.Source.Column;
 import java.util.List;
 
-/** Groups by several sets of keys at once. */
+/** Groups by several sets of keys at once, with aggregates that sort among the others. */
 final class RollupForm implements QueryForm {
   @Override
   public String select(RandomQueries queries, List<Column> columns, RandomQueries.From from) {
@@ -16,7 +16,10 @@ final class RollupForm implements QueryForm {
         RandomQueries.list(
             columns,
             column -> {
-              String total = values.aggregate(column.family(), all);
+              String total =
+                  values.random.nextInt(3) == 0
+                      ? ordered(values, column, all)
+                      : values.aggregate(column.family(), all);
               boolean whole = column.family() == Family.INTEGER;
               return (whole ? values.pick(total, "k", "n", "GROUPING(n, k)") : total)
                   + " AS "
@@ -28,5 +31,13 @@ final class RollupForm implements QueryForm {
             TimedRows.of(queries, columns, from),
             values.pick(
                 "ROLLUP (k, n)", "CUBE (n, k)", "n, ROLLUP (k)", "GROUPING SETS (k, n, ())"));
+  }
+
+  private static String ordered(RandomValues values, Column column, List<Column> all) {
+    String order = values.pick("", " DESC");
+    return column.family() == Family.TEXT
+        ? "string_agg(%s, ',' ORDER BY n%s, %s)".formatted(column.name(), order, column.name())
+        : "percentile_disc(%s) WITHIN GROUP (ORDER BY %s%s)"
+            .formatted(values.pick("0", "0.5", "0.9"), values.value(column.family(), all), order);
   }
 }

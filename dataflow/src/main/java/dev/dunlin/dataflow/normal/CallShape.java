@@ -4,6 +4,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Reading;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,12 @@ public record CallShape(
     boolean distinct,
     @Nullable Type argument,
     boolean filtered,
-    Type type) {
+    Type type,
+    @Nullable Reading reading) {
   public static final CallShape ROW_COUNT =
-      new CallShape(AggregateCall.Kind.COUNT, false, null, false, Type.BIGINT);
+      new CallShape(AggregateCall.Kind.COUNT, false, null, false, Type.BIGINT, null);
   public static final CallShape FILTERED_COUNT =
-      new CallShape(AggregateCall.Kind.COUNT, false, null, true, Type.BIGINT);
+      new CallShape(AggregateCall.Kind.COUNT, false, null, true, Type.BIGINT, null);
 
   static CallShape of(AggregateCall call) {
     Type argument = call.argument().type();
@@ -30,7 +32,12 @@ public record CallShape(
       argument = star ? null : Step.heldAs(argument);
     }
     return new CallShape(
-        call.kind(), call.distinct(), argument, !call.filter().equals(Ops.TRUE), call.type());
+        call.kind(),
+        call.distinct(),
+        argument,
+        !call.filter().equals(Ops.TRUE),
+        call.type(),
+        call.reading());
   }
 
   /** The columns that a call of this shape reads, given its argument and its filter. */
@@ -55,6 +62,7 @@ public record CallShape(
         argument == null ? Ops.TRUE : new Expr.Input(column, argument),
         distinct,
         filtered ? new Expr.Input(column + operandCount() - 1, Type.BOOLEAN) : Ops.TRUE,
-        type);
+        type,
+        reading);
   }
 }

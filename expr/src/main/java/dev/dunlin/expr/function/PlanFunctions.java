@@ -10,14 +10,19 @@ import static dev.dunlin.core.Type.UNKNOWN;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.kernel.Kernel;
 import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.expr.value.Series;
+import dev.dunlin.expr.value.SortText;
 import dev.dunlin.expr.value.Zones;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The functions that series, time windows and joins bounded in time are planned with. */
+/**
+ * The functions that series, time windows, joins bounded in time and ordered aggregates are planned
+ * with.
+ */
 public final class PlanFunctions {
   /** How many values there are from a start to a stop by a step. Times take a zone too. */
   public static final String SERIES_LENGTH = "series_length";
@@ -30,6 +35,9 @@ public final class PlanFunctions {
 
   /** For a cell, a width and an origin: the number of the bucket of that width that holds it. */
   public static final String BUCKET = "bucket_number";
+
+  /** For a value, whether it is descending and whether NULLs are first: its {@link SortText}. */
+  public static final String SORT_TEXT = "sort_text";
 
   private PlanFunctions() {}
 
@@ -56,6 +64,19 @@ public final class PlanFunctions {
     table
         .define(FIRST_READING, TEXT, TIMESTAMP)
         .returns(TIMESTAMPTZ, row -> Zones.firstInstant(Zones.named(row.text(0)), row.whole(1)));
+    table
+        .define(SORT_TEXT, UNKNOWN, Type.BOOLEAN, Type.BOOLEAN)
+        .compilesTo(
+            TEXT,
+            call ->
+                Boxed.takingNulls(
+                    call,
+                    row ->
+                        SortText.of(
+                            row.type(0),
+                            row.isNull(0) ? null : row.cell(0),
+                            row.whole(1) != 0,
+                            row.whole(2) != 0)));
     table
         .define(BUCKET, UNKNOWN, BIGINT, BIGINT)
         .returns(BIGINT, _ -> null)

@@ -1,5 +1,7 @@
 package dev.dunlin.operators.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Type;
@@ -88,12 +90,19 @@ public final class AggregateLayout {
         switch (call.kind()) {
           case COUNT -> CallReader.counter(total(call, Term.COUNT).place());
           case SUM -> sumReader(call);
+          case ORDERED -> orderedReader(call);
           case MIN, MAX ->
               CallReader.extreme(
                   sortedBag(operand, Bag.Content.VALUES, argumentType),
                   call.kind() == AggregateCall.Kind.MAX);
         };
     return CallReader.unlessError(value, sortedBag(operand, Bag.Content.ERRORS, Type.BIGINT));
+  }
+
+  private CallReader orderedReader(AggregateCall call) {
+    Bag values = sortedBag(operand(call), Bag.Content.VALUES, call.argument().type());
+    values.counted = true;
+    return new OrderedReader(values, requireNonNull(call.reading()), call.distinct());
   }
 
   private CallReader sumReader(AggregateCall call) {

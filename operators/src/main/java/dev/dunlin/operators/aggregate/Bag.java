@@ -36,6 +36,9 @@ final class Bag {
 
   boolean sorted;
 
+  /** Whether sorted values are found by their place. */
+  boolean counted;
+
   Bag(int index, int operand, Content content, Type type, int rootNumber) {
     this.index = index;
     this.operand = operand;

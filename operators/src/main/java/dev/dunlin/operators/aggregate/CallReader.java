@@ -6,6 +6,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
+import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
 
 /** Computes one call's result from what groups hold. */
@@ -25,14 +26,20 @@ interface CallReader {
         int node = values == null ? NONE : highest ? values.last(id) : values.first(id);
         if (values == null || node == NONE) {
           column.addMark(Marks.NULL);
-        } else if (bag.type.heldAsLong()) {
-          column.addLong(values.rows().longCell(node, 0));
         } else {
-          column.add(values.rows().objectCell(node, 0));
+          addValue(bag, values.rows(), node, column);
         }
       }
       return column.build();
     };
+  }
+
+  static void addValue(Bag bag, RowStore values, int node, ColumnBuilder column) {
+    if (bag.type.heldAsLong()) {
+      column.addLong(values.longCell(node, 0));
+    } else {
+      column.add(values.objectCell(node, 0));
+    }
   }
 
   /** Another reader's result, except in a group that has errors. */

@@ -139,7 +139,13 @@ public final class Groups {
     SortedRows sorted = sortedBags[bag.index];
     if (sorted == null) {
       List<Type> types = List.of(bag.type);
-      sorted = new SortedRows(types, 0, new RowOrder(List.of(), types), store, bag.rootNumber);
+      sorted =
+          new SortedRows(
+              types, bag.counted ? 1 : 0, new RowOrder(List.of(), types), store, bag.rootNumber);
+      if (bag.counted) {
+        RowStore nodes = sorted.rows();
+        sorted.watch(node -> nodes.setNumber(node, OrderedReader.SIZE, 0));
+      }
       sortedBags[bag.index] = sorted;
     }
     return sorted.add(ids, new Batch(List.of(values), weights));

@@ -6,6 +6,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -170,6 +171,10 @@ public final class FaultCarrier {
   }
 
   private static boolean mayOverflow(AggregateCall call) {
+    Reading reading = call.reading();
+    if (reading != null) {
+      return reading.form() == Reading.Form.JOINED;
+    }
     return call.kind() == AggregateCall.Kind.SUM
         && !(call.type().kind() == Type.Kind.NUMERIC && call.type().precision() == Type.ANY);
   }

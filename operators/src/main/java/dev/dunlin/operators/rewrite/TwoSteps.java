@@ -34,9 +34,13 @@ final class TwoSteps {
   /** A part's sum of floats would be rounded, and its sum of intervals might overflow. */
   static boolean splitsExactly(AggregateCall call) {
     Type.Kind kind = call.argument().type().kind();
-    return call.kind() != AggregateCall.Kind.SUM
-        || call.distinct()
-        || (kind != Type.Kind.REAL && kind != Type.Kind.DOUBLE && kind != Type.Kind.INTERVAL);
+    return call.distinct()
+        || switch (call.kind()) {
+          case COUNT, MIN, MAX -> true;
+          case SUM ->
+              kind != Type.Kind.REAL && kind != Type.Kind.DOUBLE && kind != Type.Kind.INTERVAL;
+          case ORDERED -> false;
+        };
   }
 
   /** Its columns start with the fine keys. */

@@ -72,7 +72,7 @@ abstract class Tally {
   /** Whether both give one result, and still will when the same rows join their open ends. */
   final boolean agreesWith(Tally other) {
     return error == other.error
-        && (count == 0 || other.count == 0 ? count == other.count : hasSameValue(other));
+        && ((count == 0 || other.count == 0) ? count == other.count : hasSameValue(other));
   }
 
   final void give(ColumnBuilder out) {

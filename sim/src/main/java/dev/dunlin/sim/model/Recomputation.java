@@ -133,6 +133,14 @@ public final class Recomputation {
               join(merchants(), view(ViewShape.SPEND), (m, s) -> same(m, 0, s, 0)),
               row -> row.pick(REGION),
               g -> Row.of(max(g, MERCHANT_WIDTH + 2), g.size()));
+      case VELOCITY -> select(payments(), p -> velocity(p, 2 * (k + 1)));
+      case SLIDING -> sliding();
+      case VISITS -> visits(k + 1);
+      case REPEATS ->
+          group(
+              join(payments(), payments(), (a, b) -> same(a, CARD, b, CARD) && isWithin(a, b, 1)),
+              row -> row.pick(MERCHANT),
+              g -> Row.of(g.size()));
       case CREDITS -> group(table(TableShape.TRANSFERS), t -> t.pick(2), g -> Row.of(sum(g, 3)));
       case DEBITS -> group(table(TableShape.TRANSFERS), t -> t.pick(1), g -> Row.of(sum(g, 3)));
       case BALANCES -> {
@@ -174,6 +182,51 @@ public final class Recomputation {
         leftJoin(charged, cards(), CARD_WIDTH, Recomputation::usesCard),
         row -> row.pick(JOINED + REGION),
         g -> Row.of(g.size(), sum(g, AMOUNT), max(g, JOINED + MERCHANT_WIDTH + RISK)));
+  }
+
+  private Row velocity(Row payment, long minutes) {
+    List<Row> merchant = where(payments(), p -> same(p, MERCHANT, payment, MERCHANT));
+    List<Row> recent = where(merchant, p -> isWithin(p, payment, minutes));
+    Object previous =
+        where(merchant, p -> by(ID).compare(p, payment) < 0).stream()
+            .max(by(ID))
+            .map(p -> p.get(AMOUNT))
+            .orElse(Row.NULL);
+    return Row.of(payment.get(ID), recent.size(), sum(recent, AMOUNT), previous);
+  }
+
+  private List<Row> sliding() {
+    List<Row> backs = List.of(Row.of(0), Row.of(1), Row.of(2));
+    return group(
+        join(payments(), backs, (_, _) -> true),
+        row ->
+            Row.of(
+                row.get(STATUS),
+                window(row, 1) - row.number(JOINED).longValue() * TableShape.MINUTE_MICROS),
+        g -> Row.of(g.size(), max(g, AMOUNT)));
+  }
+
+  private List<Row> visits(long gapMinutes) {
+    List<Row> visits = new ArrayList<>();
+    for (Row payment :
+        payments().stream().sorted(by(MERCHANT).thenComparing(by(PAID_AT))).toList()) {
+      long time = payment.number(PAID_AT).longValueExact();
+      long end = time + gapMinutes * TableShape.MINUTE_MICROS;
+      if (!visits.isEmpty()
+          && same(visits.getLast(), 0, payment, MERCHANT)
+          && visits.getLast().exceeds(2, time)) {
+        Row open = visits.removeLast();
+        visits.add(open.pick(0, 1).plus(end, open.number(3).longValue() + 1));
+      } else {
+        visits.add(Row.of(payment.get(MERCHANT), time, end, 1));
+      }
+    }
+    return visits;
+  }
+
+  private static boolean isWithin(Row earlier, Row later, long minutes) {
+    long micros = later.number(PAID_AT).subtract(earlier.number(PAID_AT)).longValueExact();
+    return micros >= 0 && micros <= minutes * TableShape.MINUTE_MICROS;
   }
 
   private List<Row> byMerchant(Function<List<Row>, Row> totals) {

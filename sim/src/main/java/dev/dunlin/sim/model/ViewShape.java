@@ -57,6 +57,23 @@ public enum ViewShape {
   PEAKS(
       "SELECT m.region, max(s.spend) AS peak, count(*) AS minutes FROM {spend} s"
           + " JOIN {merchants} m ON s.merchant_id = m.merchant_id GROUP BY 1"),
+  VELOCITY(
+      "SELECT payment_id, count(*) OVER w AS recent, sum(amount) OVER w AS spend,"
+          + " lag(amount) OVER (PARTITION BY merchant_id ORDER BY payment_id) AS previous"
+          + " FROM {payments} WINDOW w AS (PARTITION BY merchant_id ORDER BY paid_at"
+          + " RANGE INTERVAL '2 minutes' * ({k} + 1) PRECEDING)"),
+  SLIDING(
+      "SELECT status, window_start, count(*) AS payments, max(amount) AS most"
+          + " FROM HOP({payments}, paid_at, INTERVAL '1 minute', INTERVAL '3 minutes')"
+          + " GROUP BY status, window_start"),
+  VISITS(
+      "SELECT merchant_id, window_start, window_end, count(*) AS payments FROM"
+          + " SESSION({payments} PARTITION BY merchant_id, paid_at, INTERVAL '1 minute' * ({k} + 1))"
+          + " GROUP BY 1, 2, 3"),
+  REPEATS(
+      "SELECT a.merchant_id, count(*) AS pairs FROM {payments} a JOIN {payments} b"
+          + " ON a.card = b.card AND b.paid_at BETWEEN a.paid_at AND a.paid_at + INTERVAL '1 minute'"
+          + " GROUP BY 1"),
   CREDITS("SELECT payee AS account, sum(amount) AS amount FROM {transfers} GROUP BY 1"),
   DEBITS("SELECT payer AS account, sum(amount) AS amount FROM {transfers} GROUP BY 1"),
   BALANCES(

@@ -271,7 +271,6 @@ operand
   | functionName
     '(' (star='*' | (ALL | DISTINCT)? expression (',' expression)* orderBy?)? ')'
     withinGroup? (FILTER '(' where ')')? (OVER (identifier | window))? # call
-  | identifier '=>' operand                                                    # namedArgument
   | name                                                                       # column
   | QUERY_OPEN query ')'                                                       # scalarQuery
   | row '.' label                                                              # field
@@ -287,6 +286,7 @@ operand
   | operand operator=(SYMBOL | OVERLAPS) operand                               # binary
   | operand OPERATOR '(' (identifier '.')? operator=~(')' | ';') ')' operand   # binary
   | sign=SYMBOL operand                                                        # signed
+  | identifier '=>' operand                                                    # namedArgument
   ;
 
 functionName

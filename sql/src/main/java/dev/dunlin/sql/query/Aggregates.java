@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The aggregates of one SELECT, each written in terms of count, sum, min and max. */
+/** The aggregates of one SELECT, each written in terms of {@link AggregateCall}s. */
 final class Aggregates {
   static final String ARGUMENTS = "the arguments of an aggregate";
 
@@ -35,9 +35,9 @@ final class Aggregates {
       Set.of(
           """
           array_agg bit_and bit_or bit_xor corr covar_pop covar_samp json_agg json_object_agg
-          jsonb_agg jsonb_object_agg mode percentile_cont percentile_disc range_agg regr_avgx
+          jsonb_agg jsonb_object_agg mode range_agg regr_avgx
           regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy
-          string_agg xmlagg\
+          xmlagg\
           """
               .split("\\s+", -1));
 
@@ -52,7 +52,9 @@ final class Aggregates {
   }
 
   static boolean isAggregate(String name) {
-    return SUPPORTED.contains(name) || UNSUPPORTED.contains(name);
+    return SUPPORTED.contains(name)
+        || UNSUPPORTED.contains(name)
+        || OrderedAggregates.NAMES.contains(name);
   }
 
   static boolean takesFrames(String name) {
@@ -70,11 +72,15 @@ final class Aggregates {
     }
     ExpressionBinder inner = new ExpressionBinder(binding, scope, ARGUMENTS);
     List<Expr> arguments = node.expression().stream().map(inner::bind).toList();
+    Expr filter = Ops.and(new ExpressionBinder(binding, scope, "FILTER").conjuncts(node.where()));
+    if (OrderedAggregates.NAMES.contains(name)) {
+      return new OrderedAggregates(node, name, inner, filter, this::symbol).of(arguments);
+    }
     if (node.orderBy() != null) {
       // The order is checked, but changes the result of none of these.
       node.orderBy().sortKey().forEach(key -> inner.bind(key.expression()));
     }
-    Expr filter = Ops.and(new ExpressionBinder(binding, scope, "FILTER").conjuncts(node.where()));
+
     return new AggregateFormula(binding, name, node.DISTINCT() != null, filter, this::symbol)
         .of(node, arguments);
   }

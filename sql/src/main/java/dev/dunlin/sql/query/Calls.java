@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.function.CalendarFunctions;
 import dev.dunlin.sql.grammar.SqlParser.AtTimeZoneContext;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
@@ -19,6 +20,8 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -104,7 +107,9 @@ public final class Calls {
 
   private Expr call(CallContext node) {
     String name = Names.function(node.functionName());
-    Errors.refuse(node.withinGroup(), "WITHIN GROUP");
+    if (!OrderedAggregates.NAMES.contains(name)) {
+      Errors.refuse(node.withinGroup(), "WITHIN GROUP with " + name);
+    }
     Errors.refuse(node.functionName().ROW(), "a row as a value");
     if (node.functionName().GROUPING() != null) {
       return binder.aggregates(node).grouping(node);
@@ -118,7 +123,12 @@ public final class Calls {
     if (Aggregates.isAggregate(name)) {
       return binder.aggregates(node).bind(name, node);
     }
-    Expr value = scalar(node, name, bindAll(node.expression()));
+    List<Expr> arguments =
+        name.equals("make_interval") ? intervalParts(node) : bindAll(node.expression());
+    Expr value =
+        name.equals(SeriesBinder.NAME)
+            ? binder.series(node, arguments)
+            : scalar(node, name, arguments);
     if (node.star != null
         || node.DISTINCT() != null
         || node.orderBy() != null
@@ -142,6 +152,31 @@ public final class Calls {
     String shown = node instanceof CallContext ? name + "()" : name;
     binding.requireOneOff(node, shown);
     return binding.made(node, () -> ofSession.orElseThrow(() -> SqlException.notSupported(shown)));
+  }
+
+  /** The arguments of the one function that takes them by name, in their order. */
+  private List<Expr> intervalParts(CallContext node) {
+    List<Expr> parts = new ArrayList<>();
+    BitSet given = new BitSet();
+    for (ExpressionContext argument : node.expression()) {
+      NamedArgumentContext named =
+          ExpressionBinder.bare(argument) instanceof NamedArgumentContext found ? found : null;
+      int place =
+          named == null
+              ? given.cardinality()
+              : CalendarFunctions.INTERVAL_PARTS.indexOf(Names.of(named.identifier()));
+      if (place < 0 || given.get(place)) {
+        throw Errors.at(
+            argument,
+            SqlState.UNDEFINED_FUNCTION,
+            "make_interval takes each of " + CalendarFunctions.INTERVAL_PARTS + " once");
+      }
+      given.set(place);
+      parts.addAll(
+          Collections.nCopies(given.length() - parts.size(), new Expr.Literal(Type.INTEGER, 0L)));
+      parts.set(place, named == null ? binder.bind(argument) : binder.bind(named.operand()));
+    }
+    return parts;
   }
 
   private List<Expr> bindAll(List<ExpressionContext> nodes) {

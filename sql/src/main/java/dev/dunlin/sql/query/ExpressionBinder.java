@@ -41,6 +41,7 @@ import dev.dunlin.sql.syntax.TypeNames;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class ExpressionBinder {
   private final String clause;
   private final @Nullable Aggregates aggregates;
   private final @Nullable Windows windows;
+  private @Nullable SeriesBinder series;
 
   /** Where each quoted literal was written, for when it turns out not to be of its type. */
   private final IdentityHashMap<Expr, Token> quotes = new IdentityHashMap<>();
@@ -172,6 +174,20 @@ public final class ExpressionBinder {
               : "aggregate functions are not allowed in " + clause);
     }
     return aggregates;
+  }
+
+  /** The value of a series in a select list, which has a row for each. */
+  Expr series(CallContext call, List<Expr> arguments) {
+    if (windows == null || series != null) {
+      throw Errors.unsupported(
+          call, windows == null ? "a series in " + clause : "a second series in a select list");
+    }
+    series = new SeriesBinder(call, arguments, binding);
+    return series.symbol();
+  }
+
+  Optional<SeriesBinder> series() {
+    return Optional.ofNullable(series);
   }
 
   Windows windows(CallContext call) {

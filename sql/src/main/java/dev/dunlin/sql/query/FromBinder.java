@@ -149,12 +149,11 @@ final class FromBinder {
     if (!(item instanceof TableFunctionContext node) || !nameOf(node).equals(SeriesBinder.NAME)) {
       return null;
     }
-    SeriesBinder series =
-        new SeriesBinder(node, outer.with(rows.ranges(), rows.columns()), binding);
+    SeriesBinder series = SeriesBinder.of(node, outer.with(rows.ranges(), rows.columns()), binding);
     if (series.isConstant()) {
       return null;
     }
-    Source values = source(series);
+    Source values = source(series, node);
     return new Source(
         new JoinTree.Lateral(rows.tree(), series::repeat),
         ranges(rows, values, node),
@@ -184,7 +183,7 @@ final class FromBinder {
   private Source function(TableFunctionContext node) {
     String name = nameOf(node);
     if (name.equals(SeriesBinder.NAME)) {
-      return source(new SeriesBinder(node, outer, binding));
+      return source(SeriesBinder.of(node, outer, binding), node);
     }
     if (!TimeWindows.isNamed(name)) {
       throw Errors.unsupported(node, "the function " + name + " in FROM");
@@ -211,9 +210,9 @@ final class FromBinder {
     return Names.of(node.name().getStop());
   }
 
-  private static Source source(SeriesBinder series) {
-    return new Source(
-        new JoinTree.Series(series::repeat), List.of(series.range()), series.range().columns());
+  private static Source source(SeriesBinder series, TableFunctionContext node) {
+    Range range = series.range(node);
+    return new Source(new JoinTree.Series(series::repeat), List.of(range), range.columns());
   }
 
   private Source derived(QueryContext query, @Nullable AliasContext alias) {

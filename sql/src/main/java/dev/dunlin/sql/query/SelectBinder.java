@@ -97,6 +97,10 @@ final class SelectBinder {
     if (!windows.symbols().isEmpty()) {
       flow = windows.addTo(flow, correlation.partition("a window function"));
     }
+    if (binder.series().isPresent()) {
+      correlation.requireAllRows("a series");
+      flow = binder.series().orElseThrow().repeat(flow);
+    }
     if (node.ON() != null) {
       flow = distinctOn(flow, correlation, distinctOn, order);
     } else if (isDistinct()) {

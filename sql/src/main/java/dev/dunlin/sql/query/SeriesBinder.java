@@ -23,8 +23,9 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.antlr.v4.runtime.ParserRuleContext;
 
-/** One {@code generate_series} in FROM, as copies of a row that each have a value. */
+/** One {@code generate_series}, as copies of a row that each have a value. */
 final class SeriesBinder {
   static final String NAME = "generate_series";
 
@@ -32,12 +33,8 @@ final class SeriesBinder {
   private final Expr symbol;
   private final Expr length;
   private final Expr value;
-  private final Range range;
 
-  /** The arguments may read the columns in {@code scope}. */
-  SeriesBinder(TableFunctionContext node, Scope scope, Binding binding) {
-    ExpressionBinder binder = new ExpressionBinder(binding, scope, "functions in FROM");
-    List<Expr> written = node.expression().stream().map(binder::bind).toList();
+  SeriesBinder(ParserRuleContext node, List<Expr> written, Binding binding) {
     List<Expr> arguments = Errors.located(node, () -> typed(written, binding));
     number = binding.symbols().fresh(Type.BIGINT);
     boolean ofTimes = arguments.getLast().type().equals(Type.INTERVAL);
@@ -49,7 +46,18 @@ final class SeriesBinder {
                     PlanFunctions.SERIES_LENGTH, ofTimes ? withZone(arguments) : arguments));
     value = binding.made(node, () -> valueAt(arguments.getFirst(), arguments.getLast()));
     symbol = binding.symbols().fresh(value.type());
+  }
 
+  /** For an item of FROM, whose arguments may read the columns in {@code scope}. */
+  static SeriesBinder of(TableFunctionContext node, Scope scope, Binding binding) {
+    if (node.sessionKey() != null || node.TABLE() != null) {
+      throw Errors.syntax(node, "generate_series takes no table");
+    }
+    ExpressionBinder binder = new ExpressionBinder(binding, scope, "functions in FROM");
+    return new SeriesBinder(node, node.expression().stream().map(binder::bind).toList(), binding);
+  }
+
+  Range range(TableFunctionContext node) {
     String label = node.alias() == null ? NAME : Names.of(node.alias().identifier());
     List<Named> columns = new ArrayList<>(List.of(new Named(label, symbol)));
     if (node.WITH() != null) {
@@ -58,11 +66,11 @@ final class SeriesBinder {
       }
       columns.add(new Named("ordinality", apply("+", number, Literals.bigint(1))));
     }
-    range = Range.of(NAME, columns).as(node.alias());
+    return Range.of(NAME, columns).as(node.alias());
   }
 
-  Range range() {
-    return range;
+  Expr symbol() {
+    return symbol;
   }
 
   /** Whether the series is the same for every row. */
