@@ -29,6 +29,7 @@ public record Survey(
   /** The pairs for each stored row past which a join explodes, if it has many pairs in all. */
   private static final int EXPLODING_PAIRS_PER_ROW = 1_000;
 
+  private static final long SWELLING_PAIRS_MIN = 1_000;
   private static final long EXPLODING_PAIRS_MIN = 32_000_000;
 
   static Survey of(
@@ -52,7 +53,9 @@ public record Survey(
             new ArrayList<>(),
             new ArrayList<>(),
             new TreeMap<>());
-    for (int number : plan.downstream(plan.multiplying())) {
+    // This runs in every epoch, so it walks the plan only when there is something to find.
+    boolean walks = measure || !halted.operators().isEmpty();
+    for (int number : walks ? plan.downstream(plan.multiplying()) : plan.multiplying()) {
       Running operator = operators.get(number);
       if (operator == null) {
         continue;
@@ -64,7 +67,7 @@ public record Survey(
         survey.bytes.put(number, operator.holder.bytes());
       }
       if (operator.holder instanceof JoinHolder join && plan.multiplying().contains(number)) {
-        if (join.pairsGained() > Fuse.PAIRS_PER_ROW * join.rowCount()) {
+        if (join.pairsGained() > SWELLING_PAIRS_MIN + Fuse.PAIRS_PER_ROW * join.rowCount()) {
           survey.swelling.add(number);
         }
         if (join.pairsGained() > EXPLODING_PAIRS_MIN + EXPLODING_PAIRS_PER_ROW * join.rowCount()) {

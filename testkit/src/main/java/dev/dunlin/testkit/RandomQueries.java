@@ -361,10 +361,34 @@ public final class RandomQueries {
           "CASE (%s) WHEN true THEN %s WHEN false THEN %s END"
               .formatted(
                   condition(seen), values.column(family, seen), values.pick(family.literals));
-      case 1 -> scalar(family, seen);
+      case 1 -> random.nextInt(6) == 0 ? guarded(family, seen) : scalar(family, seen);
       case 2 -> family == Family.BOOLEAN ? "(" + condition(seen) + ")" : values.value(family, seen);
       default -> values.value(family, seen);
     };
+  }
+
+  /** A subquery that would fail for the rows that its CASE keeps from it. SQL allows no error. */
+  private String guarded(Family family, List<Column> outer) {
+    String divisor = values.column(Family.INTEGER, outer);
+    Source table = table(0, 1);
+    if (!has(table.columns(), Family.INTEGER)) {
+      return values.column(family, outer);
+    }
+    String rows =
+        "FROM %s WHERE %s = 6 / %s"
+            .formatted(table.sql(), values.column(Family.INTEGER, table.columns()), divisor);
+    String value = values.column(family, table.columns());
+    return "CASE WHEN %s <> 0 THEN %s END"
+        .formatted(
+            divisor,
+            values.pick(
+                "(SELECT " + values.aggregate(family, table.columns()) + " " + rows + ")",
+                "(SELECT " + value + " " + rows + " ORDER BY 1 LIMIT 1)",
+                "CASE WHEN EXISTS (SELECT "
+                    + rows
+                    + ") THEN "
+                    + values.column(family, outer)
+                    + " END"));
   }
 
   private String scalar(Family family, List<Column> outer) {

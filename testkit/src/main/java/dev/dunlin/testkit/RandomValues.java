@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 /** Makes scalar expressions over the columns that are in sight. */
 public final class RandomValues {
   private static final Pattern HOLE = Pattern.compile("(?<!<)([@$])(?![>'])([a-z]*)");
+  private static final Pattern PROBED = Pattern.compile("t\\d+\\.|\\(");
   private static final Pattern CALL = Pattern.compile("\\[(.*)]");
 
   private static final List<String> OPERATORS =
@@ -55,7 +56,7 @@ public final class RandomValues {
     }
     return "(%s)"
         .formatted(
-            mayFail && random.nextInt(4) == 0
+            mayFail && seen.stream().allMatch(RandomValues::canBeProbed) && random.nextInt(4) == 0
                 ? failing(pick(family.failingFunctions), family, seen)
                 : fill(pick(family.functions), family, hole -> column(hole, seen)));
   }
@@ -134,6 +135,11 @@ public final class RandomValues {
           default -> "'1'";
         };
     return Dialect.fallible(expression, failure, standIn);
+  }
+
+  /** A probe can compute a column of an alias, or an aggregate of a HAVING. */
+  private static boolean canBeProbed(Column column) {
+    return PROBED.matcher(column.name()).lookingAt();
   }
 
   /** The template has at most two holes. */

@@ -97,7 +97,7 @@ public final class RandomCases {
         List<Step> fewer = new ArrayList<>(steps);
         fewer.subList(Math.max(0, end - length), end).clear();
         Optional<Throwable> again = failureOf(fewer, oracle, new Coverage());
-        if (again.isPresent() && again.get().getClass() == first.getClass()) {
+        if (again.isPresent() && kind(again.get()).equals(kind(first))) {
           steps = fewer;
           failure = again.get();
         }
@@ -116,6 +116,12 @@ public final class RandomCases {
     } catch (AssertionError | SQLException | RuntimeException e) {
       return Optional.of(e);
     }
+  }
+
+  private static String kind(Throwable failure) {
+    return failure instanceof SQLException error
+        ? error.getSQLState()
+        : failure.getClass().getName();
   }
 
   private static String reason(Throwable failure) {

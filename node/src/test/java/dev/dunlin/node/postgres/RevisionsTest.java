@@ -218,6 +218,24 @@ class RevisionsTest {
   }
 
   @Test
+  void aConditionOfAnOuterJoinGuardsItsKey() throws Exception {
+    run(
+        writer,
+        "INSERT INTO t VALUES (1, 3, 0), (2, 3, 2); INSERT INTO u VALUES (5, 3, 0), (6, 3, 2)");
+    view(
+        "SELECT t.id, u.id AS other FROM t LEFT JOIN u ON t.x <> 0 AND u.x <> 0 AND 6 / t.x = 6 / u.x",
+        "1|null, 2|6");
+  }
+
+  @Test
+  void aCaseGuardsItsSubquery() throws Exception {
+    run(writer, "INSERT INTO t VALUES (1, 3, 0), (2, 3, 2); INSERT INTO u VALUES (3, 3, 7)");
+    view(
+        "SELECT id, CASE WHEN x <> 0 THEN (SELECT x FROM u WHERE id = 6 / t.x) END FROM t",
+        "1|null, 2|7");
+  }
+
+  @Test
   void explainNamesTheTablesThatAViewReads() throws Exception {
     view(CARDS_JOIN.formatted("INNER"), "");
     assertThat(String.join("\n", rows(reader, "EXPLAIN v"))).contains("Table t [", "Table u [");

@@ -109,7 +109,8 @@ public final class FaultCarrier {
 
   private Carried join(Rel.Join join, Carried left, Carried right) {
     keyMayRepeat |= JoinFaults.equalityMayFail(join, left, right);
-    return JoinFaults.carry(join, left, right);
+    boolean single = new SingleMatches(relations, !right.faults().isEmpty()).of(join);
+    return JoinFaults.carry(JoinFaults.guarded(join, left, right), left, right, single);
   }
 
   private Carried filter(Carried input, Expr condition) {

@@ -80,11 +80,11 @@ public record JoinConditions(
         call.function().equals(Ops.NOT_DISTINCT));
   }
 
-  private static boolean readsOnlyLeft(Expr expr, int leftWidth) {
+  static boolean readsOnlyLeft(Expr expr, int leftWidth) {
     return expr.inputs().length() <= leftWidth;
   }
 
-  private static boolean readsOnlyRight(Expr expr, int leftWidth) {
+  static boolean readsOnlyRight(Expr expr, int leftWidth) {
     return expr.inputs().get(0, leftWidth).isEmpty();
   }
 }

@@ -20,8 +20,46 @@ import java.util.stream.Stream;
 final class JoinFaults {
   private JoinFaults() {}
 
-  /** The join's own inputs are ignored, in favour of {@code left} and {@code right}. */
-  static Carried carry(Rel.Join join, Carried left, Carried right) {
+  /**
+   * The same join, but a key that may fail is NULL in the rows that the rest of the condition rules
+   * out. So {@code ON x <> 0 AND k = 6 / x} is safe.
+   */
+  static Rel.Join guarded(Rel.Join join, Carried left, Carried right) {
+    List<Expr> leftGuards = new ArrayList<>();
+    List<Expr> rightGuards = new ArrayList<>();
+    for (Expr conjunct : Ops.conjuncts(join.condition())) {
+      if (JoinConditions.readsOnlyLeft(conjunct, left.width())) {
+        leftGuards.add(conjunct);
+      } else if (JoinConditions.readsOnlyRight(conjunct, left.width())) {
+        rightGuards.add(conjunct.shifted(-left.width()));
+      }
+    }
+    List<Rel.JoinKey> keys =
+        join.keys().stream()
+            .map(key ->
+                new Rel.JoinKey(
+                    guarded(key.left(), left, leftGuards),
+                    guarded(key.right(), right, rightGuards),
+                    key.nullsMatch()))
+            .toList();
+    return new Rel.Join(join.kind(), join.left(), join.right(), keys, join.condition());
+  }
+
+  private static Expr guarded(Expr key, Carried side, List<Expr> guards) {
+    if (guards.isEmpty() || !side.risks(key)) {
+      return key;
+    }
+    Expr passes = ErrorExprs.trueOrError(Ops.and(guards));
+    return new Expr.Call(
+        Ops.CASE, List.of(passes, key, new Expr.Literal(key.type(), null)), key.type());
+  }
+
+  /**
+   * The join's own inputs are ignored, in favour of {@code left} and {@code right}.
+   *
+   * @param single whether a left row has at most one match
+   */
+  static Carried carry(Rel.Join join, Carried left, Carried right, boolean single) {
     Side leftSide = Side.of(left, join.keys().stream().map(Rel.JoinKey::left).toList());
     Side rightSide = Side.of(right, join.keys().stream().map(Rel.JoinKey::right).toList());
     boolean isExistence = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI;
@@ -35,7 +73,7 @@ final class JoinFaults {
         || leftSide.keyMayFail()
         || rightSide.keyMayFail()
         || direct.risks(condition)) {
-      return isExistence ? existence(join, left, right) : pairs(join, leftSide, rightSide);
+      return isExistence ? existence(join, left, right) : pairs(join, leftSide, rightSide, single);
     }
     if (isExistence) {
       return left.withRel(direct.rel());
@@ -87,7 +125,7 @@ final class JoinFaults {
         beside(left.groupKeys(), offset, right.groupKeys()));
   }
 
-  private static Carried pairs(Rel.Join join, Side leftSide, Side rightSide) {
+  private static Carried pairs(Rel.Join join, Side leftSide, Side rightSide, boolean single) {
     Carried left = leftSide.flagged();
     Carried right = rightSide.flagged();
     Carried unfiltered = joined(JoinKind.INNER, left, right, join.keys(), Ops.TRUE);
@@ -142,6 +180,11 @@ final class JoinFaults {
     }
     for (Expr column : rightColumns.subList(0, right.width())) {
       columns.add(ErrorExprs.unless(column, hidesRight));
+    }
+    if (single && join.kind() == JoinKind.LEFT) {
+      // The left row is there once in any case, so only what reads the right side can fail.
+      return new Carried(rows.rel(), rows.width(), left.faults(), rows.fallible(), rows.groupKeys())
+          .project(columns, rightFailed);
     }
     return rows.project(columns, causes);
   }
@@ -215,7 +258,10 @@ final class JoinFaults {
                     ? index
                     : probes.width() + read.indexOf(rightColumns.get(index - leftWidth)));
     return carry(
-        new Rel.Join(JoinKind.LEFT, probes.rel(), groups, keys, condition), probes, distinct);
+        new Rel.Join(JoinKind.LEFT, probes.rel(), groups, keys, condition),
+        probes,
+        distinct,
+        false);
   }
 
   /** A condition over both sides' visible columns, made to skip the left side's hidden ones. */
