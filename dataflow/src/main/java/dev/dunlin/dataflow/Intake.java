@@ -65,6 +65,11 @@ public final class Intake {
     return (int) (store >>> PART_BITS);
   }
 
+  /** A halt has no hash, so both halves of a shard keep it. */
+  public static boolean isHalt(long store) {
+    return partOf(store) == HALT_PART;
+  }
+
   static int partOf(long store) {
     return (int) store & ((1 << PART_BITS) - 1);
   }

@@ -108,7 +108,7 @@ record SharedPlan(
 
   @Override
   public Batch within(long store, Batch rows, LongPredicate holds) {
-    if (Intake.partOf(store) == Intake.HALT_PART) {
+    if (Intake.isHalt(store)) {
       return rows;
     }
     Operator operator = nodes.get(Intake.operatorOf(store)).operator();

@@ -11,6 +11,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.Intake;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -150,8 +151,8 @@ final class Incarnation implements ShardWorker.Hub {
     observations.see(List.of(after, Chains.sum(chunks)), "delta", index, through);
     chain.put(through, chunks);
     for (Chunk chunk : chunks) {
-      if (List.of(Store.TABLE, Store.TOMBSTONES, Store.OPERATOR)
-          .contains(Store.of(chunk.store()))) {
+      if (List.of(Store.TABLE, Store.TOMBSTONES, Store.OPERATOR).contains(Store.of(chunk.store()))
+          && !Intake.isHalt(Store.idOf(chunk.store()))) {
         requireOneHome(chunk, rules(through));
       }
     }
