@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
-import dev.dunlin.dataflow.match.Terms;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
@@ -29,9 +28,7 @@ final class Graph implements Normaliser.Operators {
   private final Map<Step, Integer> numbers = new HashMap<>();
   private final Map<List<Arm>, List<Integer>> aggregatesByInput = new HashMap<>();
   private final Map<RelationId, Step.Table> tables = new HashMap<>();
-  private final Stages stages = new Stages();
-  private final Inlets inlets = new Inlets();
-  private final Terms terms = new Terms();
+  private final Placer placer = new Placer();
   private final Map<RelationId, List<Integer>> primaryKeys = new HashMap<>();
   private final Cursors cursors = new Cursors();
   private final SortedSet<RelationId> onTrial = new TreeSet<>();
@@ -39,14 +36,13 @@ final class Graph implements Normaliser.Operators {
   private IntTrie<Node> nodes = new IntTrie<>();
   private IntTrie<ViewPlan> views = new IntTrie<>();
   private int nextOperator;
-  private int nextFeed;
 
   SharedPlan plan() {
     return new SharedPlan(
         nodes,
         views,
-        inlets.byLane(),
-        stages.list(),
+        placer.inletsByLane(),
+        placer.stages(),
         nextOperator,
         cursors.plan(nodes, nextOperator, onTrial),
         new TreeSet<>(multiplying));
@@ -172,7 +168,8 @@ final class Graph implements Normaliser.Operators {
    * the new measures. Each row goes over whole, so the old measures are right all along.
    */
   private Operator extend(Operator old, Step.Aggregate step) {
-    List<Feed> feeds = taggedFeeds(family(old).input(step), old.number(), old.inlets().getFirst());
+    List<Feed> feeds =
+        placer.taggedFeeds(family(old).input(step), old.number(), old.inlets().getFirst());
     Operator operator = old.withInput(step, Step.concat(feeds, retire(old.feeds())));
     nodes = nodes.with(old.number(), nodes.get(old.number()).withOperator(operator));
     connect(feeds);
@@ -211,7 +208,7 @@ final class Graph implements Normaliser.Operators {
   }
 
   private Operator create(Step step) {
-    Operator operator = place(nextOperator++, step);
+    Operator operator = placer.place(nextOperator++, step, lineage(step), upstream(step));
     nodes = nodes.with(operator.number(), new Node(operator));
     connect(operator.feeds());
     if (operator.lineage().multiplies()) {
@@ -225,66 +222,6 @@ final class Graph implements Normaliser.Operators {
         step,
         source -> nodes.get(source).operator().lineage(),
         table -> requireNonNull(primaryKeys.get(table)));
-  }
-
-  private Operator place(int number, Step step) {
-    Set<Integer> upstream = upstream(step);
-    Lineage lineage = lineage(step);
-    return switch (step) {
-      case Step.Table _, Step.Constants _ ->
-          new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());
-      case Step.Join join -> {
-        int stage = stages.acquire(upstream, number);
-        Inlet left = inlets.acquireJoinSide(stage, number, 0, join.leftKey());
-        Inlet right = inlets.acquireJoinSide(stage, number, 1, join.rightKey());
-        List<Feed> feeds =
-            Step.concat(feeds(join.left(), number, left), feeds(join.right(), number, right));
-        yield new Operator(number, step, lineage, stage, List.of(left, right), feeds);
-      }
-      case Step.Aggregate aggregate -> {
-        Family family = inlets.familyFor(stages.acquire(upstream, Stages.NO_JOIN), aggregate);
-        yield member(number, step, lineage, family, family.input(aggregate));
-      }
-      case Step.Partitioned rows -> {
-        int stage = stages.acquire(upstream, Stages.NO_JOIN);
-        Family family =
-            Family.ofRows(stage, Arm.types(rows.input()), rows.rel().partition().size());
-        yield member(number, step, lineage, family, rows.input());
-      }
-      case Step.Keep keep -> {
-        int stage = stages.acquire(upstream, Stages.NO_JOIN);
-        Family family = Family.ofRows(stage, step.types(), keep.keyCount());
-        yield member(number, step, lineage, family, keep.input());
-      }
-    };
-  }
-
-  private Operator member(int number, Step step, Lineage lineage, Family family, List<Arm> input) {
-    Inlet inlet = inlets.acquire(family);
-    return new Operator(
-        number, step, lineage, family.stage(), List.of(inlet), taggedFeeds(input, number, inlet));
-  }
-
-  /** Rows that travel with those of a family start with their operator's number. */
-  private List<Feed> taggedFeeds(List<Arm> input, int number, Inlet inlet) {
-    List<Expr> tag = List.of(new Expr.Literal(Type.BIGINT, (long) number));
-    List<Arm> tagged = Arm.project(input, Step.concat(tag, Ops.identity(Arm.types(input))));
-    return feeds(tagged, number, inlet);
-  }
-
-  private List<Feed> feeds(List<Arm> arms, int target, Inlet inlet) {
-    List<Feed> feeds = new ArrayList<>();
-    for (Arm arm : arms) {
-      feeds.add(
-          new Feed(
-              nextFeed++,
-              arm.source(),
-              target,
-              inlet,
-              terms.acquire(arm.conditions()),
-              terms.acquire(arm.columns())));
-    }
-    return feeds;
   }
 
   /** Stores a node whose readers have changed, or frees it if it has none. */
@@ -317,11 +254,7 @@ final class Graph implements Normaliser.Operators {
     if (operator.step() instanceof Step.Table table) {
       tables.remove(table.scan().relation());
     }
-    operator.inlets().forEach(inlets::release);
-    Set<Integer> upstream = upstream(operator.step());
-    if (!upstream.isEmpty()) {
-      stages.release(operator.stage(), upstream);
-    }
+    placer.release(operator, upstream(operator.step()));
     disconnect(operator.feeds());
   }
 
@@ -335,8 +268,7 @@ final class Graph implements Normaliser.Operators {
   private void disconnect(List<Feed> feeds) {
     for (Feed feed : feeds) {
       if (isConnected(feed)) {
-        terms.release(feed.conditions());
-        terms.release(feed.columns());
+        placer.release(feed);
         update(nodes.get(feed.source()).without(feed));
       }
     }

@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Normaliser;
@@ -8,8 +10,11 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedPlanner implements Planner {
   private final Graph graph = new Graph();
   private final Set<RelationId> filteringLate = new HashSet<>();
+  private final Map<RelationId, List<RelationId>> inputs = new HashMap<>();
   private @Nullable Plan plan;
 
   @Override
@@ -57,6 +63,7 @@ public final class SharedPlanner implements Planner {
   }
 
   private void add(Relation.View view, Predicate<Step> mayFilterAfter) {
+    inputs.put(view.id(), Rels.relations(view.query()));
     List<Arm> arms = new Normaliser(graph, mayFilterAfter).arms(view.query());
     Arm tail =
         arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()
@@ -86,6 +93,7 @@ public final class SharedPlanner implements Planner {
   public void remove(RelationId view) {
     graph.removeView(view);
     filteringLate.remove(view);
+    inputs.remove(view);
     plan = null;
   }
 
@@ -109,8 +117,17 @@ public final class SharedPlanner implements Planner {
       return;
     }
     NavigableSet<Integer> reached = Node.downstream(graph.nodes(), List.of(operator));
+    Set<RelationId> emptied = new HashSet<>();
     for (ViewPlan view : graph.views().values()) {
-      if (reached.contains(view.tail().source())) {
+      // A view over a view reads what that one reads, so the operator's rows may not reach it. If
+      // they
+      // were kept, it has halted too, and has an order of its own.
+      boolean losesInput =
+          !suspension.keepsRows()
+              && view.suspension().isEmpty()
+              && requireNonNull(inputs.get(view.id())).stream().anyMatch(emptied::contains);
+      if (reached.contains(view.tail().source()) || losesInput) {
+        emptied.add(view.id());
         boolean neverLived = graph.endTrial(view.id());
         suspend(view, neverLived ? suspension.withoutRows() : suspension);
       }

@@ -85,6 +85,25 @@ class RunawayTest implements FakeCluster.Observer {
   }
 
   @Test
+  void aViewThatOutgrowsMemoryTakesTheViewsOverItAndSparesTheOthersOnItsJoin() {
+    RelationId pairs = add(PAIRS);
+    RelationId above = add("SELECT count(*) FROM v" + pairs.number());
+    RelationId few = add(PAIRS + " WHERE u.id = 100");
+    long last = run(Map.of(LEFT, rows(100, 1), RIGHT, rows(100, 1)));
+    assertThat(cluster.surveys()).anyMatch(survey -> !survey.swelling().isEmpty());
+
+    int kept = ((SharedPlan) planner.plan()).tailOf(pairs);
+    planner.suspend(kept, new Suspension("why", last, last + 1, false));
+    watched.clear();
+    long later = run(Map.of(LEFT, rows(1, 1)));
+
+    assertThat(planner.plan().suspension(above)).isPresent();
+    assertThat(((SharedPlan) planner.plan()).nodes().find(kept)).isNull();
+    assertThatThrownBy(() -> size(pairs, last)).isInstanceOf(SqlException.class);
+    assertThat(size(few, later)).isEqualTo(101);
+  }
+
+  @Test
   void oneRowWithVeryManyPartnersIsNoRunaway() {
     RelationId wide = add("SELECT t.id, t.a, t.b, u.id AS y, u.b AS z FROM t JOIN u ON u.a = t.a");
     int partners = (int) Fuse.CELLS_MAX / 12;

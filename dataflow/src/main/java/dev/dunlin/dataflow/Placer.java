@@ -1,0 +1,98 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.match.Terms;
+import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Gives operators their stages, inlets and feeds, and takes those back. */
+final class Placer {
+  private final Stages stages = new Stages();
+  private final Inlets inlets = new Inlets();
+  private final Terms terms = new Terms();
+  private int nextFeed;
+
+  List<Stage> stages() {
+    return stages.list();
+  }
+
+  IntTrie<Inlet> inletsByLane() {
+    return inlets.byLane();
+  }
+
+  void release(Operator operator, Set<Integer> upstream) {
+    operator.inlets().forEach(inlets::release);
+    if (!upstream.isEmpty()) {
+      stages.release(operator.stage(), upstream);
+    }
+  }
+
+  void release(Feed feed) {
+    terms.release(feed.conditions());
+    terms.release(feed.columns());
+  }
+
+  /** {@code upstream} are the stages of its sources. */
+  Operator place(int number, Step step, Lineage lineage, Set<Integer> upstream) {
+    return switch (step) {
+      case Step.Table _, Step.Constants _ ->
+          new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());
+      case Step.Join join -> {
+        int stage = stages.acquire(upstream, number);
+        Inlet left = inlets.acquireJoinSide(stage, number, 0, join.leftKey());
+        Inlet right = inlets.acquireJoinSide(stage, number, 1, join.rightKey());
+        List<Feed> feeds =
+            Step.concat(feeds(join.left(), number, left), feeds(join.right(), number, right));
+        yield new Operator(number, step, lineage, stage, List.of(left, right), feeds);
+      }
+      case Step.Aggregate aggregate -> {
+        Family family = inlets.familyFor(stages.acquire(upstream, Stages.NO_JOIN), aggregate);
+        yield member(number, step, lineage, family, family.input(aggregate));
+      }
+      case Step.Partitioned rows -> {
+        int stage = stages.acquire(upstream, Stages.NO_JOIN);
+        Family family =
+            Family.ofRows(stage, Arm.types(rows.input()), rows.rel().partition().size());
+        yield member(number, step, lineage, family, rows.input());
+      }
+      case Step.Keep keep -> {
+        int stage = stages.acquire(upstream, Stages.NO_JOIN);
+        Family family = Family.ofRows(stage, step.types(), keep.keyCount());
+        yield member(number, step, lineage, family, keep.input());
+      }
+    };
+  }
+
+  private Operator member(int number, Step step, Lineage lineage, Family family, List<Arm> input) {
+    Inlet inlet = inlets.acquire(family);
+    return new Operator(
+        number, step, lineage, family.stage(), List.of(inlet), taggedFeeds(input, number, inlet));
+  }
+
+  /** Rows that travel with those of a family start with their operator's number. */
+  List<Feed> taggedFeeds(List<Arm> input, int number, Inlet inlet) {
+    List<Expr> tag = List.of(new Expr.Literal(Type.BIGINT, (long) number));
+    List<Arm> tagged = Arm.project(input, Step.concat(tag, Ops.identity(Arm.types(input))));
+    return feeds(tagged, number, inlet);
+  }
+
+  private List<Feed> feeds(List<Arm> arms, int target, Inlet inlet) {
+    List<Feed> feeds = new ArrayList<>();
+    for (Arm arm : arms) {
+      feeds.add(
+          new Feed(
+              nextFeed++,
+              arm.source(),
+              target,
+              inlet,
+              terms.acquire(arm.conditions()),
+              terms.acquire(arm.columns())));
+    }
+    return feeds;
+  }
+}
