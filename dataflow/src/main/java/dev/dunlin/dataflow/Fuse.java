@@ -5,10 +5,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Bounds what a join that multiplies may do on one shard in one epoch: the pairs that it tries,
- * which are counted beforehand, and the cells that it sends. Both bounds grow with the join's rows,
- * so one row with millions of partners passes. What the join sends is held here until it has
- * finished, and is dropped if the fuse blows.
+ * Bounds what a join that multiplies, or a series, may do on one shard in one epoch: the pairs that
+ * it tries, which are counted beforehand, and the cells that it sends. Both bounds grow with the
+ * join's rows, so one row with millions of partners passes. What the join sends is held here until
+ * it has finished, and is dropped if the fuse blows.
  */
 final class Fuse {
   static final long PAIRS_MAX = 8_000_000;
@@ -22,7 +22,7 @@ final class Fuse {
   private long cellsLeft;
 
   /** The join has the epoch's input, and has not begun. */
-  Fuse(JoinHolder join, Node node) {
+  Fuse(Multiplier join, Node node) {
 
     long linearPairs = PAIRS_PER_ROW * join.rowCount();
     hasTooManyPairs = join.pairsAhead() > PAIRS_MAX + linearPairs;

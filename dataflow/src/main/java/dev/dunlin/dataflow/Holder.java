@@ -29,6 +29,11 @@ interface Holder {
    */
   boolean advance(Consumer<Batch> changes);
 
+  /** As {@link #advance} of state that views are read from, if nobody wants the changes. */
+  default void absorb() {
+    advance(_ -> {});
+  }
+
   /**
    * The rows whose {@link Lineage#arcColumns} hash onto an arc, before the input that was added
    * since the last epoch. It costs about as much as those rows.
@@ -73,7 +78,10 @@ interface Holder {
         boolean holdsEmptyKey = shard.holds(Hashing.combine(0, operator.number()));
         yield new Groups(aggregation.newState(holdsEmptyKey));
       }
-      case Step.Partitioned step -> new Partitions(PartitionedState.of(step.rel()));
+      case Step.Partitioned step ->
+          step.rel() instanceof Rel.Repeat repeat
+              ? new RepeatHolder(repeat)
+              : new Partitions(PartitionedState.of(step.rel()));
       case Step.Keep keep ->
           keep.keyCount() < keep.types().size() ? new KeyedBag(keep) : new Bag(keep.types());
     };
@@ -165,6 +173,12 @@ interface Holder {
       flush(changes);
       return false;
     }
+
+    /** Takes the input as that of epochs that are over. */
+    final void loadInput() {
+      input.forEach(added -> load(added.part(), added.rows()));
+      input.clear();
+    }
   }
 
   /** An aggregate's groups. */
@@ -206,7 +220,7 @@ interface Holder {
     }
   }
 
-  /** The partitions of a rank, window or repeat. */
+  /** The partitions of a rank or of window functions. */
   final class Partitions extends Buffered {
     private final PartitionedState state;
 
@@ -217,6 +231,11 @@ interface Holder {
     @Override
     void take(int part, Batch rows, Consumer<Batch> changes) {
       state.add(rows);
+    }
+
+    @Override
+    public void absorb() {
+      loadInput();
     }
 
     @Override

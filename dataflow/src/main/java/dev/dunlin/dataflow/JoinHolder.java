@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A join, whose parts are its sides. */
-final class JoinHolder implements Holder {
+final class JoinHolder implements Multiplier {
   private final JoinState state;
   private final boolean arcsByLeft;
   private List<List<Batch>> sides = noInput();
@@ -68,19 +68,20 @@ final class JoinHolder implements Holder {
     return state.bytes();
   }
 
-  /** The rows of both sides, with those of an epoch that has not begun. */
-  long rowCount() {
+  @Override
+  public long rowCount() {
     long added = sides.stream().flatMap(List::stream).mapToLong(Batch::size).sum();
     return added + state.rows(true).size() + state.rows(false).size();
   }
 
-  /** Begins the epoch, and says how many pairs it will try at most. */
-  long pairsAhead() {
+  @Override
+  public long pairsAhead() {
     begin();
     return state.pairsAhead();
   }
 
-  long pairsTried() {
+  @Override
+  public long pairsTried() {
     return state.pairsTried();
   }
 

@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
  * @param tables those that its rows come from
  * @param keys sets of its columns of which each tells its rows apart
  * @param arcColumns the columns whose hash puts each of its rows on an {@link Arc}
- * @param multiplies whether it is a join in which one key can have many rows on both sides
+ * @param multiplies whether it is a repeat, or a join in which one key can have many rows on both
+ *     sides
  * @param amplified whether it, or any operator beneath it, multiplies
  */
 record Lineage(
@@ -63,6 +64,7 @@ record Lineage(
       }
       case Step.Partitioned rows -> {
         columns = places(0, rows.rel().partition().size());
+        multiplies = rows.rel() instanceof Rel.Repeat;
         keys =
             switch (rows.rel()) {
               case Rel.Repeat _ -> List.of();

@@ -117,8 +117,8 @@ final class StagePass {
       Running operator = queue.getFirst();
       boolean more =
           operator.node.operator().lineage().multiplies()
-              ? advanceFused(operator, (JoinHolder) operator.holder)
-              : operator.holder.advance(changes -> pass(operator, changes));
+              ? advanceFused(operator, (Multiplier) operator.holder)
+              : advance(operator);
       if (!more) {
         queue.removeFirst().queued = false;
       }
@@ -133,7 +133,26 @@ final class StagePass {
     return queue.isEmpty();
   }
 
-  private boolean advanceFused(Running operator, JoinHolder join) {
+  private boolean advance(Running operator) {
+    if (operator.scanned && !keepsChanges(operator) && !hasReaders(operator)) {
+      operator.holder.absorb();
+      return false;
+    }
+    return operator.holder.advance(changes -> pass(operator, changes));
+  }
+
+  private boolean hasReaders(Running operator) {
+    return operator.node.hasFeeds() || !epoch.watchers.of(operator.number).isEmpty();
+  }
+
+  /** No view of a new operator, or of one that lacked input, exists at an earlier version. */
+  private boolean keepsChanges(Running operator) {
+    return operator.scanned
+        && operator.firstEpoch < epoch.number
+        && !epoch.wasUnready(operator.number);
+  }
+
+  private boolean advanceFused(Running operator, Multiplier join) {
     Fuse own = fuse == null ? new Fuse(join, operator.node) : fuse;
     fuse = own;
     long triedBefore = join.pairsTried();
@@ -219,8 +238,7 @@ final class StagePass {
    */
   private boolean canWait(Running operator) {
     return operator.firstEpoch < epoch.number
-        && !operator.node.hasFeeds()
-        && epoch.watchers.of(operator.number).isEmpty()
+        && !hasReaders(operator)
         && !operator.node.operator().lineage().amplified()
         && !epoch.fills(operator.number);
   }
@@ -234,10 +252,7 @@ final class StagePass {
 
   private void pass(Running operator, Batch changes) {
     workRows += changes.size();
-    // No view of a new operator, or of one that lacked input, exists at an earlier version.
-    if (operator.scanned
-        && operator.firstEpoch < epoch.number
-        && !epoch.wasUnready(operator.number)) {
+    if (keepsChanges(operator)) {
       operator.timeline.addChange(epoch.number, changes);
       sweeper.track(operator);
     }

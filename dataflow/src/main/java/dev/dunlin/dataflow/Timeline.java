@@ -53,7 +53,8 @@ final class Timeline {
   void catchUp(long through) {
     while (!waiting.isEmpty() && waiting.getFirst().epoch() <= through) {
       long epoch = waiting.getFirst().epoch();
-      apply(epoch, rows -> addChange(epoch, rows));
+      give(epoch);
+      holder.advance(rows -> addChange(epoch, rows));
     }
   }
 
@@ -62,7 +63,11 @@ final class Timeline {
     while (!changes.isEmpty() && changes.getFirst().epoch() <= version) {
       changes.removeFirst();
     }
-    return apply(version, _ -> {});
+    long rowCount = give(version);
+    if (rowCount > 0) {
+      holder.absorb();
+    }
+    return rowCount;
   }
 
   /** Rows whose weights add up to the state at a version, up to which it has caught up. */
@@ -86,7 +91,8 @@ final class Timeline {
     }
   }
 
-  private long apply(long through, Consumer<Batch> out) {
+  /** Adds the waiting input up to an epoch to the state, and says how many rows that is. */
+  private long give(long through) {
     if (waiting.isEmpty() || waiting.getFirst().epoch() > through) {
       return 0;
     }
@@ -101,7 +107,7 @@ final class Timeline {
       holder.add(inputs.getFirst().part(), rows);
       rowCount += rows.size();
     }
-    holder.advance(out);
+
     return rowCount;
   }
 

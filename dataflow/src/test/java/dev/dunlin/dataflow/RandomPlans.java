@@ -9,11 +9,13 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,12 +79,18 @@ public final class RandomPlans {
     Rel input = !made.isEmpty() && random.nextInt(5) == 0 ? pick(made) : step(depth - 1, views);
     List<Type> types = input.types();
     Rel rel =
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(12)) {
           case 0, 1 -> new Rel.Filter(input, Ops.and(some(1, 3, () -> condition(types))));
           case 2 -> project(input, some(0, 3, () -> pick(TABLE_TYPES)));
           case 3, 4, 5 -> join(input, step(random.nextInt(depth), views));
           case 6, 7 -> aggregate(input);
           case 8 -> rank(input);
+          case 9 -> window(input);
+          case 10 ->
+              new Rel.Repeat(
+                  input,
+                  Functions.call(
+                      "%", List.of(value(Type.BIGINT, types), new Expr.Literal(Type.BIGINT, 3L))));
           default -> {
             Rel other = project(step(random.nextInt(depth), views), types.subList(1, types.size()));
             yield new Rel.Union(List.of(input, other));
@@ -192,6 +200,18 @@ public final class RandomPlans {
                 new SortKey(
                     value(pick(TABLE_TYPES), types), random.nextBoolean(), random.nextBoolean())),
         pick(List.of(1L, 3L, 6L)));
+  }
+
+  private Rel window(Rel input) {
+    List<Type> types = input.types();
+    List<Frame.Edge> edges = List.of(Frame.UNBOUNDED, Frame.PEERS, new Frame.Rows(-1));
+    Frame frame = new Frame(pick(edges), pick(edges));
+    return new Rel.Window(
+        input,
+        some(0, 2, () -> value(pick(TABLE_TYPES), types)),
+        List.of(new SortKey(value(pick(TABLE_TYPES), types), random.nextBoolean(), false)),
+        List.of(
+            new WindowCall(WindowCall.Kind.MAX, value(Type.BIGINT, types), frame, Type.BIGINT)));
   }
 
   private Expr condition(List<Type> types) {

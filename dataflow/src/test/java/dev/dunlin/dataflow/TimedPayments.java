@@ -39,6 +39,7 @@ final class TimedPayments implements FakeCluster.Observer {
     planner.addTable(table, List.of(0));
     Relation.View view = catalog.view(select, shortcuts);
     planner.add(view);
+    planner.plan().scans().forEach(scan -> planner.moveCursor(scan.operator(), scan.end()));
     watched = Set.of(view.id());
     run(Map.of());
   }

@@ -12,16 +12,17 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowBag;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The state of a {@link Rel.Repeat}: its input, each row once. */
-final class RepeatState implements PartitionedState {
+public final class RepeatState implements PartitionedState {
   private final Evaluator count;
   private final RowBag rows;
   private final List<Batch> changes = new ArrayList<>();
 
-  RepeatState(List<Type> inputTypes, Expr count) {
+  public RepeatState(List<Type> inputTypes, Expr count) {
     this.count = Evaluator.compile(count);
     rows = new RowBag(inputTypes);
   }
@@ -54,6 +55,13 @@ final class RepeatState implements PartitionedState {
   @Override
   public long bytes() {
     return rows.bytes();
+  }
+
+  /** How many rows these changes give at most. */
+  public long copiesOf(Batch input) {
+    return Arrays.stream(((LongColumn) count.evaluate(input)).values())
+        .map(copies -> Math.max(1, copies))
+        .sum();
   }
 
   private void repeat(Batch input, Consumer<Batch> out) {

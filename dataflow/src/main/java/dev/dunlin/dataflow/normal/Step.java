@@ -49,7 +49,8 @@ public sealed interface Step {
   default boolean canBeScanned() {
     return switch (this) {
       case Table _, Constants _, Join _ -> false;
-      case Aggregate _, Partitioned _, Keep _ -> true;
+      case Partitioned step -> !(step.rel() instanceof Rel.Repeat);
+      case Aggregate _, Keep _ -> true;
     };
   }
 

@@ -43,7 +43,7 @@ public sealed interface BuildOrder {
 
   /** Why views are suspended. */
   enum Cause {
-    BURST("a join in it gave far too many pairs of rows at once", true),
+    BURST("a join, series or sliding window in it gave far too many rows at once", true),
     PAIRS("a join in it pairs each of its rows with thousands of others", true),
     MEMORY("a join in it multiplies rows, and what comes of them no longer fits in memory", false);
 

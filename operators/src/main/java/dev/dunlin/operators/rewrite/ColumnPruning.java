@@ -5,6 +5,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,10 +32,31 @@ public final class ColumnPruning {
       }
       case Rel.Join join -> pruneJoin(join, wanted);
       case Rel.Aggregate aggregate -> pruneAggregate(aggregate, wanted);
+      case Rel.Partitioned step when ignoresTies(step) -> {
+        int width = step.input().types().size();
+        BitSet read = union(wanted.get(0, width), step.expressions());
+        BitSet present = (BitSet) read.clone();
+        present.set(width, rel.types().size());
+        yield narrow(over(step, read), present, wanted);
+      }
       // All of the input's columns break ties.
       case Rel.Partitioned step ->
           narrow(over(step, range(step.input().types().size())), range(rel.types().size()), wanted);
       case Rel.Union _ -> Rels.map(rel, input -> prune(input, wanted), expr -> expr);
+    };
+  }
+
+  /** Whether a step gives the same whatever the order of the rows that tie. */
+  static boolean ignoresTies(Rel.Partitioned step) {
+    return switch (step) {
+      case Rel.Rank _ -> false;
+      case Rel.Repeat _ -> true;
+      case Rel.Window window ->
+          window.calls().stream()
+              .noneMatch(call ->
+                  call.frame().countsRows()
+                      || call.kind() == WindowCall.Kind.FIRST
+                      || call.kind() == WindowCall.Kind.LAST);
     };
   }
 

@@ -1,6 +1,8 @@
 package dev.dunlin.operators.rewrite;
 
+import dev.dunlin.core.Interval;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
@@ -45,7 +47,9 @@ final class SessionEnds {
     }
     List<Expr> session = Lists.concat(window.partition(), List.of(first));
     List<Expr> others = keys.stream().filter(readsLast.negate()).toList();
-    if (!others.containsAll(session)
+    // Either bound tells the sessions of a partition apart.
+    if (!others.containsAll(window.partition())
+        || !(others.contains(first) || keys.stream().anyMatch(key -> isEnd(key, last)))
         || !Lists.concat(others, chain.conditions()).stream().allMatch(e -> isMadeOf(e, session))
         || !keys.stream().allMatch(key -> isMadeOf(key, Lists.concat(session, List.of(last))))
         || !session.stream().allMatch(Expr.Input.class::isInstance)) {
@@ -66,6 +70,14 @@ final class SessionEnds {
         Lists.concat(
             keys.stream().map(key -> key.mapLeaves(place)).toList(),
             results.subList(session.size(), results.size() - 1)));
+  }
+
+  private static boolean isEnd(Expr key, Expr last) {
+    return key instanceof Expr.Call call
+        && call.function().equals("+")
+        && call.arguments().getFirst().equals(last)
+        && call.arguments().getLast() instanceof Expr.Literal(Type _, Interval gap)
+        && gap.months() == 0;
   }
 
   private static boolean isMadeOf(Expr expr, List<Expr> columns) {

@@ -13,6 +13,17 @@ public final class TimeShortcuts {
 
   /** A plan with the same rows, which is an equal plan if it has none of those. */
   public static Rel apply(Rel rel) {
+    Rel rewritten = rewrite(rel);
+    return storesWholeRows(rewritten) ? ColumnPruning.apply(rewritten) : rewritten;
+  }
+
+  /** Whether a step would store, and be revised for, columns that nothing may read. */
+  private static boolean storesWholeRows(Rel rel) {
+    return (rel instanceof Rel.Partitioned step && ColumnPruning.ignoresTies(step))
+        || Rels.inputs(rel).stream().anyMatch(TimeShortcuts::storesWholeRows);
+  }
+
+  private static Rel rewrite(Rel rel) {
     return rewrite(rel, List.of());
   }
 
@@ -32,19 +43,19 @@ public final class TimeShortcuts {
                 .toList();
         Rel left = rewrite(join.left(), onLeft);
         yield BandJoins.apply(
-            new Rel.Join(join.kind(), left, apply(join.right()), join.keys(), join.condition()),
+            new Rel.Join(join.kind(), left, rewrite(join.right()), join.keys(), join.condition()),
             above);
       }
       case Rel.Aggregate written -> {
         Rel.Aggregate aggregate =
-            new Rel.Aggregate(apply(written.input()), written.keys(), written.calls());
+            new Rel.Aggregate(rewrite(written.input()), written.keys(), written.calls());
         yield switch (Chain.sourceOf(aggregate.input())) {
           case Rel.Repeat repeat -> Slices.apply(aggregate, repeat);
           case Rel.Window window -> SessionEnds.apply(aggregate, window);
           default -> aggregate;
         };
       }
-      default -> Rels.map(rel, TimeShortcuts::apply, expr -> expr);
+      default -> Rels.map(rel, TimeShortcuts::rewrite, expr -> expr);
     };
   }
 }
