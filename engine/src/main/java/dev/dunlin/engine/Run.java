@@ -283,9 +283,7 @@ final class Run implements Cluster, Residents.Listener {
   private Allowance newAllowance() {
     return new Allowance(
         memory.answerBytesMax(),
-        own ->
-            !memory.isNearlyFull().getAsBoolean()
-                && network.waitingBytes() - own < memory.congestedBytes());
+        own -> memory.admitsAnswer(own) && network.waitingBytes() - own < memory.congestedBytes());
   }
 
   private void sendOnRoute(ShardId shard, int route, long epoch, List<Section> sections) {

@@ -114,6 +114,17 @@ class BoundsTest {
   }
 
   @Test
+  void oneSubscriberMayFallBehindByNoMoreThanAllTogether() {
+    start(3, Settings.DEFAULT);
+    Subscription slow = subscribe("t");
+    for (int write = 0; write < 14; write++) {
+      assertThat(console.outcome(insert("t", 0, 10))).isEqualTo(Console.DONE);
+      console.scheduler.runFor(SECOND);
+    }
+    assertThat(console.outcome(slow.next())).isEqualTo(SqlState.OVERLOADED);
+  }
+
+  @Test
   void theSlowestSubscribersAreCutOffWhenTogetherTheyHoldTooMuch() {
     start(3, Settings.DEFAULT);
     console.define(database, "CREATE TABLE u (k INT PRIMARY KEY, v TEXT)");

@@ -51,6 +51,14 @@ public record Memory(long heapBytes, BooleanSupplier isNearlyFull) {
     return heapBytes / 6;
   }
 
+  /**
+   * Whether the heap can take such an answer. Even a full one lets a DELETE find a fair number of
+   * rows.
+   */
+  public boolean admitsAnswer(long bytes) {
+    return bytes <= answerBytesMax() / 8 || !isNearlyFull.getAsBoolean();
+  }
+
   /** The changes that subscribers have not read. */
   public long backlogBytesMax() {
     return heapBytes / 8;

@@ -159,7 +159,7 @@ final class Gathers {
     Memory memory = desk.memory;
     return new Allowance(
         memory.answerBytesMax(),
-        _ -> heldBytes.get() <= memory.answerBytesMax() && !memory.isNearlyFull().getAsBoolean());
+        own -> heldBytes.get() <= memory.answerBytesMax() && memory.admitsAnswer(own));
   }
 
   private @Nullable Gather close(long ticket) {

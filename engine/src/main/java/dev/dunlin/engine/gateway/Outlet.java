@@ -39,6 +39,8 @@ final class Outlet implements Subscription {
       @Nullable Supplier<List<Batch>> rows,
       long bytes) {}
 
+  private static final long BEHIND_BYTES_MAX = 64L << 20;
+
   private final Relation relation;
   private final Desk desk;
   private final Deque<Version> versions = new ArrayDeque<>();
@@ -71,6 +73,11 @@ final class Outlet implements Subscription {
   @Override
   public void close() {
     cutOff(new SqlException(SqlState.CANCELED, "the subscription is closed"));
+  }
+
+  /** How far its subscriber may fall behind. */
+  long bytesMax() {
+    return Math.min(BEHIND_BYTES_MAX, desk.memory.backlogBytesMax());
   }
 
   synchronized boolean isEnded() {

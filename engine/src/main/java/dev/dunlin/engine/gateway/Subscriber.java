@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * versions after some base. What the subscriber lacks up to that base is fetched from the shards.
  */
 final class Subscriber {
-  private static final long BEHIND_BYTES_MAX = 64L << 20;
   private static final long NO_VERSION = -1;
 
   private record Held(long version, @Nullable Batch rows) {}
@@ -135,14 +134,14 @@ final class Subscriber {
     }
     if (isFetching()) {
       held.add(new Held(version, rows));
-      heldBytes += rows == null ? 0 : RowBytes.of(rows);
+      heldBytes += rows == null ? 0 : RowBytes.onHeap(rows);
       cutOffIfBehind();
     } else if (rows == null) {
       give(version, queryVersions.switchesAt(version) ? List::of : null, 0);
     } else {
       // One large version is no sign of a slow reader, so only what waits already counts.
       cutOffIfBehind();
-      give(version, () -> List.of(rows), RowBytes.of(rows));
+      give(version, () -> List.of(rows), RowBytes.onHeap(rows));
     }
   }
 
@@ -156,12 +155,12 @@ final class Subscriber {
   }
 
   private void cutOffIfBehind() {
-    if (behindBytes() > BEHIND_BYTES_MAX) {
+    if (behindBytes() > outlet.bytesMax()) {
       outlet.cutOff(
           new SqlException(
               SqlState.OVERLOADED,
               "the subscriber fell more than %d MB behind, and was cut off"
-                  .formatted(BEHIND_BYTES_MAX >> 20)));
+                  .formatted(outlet.bytesMax() >> 20)));
     }
   }
 
