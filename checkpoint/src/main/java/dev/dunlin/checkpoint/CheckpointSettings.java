@@ -28,6 +28,20 @@ public record CheckpointSettings(
       new CheckpointSettings(
           1 << 20, 8 << 20, 32 << 20, 50_000_000, 4, 64 << 10, 64 << 20, 3, 2 << 20);
 
+  /** These, with no more folded at once than suits a heap of this size. */
+  public CheckpointSettings within(long heapBytes) {
+    return new CheckpointSettings(
+        pieceBytes,
+        packedBytesMax,
+        packBytes,
+        historyBytesPerSecond,
+        cutsKept,
+        deltaChargeBytes,
+        compactionFloorBytes,
+        compactionGrowth,
+        Math.min(partitionBytes, heapBytes / 1024));
+  }
+
   /** So low that a few hundred rows reach every one. For simulations. */
   public static final CheckpointSettings TINY =
       new CheckpointSettings(512, 1024, 4096, 200_000, 1, 256, 2048, 1, 256);

@@ -58,7 +58,7 @@ class MemoryTest {
         .isEqualTo(SAVED);
 
     fill();
-    assertThat(rows * TEXT_LENGTH).as("a quarter of all heaps").isGreaterThan((long) HEAP_MB << 20);
+    assertThat(rows * TEXT_LENGTH).as("an eighth of all heaps").isGreaterThan((long) HEAP_MB << 19);
     assertThat(count()).isEqualTo(rows);
     assertThat(run("CREATE MATERIALIZED VIEW d AS SELECT * FROM t")).isEqualTo(OUT_OF_MEMORY);
     crowdOneNode();

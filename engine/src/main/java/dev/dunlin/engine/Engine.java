@@ -89,7 +89,11 @@ public final class Engine {
     health = new Health(environment.hub(), environment.workers());
     logDisk = health.watching(environment.disks().log());
     log = new InputLog(logDisk, new FromLog(), settings.log());
-    keeper = new Keeper(environment, settings.checkpoints(), new FromKeeper());
+    keeper =
+        new Keeper(
+            environment,
+            settings.checkpoints().within(environment.memory().heapBytes()),
+            new FromKeeper());
     residents =
         new Residents(
             new Ledger(gateway.events()),

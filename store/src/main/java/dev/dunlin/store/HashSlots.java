@@ -71,8 +71,11 @@ final class HashSlots {
     return size;
   }
 
+  /** Slots that deletes have left over are left out, since later entries take them. */
   long bytes() {
-    return 96L + (long) Integer.BYTES * directory.length + Long.BYTES * slotCount;
+    return 96L
+        + (long) Integer.BYTES * directory.length
+        + Long.BYTES * Math.min(slotCount, 5L * size / 2);
   }
 
   /** Reads the slot where a search for this hash starts, which brings it into the cache. */

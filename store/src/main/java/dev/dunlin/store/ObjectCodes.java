@@ -60,7 +60,9 @@ final class ObjectCodes {
   }
 
   long bytes() {
-    return codes.bytes() + 2L * Integer.BYTES * uses.length + objectBytes;
+    return codes.bytes()
+        + 2L * Integer.BYTES * Math.min(uses.length, 2L * codes.size())
+        + objectBytes;
   }
 
   private int add(Object object, int hash) {

@@ -9,9 +9,12 @@ import java.util.function.BooleanSupplier;
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
  */
 public record Memory(long heapBytes, BooleanSupplier isNearlyFull) {
+  /** What an idle node holds, with room for the buffers of a load and a compaction. */
+  private static final long FIXED_BYTES = 64L << 20;
+
   /** Tables and operators, with those that the node would take over from a failed mate. */
   public long stateBytesMax() {
-    return heapBytes / 20 * 11;
+    return (heapBytes - Math.min(FIXED_BYTES, heapBytes / 4)) / 20 * 11;
   }
 
   /** The changes kept for reads of recent versions, for the next checkpoint, and to send again. */

@@ -68,13 +68,17 @@ public final class Headroom {
       stateBytes += footprint.stateBytes();
       recentBytes += footprint.recentBytes();
     }
-    reviewState(stateBytes, (long) (memory.stateBytesMax() / takeOverFactor));
-    isTight = recentBytes > memory.recentBytesMax() / 2;
-    residents.setTight(wantsEpochs());
+    long stateBytesMax = (long) (memory.stateBytesMax() / takeOverFactor);
+    reviewState(stateBytes, stateBytesMax);
+    long recentBytesMax = memory.recentBytesMax() / (isFull ? 2 : 1);
+    isTight = recentBytes > recentBytesMax / 2;
+    // Operators put off the input of versions that are still readable, and it is not state till
+    // then.
+    residents.setTight(isTight || stateBytes > stateBytesMax / 4 * 3);
     shortages =
         (environment.disks().isNearlyFull().getAsBoolean() ? Shortage.DISK.bit() : 0)
             | (isFull || memory.isNearlyFull().getAsBoolean() ? Shortage.STATE.bit() : 0)
-            | (recentBytes > memory.recentBytesMax() ? Shortage.RECENT.bit() : 0);
+            | (recentBytes > recentBytesMax ? Shortage.RECENT.bit() : 0);
   }
 
   private void reviewState(long bytes, long bytesMax) {
