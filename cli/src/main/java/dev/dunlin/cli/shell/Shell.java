@@ -26,6 +26,8 @@ public final class Shell implements AutoCloseable {
   private static final Pattern SUBSCRIBE = Pattern.compile("(?is)subscribe\\b.*");
   private static final Pattern COPY_IN = Pattern.compile("(?is)copy\\b.*\\bfrom\\s+stdin\\b.*");
   private static final Pattern COPY_OUT = Pattern.compile("(?is)copy\\b.*\\bto\\s+stdout\\b.*");
+  private static final Pattern ENCODED =
+      Pattern.compile("(?is).*\\bto\\s+stdout\\b.*\\bencoding\\b(?!\\W*utf).*");
   private static final String COPY_PREFIX = "COPY (";
 
   private static final int LOGIN_TIMEOUT_SECONDS = 15;
@@ -187,9 +189,9 @@ public final class Shell implements AutoCloseable {
 
   private void copyOut(String sql) throws SQLException {
     CopyOut copy = connection.getCopyAPI().copyOut(sql);
-    if (copy.getFormat() != 0) {
+    if (copy.getFormat() != 0 || ENCODED.matcher(sql).matches()) {
       connection.abort(Runnable::run);
-      throw new SQLException("binary output is not supported here: use psql", "0A000");
+      throw new SQLException("binary or encoded output is not supported here: use psql", "0A000");
     }
     for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
       out.print(new String(row, StandardCharsets.UTF_8));

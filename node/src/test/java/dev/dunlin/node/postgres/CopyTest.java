@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.Charset;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -143,6 +144,25 @@ class CopyTest {
     assertThat(error(() -> copy(csv, "1,a,1\n".getBytes(UTF_16LE))).getDetail()).contains("UTF-16");
     assertThat(error(() -> copy(csv, "1,é,1\n".getBytes(ISO_8859_1))).getSQLState())
         .isEqualTo("22021");
+    assertThat(error(() -> load("", "\"1\"\ta\t1\n")).getDetail()).contains("FORMAT csv");
+    assertThat(error(() -> load("CSV HEADER", "Note,ID,amount\n1,2,3\n")).getMessage())
+        .contains("another order");
+  }
+
+  @Test
+  void otherEncodingsGoBothWays() throws Exception {
+    byte[] data = "1,café €,1.00\n".getBytes(Charset.forName("windows-1252"));
+    copy("COPY notes FROM STDIN (FORMAT csv, ENCODING 'WIN1252')", data);
+    assertThat(notes()).containsExactly("1|café €|1.00");
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    copies.copyOut("COPY notes TO STDOUT (FORMAT csv, ENCODING 'windows-1252')", out);
+    assertThat(out.toByteArray()).isEqualTo(data);
+    assertThat(
+            error(() -> copies.copyOut("COPY notes TO STDOUT (ENCODING latin1)", out))
+                .getSQLState())
+        .isEqualTo("22P05");
+    assertThat(error(() -> load("(ENCODING latin1)", "\uFEFF2\té\t1\n")).getMessage())
+        .contains("is UTF-8");
   }
 
   private long load(String options, String data) throws Exception {

@@ -96,20 +96,28 @@ public final class CopyLoader {
   }
 
   private void checkHeader(Consumer<SqlException> warnings) {
-    List<String> found = IntStream.range(0, row.count()).mapToObj(row::text).toList();
+    List<String> found =
+        IntStream.range(0, row.count())
+            .mapToObj(field -> row.text(field, options.encoding()))
+            .toList();
     List<String> expected = columns.stream().map(Field::name).toList();
     String detail = "It has %s, and the columns are %s.".formatted(shorten(found), expected);
     if (options.header() == CopyOptions.Header.MATCH && !found.equals(expected)) {
       throw badFormat("the header line does not match the columns").withDetail(detail);
     }
-    for (int c = 0; c < found.size(); c++) {
-      String name = found.get(c).strip().toLowerCase(Locale.ROOT);
-      if (expected.contains(name) && expected.indexOf(name) != c) {
-        warnings.accept(
-            new SqlException("01000", "the header names the columns in another order")
-                .withDetail(detail + " COPY goes by place, so list the columns after the table."));
-        return;
+    List<String> names =
+        found.stream()
+            .map(name -> expected.contains(name) ? name : name.strip().toLowerCase(Locale.ROOT))
+            .toList();
+    if (IntStream.range(0, names.size())
+        .anyMatch(c -> expected.contains(names.get(c)) && expected.indexOf(names.get(c)) != c)) {
+      String problem = "the header names the columns in another order";
+      String advice = detail + " COPY goes by place, so list the columns after the table.";
+      // With other names in it, the header may mean something else, and is only doubted.
+      if (names.size() == expected.size() && names.containsAll(expected)) {
+        throw badFormat(problem).withDetail(advice);
       }
+      warnings.accept(new SqlException("01000", problem).withDetail(advice));
     }
   }
 
@@ -151,7 +159,7 @@ public final class CopyLoader {
         objectBytes += type.heldAsLong() ? 0 : OBJECT_BYTES + row.length(column);
         return BinaryFormat.parse(type, row.bytes(column));
       }
-      text = row.text(column);
+      text = row.text(column, options.encoding());
       return type.heldAsLong() ? TextFormat.parse(type, text, zone) : sharedValue(column, text);
     } catch (SqlException error) {
       throw error.withContext(
@@ -177,8 +185,14 @@ public final class CopyLoader {
     if (row.occurrences('\0') > 1) {
       return Optional.of("The data looks like UTF-16. Save it as UTF-8.");
     }
-    if (IntStream.range(0, row.count()).allMatch(field -> row.length(field) == 0)) {
+    if (IntStream.range(0, row.count())
+        .allMatch(field -> new String(row.bytes(field), StandardCharsets.UTF_8).isBlank())) {
       return Optional.of("The line has no values. Remove it.");
+    }
+    if (options.format() == CopyOptions.Format.TEXT
+        && row.length(0) > 0
+        && row.bytes(0)[0] == '"') {
+      return Optional.of("The fields seem to be in quotes. Use FORMAT csv, with this DELIMITER.");
     }
     if (row.count() == columns.size()) {
       String first = new String(row.bytes(0), StandardCharsets.UTF_8);

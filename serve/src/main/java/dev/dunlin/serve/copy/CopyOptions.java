@@ -3,7 +3,6 @@ package dev.dunlin.serve.copy;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.serve.wire.Utf8;
 import dev.dunlin.sql.Statement.CopyOption;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -20,6 +19,7 @@ import java.util.Map;
  */
 public record CopyOptions(
     Format format,
+    Encoding encoding,
     Header header,
     byte delimiter,
     String nullText,
@@ -66,14 +66,16 @@ public record CopyOptions(
     }
     Format format = format(value(given, "format", "text"));
     given.keySet().forEach(name -> checkApplies(name, format, incoming));
-    if (!Utf8.isNamedBy(value(given, "encoding", "UTF8"))) {
-      throw SqlException.notSupported("COPY in an encoding other than UTF8");
+    Encoding encoding = Encoding.named(value(given, "encoding", "UTF8"));
+    if (format == Format.BINARY && encoding != Encoding.UTF8) {
+      throw SqlException.notSupported("binary COPY in an encoding other than UTF8");
     }
     boolean csv = format == Format.CSV;
     String quote = value(given, "quote", "\"");
     CopyOptions checked =
         new CopyOptions(
             format,
+            encoding,
             header(given.getOrDefault("header", List.of("false")), incoming),
             character("delimiter", value(given, "delimiter", csv ? "," : "\t")),
             value(given, "null", csv ? "" : "\\N"),

@@ -126,7 +126,7 @@ public final class CopyWriter {
   }
 
   private void endLine() {
-    backend.copyData(line.append('\n').toString().getBytes(StandardCharsets.UTF_8));
+    backend.copyData(options.encoding().encode(line.append('\n').toString()));
     line.setLength(0);
   }
 }

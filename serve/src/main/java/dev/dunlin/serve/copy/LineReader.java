@@ -7,7 +7,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -37,7 +36,7 @@ final class LineReader implements RowReader {
     this.options = options;
     csv = options.format() == CopyOptions.Format.CSV;
     delimiter = options.delimiter();
-    nullText = options.nullText().getBytes(StandardCharsets.UTF_8);
+    nullText = options.encoding().encode(options.nullText());
     written = ByteBuffer.allocate(nullText.length + 1);
   }
 
@@ -73,7 +72,11 @@ final class LineReader implements RowReader {
       throw new SqlException(SqlState.INVALID_CHARACTER, "the data is UTF-16, not UTF-8")
           .withDetail("Save it as UTF-8, or convert it: iconv -f UTF-16 -t UTF-8");
     }
-    input.skip(0xEF, 0xBB, 0xBF);
+    if (input.skip(0xEF, 0xBB, 0xBF) && options.encoding() != Encoding.UTF8) {
+      throw new SqlException(
+              SqlState.INVALID_CHARACTER, "the data is UTF-8, not " + options.encoding())
+          .withDetail("It starts with a byte order mark. Leave the option ENCODING out.");
+    }
   }
 
   /** PostgreSQL drops whatever follows the marker. We refuse it, so that no row is lost. */

@@ -2,7 +2,6 @@ package dev.dunlin.serve.copy;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.serve.wire.Utf8;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -69,8 +68,8 @@ final class RawRow {
     return Arrays.copyOfRange(bytes, starts[field], starts[field + 1]);
   }
 
-  String text(int field) {
-    return Utf8.decode(bytes, starts[field], starts[field + 1]);
+  String text(int field, Encoding encoding) {
+    return encoding.decode(bytes, starts[field], starts[field + 1]);
   }
 
   /** How often a character occurs inside the fields. */
