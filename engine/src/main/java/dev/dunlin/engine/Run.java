@@ -155,6 +155,11 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   @Override
+  public long finishedEverywhere() {
+    return epochs.finishedEverywhere();
+  }
+
+  @Override
   public long versionWithAllSaved() {
     return epochs.versionWithAllSaved();
   }
