@@ -280,7 +280,7 @@ final class Run implements Cluster, Residents.Listener {
         Allowance allowance = newAllowance();
         residents.ownedWorkers().forEach(worker -> worker.ask(ask, allowance));
       }
-      case Message.AskOne one -> residents.worker(one.shard()).ask(one.ask(), newAllowance());
+      case Message.AskOne one -> residents.worker(one.shard()).lookUp(one.ask(), newAllowance());
       case Message.Reply reply -> gateway.reply(reply);
     }
   }

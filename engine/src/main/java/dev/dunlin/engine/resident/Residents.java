@@ -12,6 +12,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.shard.Footprint;
 import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.engine.shard.WorkerThread;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import java.util.Collections;
@@ -43,7 +44,7 @@ public final class Residents {
   private final Ledger ledger;
   private final Archive archive;
   private final Loop hub;
-  private final List<Executor> threads;
+  private final List<WorkerThread> threads;
   private final Memory memory;
   private final Loader loader;
   private final Horizon horizon = new Horizon();
@@ -60,7 +61,7 @@ public final class Residents {
     this.ledger = ledger;
     this.archive = archive;
     this.hub = hub;
-    this.threads = threads;
+    this.threads = threads.stream().map(WorkerThread::new).toList();
     loader = new Loader(ledger, archive, hub, new FromLoader());
   }
 
@@ -234,7 +235,7 @@ public final class Residents {
     if (old != null) {
       old.abandon();
     }
-    Executor thread = Collections.min(threads, Comparator.comparingDouble(this::loadOf));
+    WorkerThread thread = Collections.min(threads, Comparator.comparingDouble(this::loadOf));
     Shard shard = requireNonNull(shards.get(id));
     FromWorker events = new FromWorker();
     Resident resident =

@@ -77,7 +77,7 @@ public final class ShardWorker {
   private record Waiting(Message.Ask ask, Allowance allowance) {}
 
   private final Shard shard;
-  private final Executor worker;
+  private final WorkerThread worker;
   private final Executor hubThread;
   private final Hub hub;
   private final Tables tables;
@@ -109,7 +109,7 @@ public final class ShardWorker {
   /** The newest connection, as the hub knows it. The worker's may lag. */
   private volatile @Nullable Connection newest;
 
-  public ShardWorker(Shard shard, Executor worker, Executor hubThread, Hub hub) {
+  public ShardWorker(Shard shard, WorkerThread worker, Executor hubThread, Hub hub) {
     this.shard = shard;
     this.worker = worker;
     this.hubThread = hubThread;
@@ -251,6 +251,19 @@ public final class ShardWorker {
     });
   }
 
+  /** As {@link #ask}, for a question that takes next to no time: it passes the queue if it can. */
+  public void lookUp(Message.Ask ask, Allowance allowance) {
+    worker.executeNext(() ->
+        run(() -> {
+          Rules rules = finishedRules;
+          if (rules != null && ask.version() <= finished) {
+            reply(ask.gateway(), answers.answer(ask, rules, allowance));
+          } else {
+            ask(ask, allowance);
+          }
+        }));
+  }
+
   /** Tells the hub what the flow has found, and how many rows each table has here. */
   public void survey(boolean measure, BiConsumer<Survey, Map<RelationId, Long>> onHub) {
     submit(() -> {
@@ -314,17 +327,19 @@ public final class ShardWorker {
   }
 
   private void submit(Runnable task) {
-    worker.execute(() -> {
-      if (abandoned) {
-        return;
-      }
-      task.run();
-      if (!forHub.isEmpty()) {
-        List<Runnable> results = forHub;
-        forHub = new ArrayList<>();
-        hubThread.execute(() -> results.forEach(Runnable::run));
-      }
-    });
+    worker.execute(() -> run(task));
+  }
+
+  private void run(Runnable task) {
+    if (abandoned) {
+      return;
+    }
+    task.run();
+    if (!forHub.isEmpty()) {
+      List<Runnable> results = forHub;
+      forHub = new ArrayList<>();
+      hubThread.execute(() -> results.forEach(Runnable::run));
+    }
   }
 
   private void queueLoad(Restorer restorer, Runnable done) {

@@ -72,7 +72,10 @@ final class Incarnation implements ShardWorker.Hub {
     ledger = script.newLedger();
     worker =
         new ShardWorker(
-            script.ring.roster().shards().get(index), workerTasks::add, hubTasks::add, this);
+            script.ring.roster().shards().get(index),
+            new WorkerThread(workerTasks::add),
+            hubTasks::add,
+            this);
   }
 
   /** Loads up to a cut, at once or in steps as a successor does. Some history may have expired. */
