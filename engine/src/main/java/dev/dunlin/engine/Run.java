@@ -155,11 +155,6 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   @Override
-  public long finishedEverywhere() {
-    return epochs.finishedEverywhere();
-  }
-
-  @Override
   public long versionWithAllSaved() {
     return epochs.versionWithAllSaved();
   }

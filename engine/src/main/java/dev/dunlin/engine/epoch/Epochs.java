@@ -79,7 +79,6 @@ public final class Epochs {
   private boolean reported;
   private @Nullable Muster muster;
   private int connectedCount;
-  private long finishedEverywhere;
   private long trimmedThrough = -1;
   private long shortages;
 
@@ -123,11 +122,6 @@ public final class Epochs {
 
   public boolean isBehindWithCheckpoints() {
     return ledger.hasUnsafeCut() && pace.isLastCutOld();
-  }
-
-  /** A version that every node has finished, as of the last word. */
-  public long finishedEverywhere() {
-    return finishedEverywhere;
   }
 
   /** The time of day that the nodes agree on, in whole seconds. */
@@ -292,7 +286,6 @@ public final class Epochs {
         pace.cutCalled();
       }
       expiry.setTime(word.time());
-      finishedEverywhere = Math.min(word.finished(), residents.finished());
       shortages = word.shortages();
       headroom.review();
 
@@ -364,7 +357,7 @@ public final class Epochs {
         Routes.WORD,
         epoch,
         resident.equals(residents.owned().getFirst())
-            ? Lists.concat(part, List.of(Word.ofNode(calendar.instant(), residents.finished())))
+            ? Lists.concat(part, List.of(Word.clock(calendar.instant())))
             : part);
   }
 

@@ -23,12 +23,11 @@ import java.util.stream.IntStream;
  * @param notices those logged in the epoch, by their shards' places on the ring and then in order
  * @param storedCut the last cut that every shard has on three nodes
  * @param shortages the bits of all that any owner is short of
- * @param finished a version that every node had finished
  */
-record Word(List<Bytes> notices, long storedCut, long shortages, ClusterTime time, long finished) {
+record Word(List<Bytes> notices, long storedCut, long shortages, ClusterTime time) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
-  private static final int NODES = 2;
+  private static final int CLOCKS = 9;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -51,14 +50,14 @@ record Word(List<Bytes> notices, long storedCut, long shortages, ClusterTime tim
         new Section(NOTICES, new Section.EveryNode(), Section.NO_FOLD, rows.build()), state);
   }
 
-  /** One node's part. Its clock is in whole seconds, so that the trees fold these rows too. */
-  static Section ofNode(Instant now, long finished) {
+  /** One node's clock, in whole seconds so that the trees fold most of them to one row. */
+  static Section clock(Instant now) {
     long micros = now.getEpochSecond() * Timestamps.SECOND;
     return new Section(
-        NODES,
+        CLOCKS,
         new Section.EveryNode(),
         0,
-        new BatchBuilder(STATE_TYPES, 1).add(1, micros, finished).build());
+        new BatchBuilder(List.of(Type.BIGINT), 1).add(1, micros).build());
   }
 
   static Word of(List<Section> sections) {
@@ -66,18 +65,17 @@ record Word(List<Bytes> notices, long storedCut, long shortages, ClusterTime tim
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
     long shortages = 0;
-    long finished = Long.MAX_VALUE;
     for (Section section : sections) {
       Batch rows = section.rows();
       long[] first = ((LongColumn) rows.column(0)).values();
-
-      long[] second = ((LongColumn) rows.column(1)).values();
-      if (section.lane() == NODES) {
+      if (section.lane() == CLOCKS) {
         for (int row = 0; row < first.length; row++) {
           nodesByClock.merge(first[row], rows.weights()[row], Long::sum);
-          finished = Math.min(finished, second[row]);
         }
-      } else if (section.lane() == NOTICES) {
+        continue;
+      }
+      long[] second = ((LongColumn) rows.column(1)).values();
+      if (section.lane() == NOTICES) {
         notices =
             IntStream.range(0, rows.size())
                 .boxed()
@@ -93,6 +91,6 @@ record Word(List<Bytes> notices, long storedCut, long shortages, ClusterTime tim
         }
       }
     }
-    return new Word(notices, storedCut, shortages, ClusterTime.of(nodesByClock), finished);
+    return new Word(notices, storedCut, shortages, ClusterTime.of(nodesByClock));
   }
 }

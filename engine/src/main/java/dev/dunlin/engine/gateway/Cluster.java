@@ -13,9 +13,6 @@ public interface Cluster {
   /** The newest version that this node has finished. */
   long finished();
 
-  /** A version that every node is known to have finished. */
-  long finishedEverywhere();
-
   /** A version that holds every write acknowledged so far, on any node. */
   long versionWithAllSaved();
 

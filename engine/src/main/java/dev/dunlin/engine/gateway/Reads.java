@@ -55,9 +55,6 @@ final class Reads {
 
     long wantedAtMillis;
 
-    /** Whether a shard has let go of a version that it asked for. */
-    boolean wasTooOld;
-
     Read(
         Query query,
         long versionMin,
@@ -75,7 +72,6 @@ final class Reads {
 
   private final Desk desk;
   private final Gathers gathers;
-  private final Settled settled = new Settled();
   private final List<Read> waiting = new ArrayList<>();
   private final Map<Read, Long> asked = new LinkedHashMap<>();
 
@@ -107,10 +103,6 @@ final class Reads {
 
   /** Starts the reads whose version has come, and ends those that have waited too long. */
   void advance() {
-    Cluster cluster = desk.cluster();
-    if (cluster != null) {
-      var _ = settled.version(cluster, desk.nowMillis());
-    }
     waiting.removeIf(this::leaves);
     asked
         .entrySet()
@@ -187,9 +179,6 @@ final class Reads {
         || (stale && desk.nowMillis() - read.wantedAtMillis < FRESH_WAIT_MILLIS)) {
       return false;
     }
-    if (read.latest && !read.wasTooOld) {
-      version = Math.max(read.versionMin, settled.version(cluster, desk.nowMillis()));
-    }
     return tryAskAt(read, version, stale, cluster.rules());
   }
 
@@ -248,7 +237,6 @@ final class Reads {
   /** A shard that is short of memory keeps versions only briefly. A newer one will do as well. */
   private void failed(Read read, SqlException error) {
     if (error.state().equals(SqlState.VERSION_TOO_OLD)) {
-      read.wasTooOld = true;
       asked.remove(read);
       waiting.add(read);
     } else {
