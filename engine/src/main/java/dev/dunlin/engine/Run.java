@@ -93,14 +93,7 @@ final class Run implements Cluster, Residents.Listener {
             headroom);
     boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     foreman =
-        new Foreman(
-            residents,
-            settings.builds(),
-            environment,
-            headroom,
-            () -> isShortOf(Shortage.STATE),
-            ownsFirstShard,
-            this::log);
+        new Foreman(residents, settings.builds(), environment, headroom, ownsFirstShard, this::log);
   }
 
   Epochs epochs() {

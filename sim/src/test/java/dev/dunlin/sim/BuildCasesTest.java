@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
@@ -95,6 +96,24 @@ class BuildCasesTest {
       assertThatThrownBy(() -> rows("SELECT * FROM above", false))
           .hasMessageContaining("\"above\" is suspended at version");
     });
+  }
+
+  @Test
+  void aBuildThatDoesNotFitGivesWayToWrites() {
+    console = Console.quick(3, Settings.DEFAULT.withBuilds(BuildSettings.slow(200)), 16L << 20);
+    console.define(any(), "CREATE TABLE t (id INT PRIMARY KEY, k INT)");
+    fill("t", 0, 3_000, 1);
+    console.scheduler.runFor(3_000_000);
+    CompletableFuture<Database.Defined> defined =
+        console.startDefine(
+            any(), "CREATE MATERIALIZED VIEW v AS SELECT id, repeat(id::text, 3000) FROM t");
+    for (int id = 3_000; !defined.isDone(); id++) {
+      fill("t", id, 1, 1);
+    }
+    assertThat(console.outcome(defined)).isEqualTo(SqlState.OUT_OF_MEMORY);
+    fill("t", -1, 1, 1);
+    console.scheduler.runFor(200_000);
+    console.define(any(), "CREATE MATERIALIZED VIEW v AS SELECT k, count(*) FROM t GROUP BY k");
   }
 
   private void forEachSeed(Runnable run) {

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -29,7 +28,7 @@ public final class Foreman {
   private final BuildSettings settings;
   private final Memory memory;
   private final Headroom headroom;
-  private final BooleanSupplier isShortOfMemory;
+
   private final boolean movesScans;
   private final Consumer<BuildOrder> log;
   private final Stride stride;
@@ -49,7 +48,6 @@ public final class Foreman {
       BuildSettings settings,
       Environment environment,
       Headroom headroom,
-      BooleanSupplier isShortOfMemory,
       boolean movesScans,
       Consumer<BuildOrder> log) {
     this.residents = residents;
@@ -57,7 +55,7 @@ public final class Foreman {
     this.movesScans = movesScans;
     this.log = log;
     this.headroom = headroom;
-    this.isShortOfMemory = isShortOfMemory;
+
     memory = environment.memory();
     stride = new Stride(settings, environment.hub());
   }
@@ -74,8 +72,15 @@ public final class Foreman {
     }
     if (surveysOut == 0 && surveyed < residents.finished()) {
       surveyed = residents.finished();
-      survey(plan.hasAmplified() ? residents.ownedWorkers().size() : movesScans ? 1 : 0);
+      survey(
+          plan.hasAmplified()
+              ? residents.ownedWorkers().size()
+              : movesScans || isStarving() ? 1 : 0);
     }
+  }
+
+  private boolean isStarving() {
+    return !headroom.hasRoomForBuilds() && !residents.ledger().rules().building().isEmpty();
   }
 
   private List<BuildOrder.Large> largeTables(Map<RelationId, Long> sizes, Plan plan) {
@@ -112,14 +117,14 @@ public final class Foreman {
     Plan plan = residents.ledger().rules().plan();
     List<BuildOrder> orders =
         new ArrayList<>(
-            Runaways.find(surveys, plan, memory.swollenBytesMax(), isShortOfMemory.getAsBoolean()));
+            Runaways.find(surveys, plan, memory.swollenBytesMax(), !headroom.hasRoomForBuilds()));
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));
       orders.addAll(largeTables(sizes, plan));
-      if (isShortOfMemory.getAsBoolean() && !residents.ledger().rules().building().isEmpty()) {
-        orders.add(new BuildOrder.Starve());
-      }
+    }
+    if (isStarving()) {
+      orders.add(new BuildOrder.Starve());
     }
     orders.stream().filter(order -> !logged.contains(order)).forEach(log);
     logged.clear();

@@ -102,9 +102,10 @@ final class Definitions {
   }
 
   /** The definition then ends one way or the other. Its cancel follows it into the same log. */
+  @SuppressWarnings("ReferenceEquality") // The future is the caller's handle.
   void cancel(CompletableFuture<Database.Defined> result) {
     pending.replaceAll((ticket, entry) -> {
-      if (!entry.result().equals(result)) {
+      if (entry.result() != result) {
         return entry;
       }
       Bytes command = new Bytes(new Command.Build(new BuildOrder.Cancel(ticket)).encode());

@@ -29,7 +29,7 @@ public sealed interface BuildOrder {
   /** Gives up the definition with this ticket, unless it has taken effect. */
   record Cancel(long ticket) implements BuildOrder {}
 
-  /** Gives up all builds, because some node has no memory for more state. */
+  /** Gives up all builds, because some node has little memory left for state. */
   record Starve() implements BuildOrder {}
 
   /**

@@ -22,6 +22,7 @@ public final class Headroom {
 
   private boolean isFull;
   private boolean isTight;
+  private boolean hasRoomForBuilds = true;
   private long shortages;
 
   public Headroom(Environment environment, Residents residents) {
@@ -47,6 +48,11 @@ public final class Headroom {
     return shortages;
   }
 
+  /** Builds give way before writes have to. */
+  public boolean hasRoomForBuilds() {
+    return hasRoomForBuilds && (shortages & Shortage.STATE.bit()) == 0;
+  }
+
   /** Whether it should let go of recent changes as early as it can. */
   public boolean isTight() {
     return isTight;
@@ -70,6 +76,7 @@ public final class Headroom {
     }
     long stateBytesMax = (long) (memory.stateBytesMax() / takeOverFactor);
     reviewState(stateBytes, stateBytesMax);
+    hasRoomForBuilds = stateBytes < stateBytesMax / 8 * 7;
     long recentBytesMax = memory.recentBytesMax() / (isFull ? 2 : 1);
     isTight = recentBytes > recentBytesMax / 2;
     // Operators put off the input of versions that are still readable, and it is not state till

@@ -510,6 +510,10 @@ public final class ShardWorker {
       footprint.publish(sent.bytes() + deltas.bytes());
       finished = epoch;
       Rules rules = requireNonNull(rulesOfOpenEpochs.remove(epoch));
+      if (finishedRules != null && finishedRules.building().size() > rules.building().size()) {
+        // A build that was given up has freed its state all at once.
+        footprint.weighState();
+      }
       finishedRules = rules;
       enterNextEpoch(epoch + 1);
       tables.removeDropped(rules.catalog());
