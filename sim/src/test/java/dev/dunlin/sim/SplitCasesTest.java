@@ -3,6 +3,8 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Folding;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
@@ -15,7 +17,6 @@ import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Rosters;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -90,32 +91,27 @@ class SplitCasesTest {
 
     console.cluster.addMachine();
     Rosters rosters = console.cluster.rosters();
-    List<CompletableFuture<Database.Saved>> underWay = new ArrayList<>();
-    rosters.watch((_, roster) -> {
-      if (roster.shards().size() > 3 && underWay.isEmpty()) {
-        underWay.add(console.startWrite(database, 3, upsert));
-      }
-    });
+    assertThat(
+            console.scheduler.poll(
+                () -> rosters.newest().shards().stream().anyMatch(Shard::splitting), 60 * SECOND))
+        .isTrue();
+    long sequence = 2;
+    Database.Saved during;
+    do {
+      during = await(console, console.startWrite(database, ++sequence, upsert));
+      assertThat(during.rowCount()).isEqualTo(300);
+    } while (database.status().roster().shards().size() == 3);
     assertThat(
             console.scheduler.poll(
                 () -> rosters.newest().shards().size() == 12 && console.cluster.isHealthy(),
                 60 * SECOND))
         .isTrue();
-    Database.Saved during = await(console, underWay.getFirst());
     assertThat(before.rowCount()).isEqualTo(500);
-    assertThat(during.rowCount()).isEqualTo(300);
-    assertThat(await(console, console.startWrite(database, 2, upsert)))
-        .usingRecursiveComparison()
-        .comparingOnlyFields("version", "rowCount", "positions")
-        .isEqualTo(before);
-    assertThat(await(console, console.startWrite(database, 3, upsert)))
-        .usingRecursiveComparison()
-        .comparingOnlyFields("version", "rowCount", "positions")
-        .isEqualTo(during);
-    assertThat(
-            console.countRows(
-                database,
-                "SELECT k FROM t WHERE n = CASE WHEN k % 2 = 1 THEN 0 WHEN k % 3 = 0 THEN 2 ELSE 1 END"))
+    assertSame(await(console, console.startWrite(database, 2, upsert)), before);
+    assertSame(await(console, console.startWrite(database, sequence, upsert)), during);
+    String counted =
+        "SELECT k FROM t WHERE n = CASE WHEN k %% 2 = 1 THEN 0 WHEN k %% 3 = 0 THEN %d ELSE %d END";
+    assertThat(console.countRows(database, counted.formatted(sequence - 1, sequence - 2)))
         .isEqualTo(600);
   }
 
@@ -159,6 +155,15 @@ class SplitCasesTest {
     console.write(restarted, writes + 1, count);
     assertThat(console.countRows(restarted, "SELECT * FROM t WHERE n = " + (writes + 1)))
         .isEqualTo(4);
+  }
+
+  private static void assertSame(Database.Saved repeat, Database.Saved first) {
+    assertThat(repeat.positions().values()).isEqualTo(first.positions().values());
+    assertThat(repeat.rowCount()).isEqualTo(first.rowCount());
+    assertThat(
+            Folding.consolidate(Batch.concat(List.of(repeat.returned(), first.returned().negate())))
+                .size())
+        .isZero();
   }
 
   private static String rows(int step) {
