@@ -1,5 +1,6 @@
 package dev.dunlin.serve;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.serve.direct.DirectSession;
@@ -20,11 +21,16 @@ public final class ClientServer {
   private final Database database;
   private final ClientMemory clientMemory;
   private final Seats directSeats;
+
+  /** Also for those that are starting up, or are being told that there is no seat. */
+  private final Seats connections;
+
   private final PostgresServer postgres;
 
   public ClientServer(Database database, Memory memory) {
     clientMemory = new ClientMemory(memory.clientBytesMax());
     directSeats = new Seats(memory.clientsMax());
+    connections = new Seats(3 * memory.clientsMax());
     this.database = database;
     postgres = new PostgresServer(database, clientMemory, new Seats(memory.clientsMax()));
   }
@@ -32,7 +38,8 @@ public final class ClientServer {
   /** Blocks until the connection ends, and closes it. */
   public void serve(ClientConnection connection) {
     Thread watchdog = Thread.startVirtualThread(() -> closeUnlessInterrupted(connection));
-    try (connection) {
+    try (connection;
+        Seats.Seat _ = connections.take()) {
       DataInputStream input = new DataInputStream(connection.input());
       int length = input.readInt();
       int code = input.readInt();
@@ -42,8 +49,8 @@ public final class ClientServer {
       } else {
         postgres.serve(length, code, input, connection.output(), watchdog::interrupt);
       }
-    } catch (IOException gone) {
-      LOG.log(Level.DEBUG, "a client has gone", gone);
+    } catch (IOException | SqlException gone) {
+      LOG.log(Level.DEBUG, "a client has gone, or there was no room for it", gone);
     } finally {
       watchdog.interrupt();
     }

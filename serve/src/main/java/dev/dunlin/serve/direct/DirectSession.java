@@ -45,7 +45,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
@@ -69,12 +71,18 @@ public final class DirectSession {
   private final ClientMemory.Share reading;
   private final Outbox outbox;
   private final Feeds feeds;
+  private final ClientMemory memory;
+
+  /** For the positions of writes, until the client has been sent them. */
+  private final Set<ClientMemory.Share> unacknowledged = ConcurrentHashMap.newKeySet();
+
   private final Semaphore budget = new Semaphore(BUDGET_BYTES);
   private volatile boolean ended;
 
   private DirectSession(
       Database database, ClientConnection connection, ClientMemory memory, Seats seats) {
     this.seats = seats;
+    this.memory = memory;
     reading = memory.open("this request");
     this.database = database;
     this.connection = connection;
@@ -116,6 +124,7 @@ public final class DirectSession {
     } finally {
       closeConnection();
       writer.interrupt();
+      unacknowledged.forEach(ClientMemory.Share::close);
     }
   }
 
@@ -254,6 +263,9 @@ public final class DirectSession {
                 0, Math.clamp(sent.width(), AddedColumns.firstWidth(table), table.fields().size()));
     int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
     Mutation put = new Mutation.Put(normalizeJson(table, sent));
+    ClientMemory.Share positions = memory.open("this write");
+    positions.take((long) Long.BYTES * sent.size());
+    unacknowledged.add(positions);
     spend(cost);
     var _ =
         database
@@ -261,6 +273,8 @@ public final class DirectSession {
             .whenComplete((saved, error) ->
                 outbox.post(() -> {
                   budget.release(cost);
+                  unacknowledged.remove(positions);
+                  positions.close();
                   outbox.send(
                       call,
                       error == null
