@@ -77,7 +77,8 @@ final class Feeds {
       RelationId origin, Feed feed, boolean starts, long version, Cluster cluster) {
     CatalogVersion catalog = cluster.rules().catalog();
     Watches.Watched watched = cluster.rules().watches().byRelation().get(origin);
-    if (catalog.isDropped(origin)) {
+
+    if (catalog.isDropped(origin) && !isBuilding(origin, cluster)) {
       feed.endAfter(version - 1, () -> catalog.whyEnded(origin));
     } else if (watched != null) {
       Relation live = catalog.findByOrigin(origin).orElseThrow();
@@ -89,6 +90,13 @@ final class Feeds {
         feed.start(version, cluster);
       }
     }
+  }
+
+  /** A node that is behind may still be building what a subscriber has followed elsewhere. */
+  private static boolean isBuilding(RelationId origin, Cluster cluster) {
+    return cluster.rules().building().stream()
+        .flatMap(change -> change.views().stream())
+        .anyMatch(view -> view.id().equals(origin));
   }
 
   void arrive(int route, long epoch, List<Section> sections) {
