@@ -83,4 +83,27 @@ class PlainViewsTest {
       assertThat(stateOf(sql, "CREATE MATERIALIZED VIEW frozen AS TABLE today")).isEqualTo("0A000");
     }
   }
+
+  @Test
+  void followChangesToWhatTheyRead() throws Exception {
+    try (Connection sql = CLUSTER.connect(0)) {
+      run(sql, "CREATE TABLE f_table (id INT PRIMARY KEY); INSERT INTO f_table VALUES (1)");
+      run(sql, "CREATE MATERIALIZED VIEW f_lower AS SELECT id, id * 2 AS n FROM f_table");
+      run(
+          sql,
+          "CREATE VIEW f_plain AS SELECT *, 'end' AS last FROM f_table JOIN f_lower USING (id)");
+      run(sql, "CREATE MATERIALIZED VIEW f_upper AS TABLE f_plain");
+      run(sql, "ALTER TABLE f_table ADD COLUMN n INT DEFAULT 9");
+      run(
+          sql,
+          "CREATE OR REPLACE MATERIALIZED VIEW f_lower AS SELECT id * 3 AS n, id, 0 AS more FROM f_table");
+      assertThat(rows(sql, "TABLE f_plain UNION ALL TABLE f_upper"))
+          .containsExactly("1|3|end", "1|3|end");
+      run(sql, "DROP MATERIALIZED VIEW f_upper");
+      assertThat(
+              stateOf(sql, "CREATE OR REPLACE MATERIALIZED VIEW f_lower AS SELECT id FROM f_table"))
+          .isEqualTo("2BP01");
+      assertThat(rows(sql, "TABLE f_plain")).containsExactly("1|3|end");
+    }
+  }
 }

@@ -114,7 +114,11 @@ current_setting('TimeZone'), current_date = now()::date, localtimestamp = now():
       CopyManager copies = reader.unwrap(PGConnection.class).getCopyAPI();
       copies.copyIn("COPY events FROM STDIN", new StringReader("2027-01-05 10:00"));
       run(reader, "CREATE MATERIALIZED VIEW over_plain AS TABLE plain");
-      for (String view : List.of("plain", "kept", "over_plain")) {
+      // A view is bound again when one that it reads is replaced.
+      run(author, "CREATE MATERIALIZED VIEW copied AS TABLE events");
+      run(author, "CREATE MATERIALIZED VIEW over_copied AS " + query.replace("events", "copied"));
+      run(reader, "CREATE OR REPLACE MATERIALIZED VIEW copied AS SELECT DISTINCT at FROM events");
+      for (String view : List.of("plain", "kept", "over_plain", "over_copied")) {
         StringWriter text = new StringWriter();
         copies.copyOut("COPY (TABLE " + view + ") TO STDOUT CSV", text);
         assertThat(text).hasToString("2027-01-04,2027-01-04 14:00:00+09\n");

@@ -19,7 +19,7 @@ class WireTest {
   @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
 
   private static final short NONE = 0;
-  private static final short ONE = 1;
+
   private static final byte[] SYNC = message('S');
   private static final byte[] BIND = message('B', "", "", NONE, NONE, NONE);
   private static final byte[] EXECUTE = message('E', "", 0);

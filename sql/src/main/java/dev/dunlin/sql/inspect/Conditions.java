@@ -69,7 +69,7 @@ record Conditions(Expressions values) {
       }
       case IsContext is -> {
         Value value = values.bind(is.expression());
-        Boolean wanted = is.TRUE() == null && is.FALSE() == null ? null : is.TRUE() != null;
+        Boolean wanted = (is.TRUE() == null && is.FALSE() == null) ? null : is.TRUE() != null;
         yield Value.test(() -> Objects.equals(value.get(), wanted))
             .negatedIf(is.NOT() != null || is.NOTNULL() != null);
       }
@@ -128,7 +128,7 @@ record Conditions(Expressions values) {
 
   private static @Nullable Boolean test(
       Comparison comparison, @Nullable Object left, @Nullable Object right) {
-    return left == null || right == null ? null : comparison.holds(Cells.compare(left, right));
+    return (left == null || right == null) ? null : comparison.holds(Cells.compare(left, right));
   }
 
   /** OR if {@code decisive} is true, and AND if it is false. */

@@ -52,6 +52,10 @@ final class Cursor {
     row = next;
   }
 
+  Runnable bookmarkOf(List<@Nullable Object> other) {
+    return () -> moveTo(other);
+  }
+
   /** What brings all the cursors back to the rows that they are on now. */
   static Runnable bookmark(List<Cursor> cursors) {
     List<@Nullable List<@Nullable Object>> rows = new ArrayList<>(cursors.size());

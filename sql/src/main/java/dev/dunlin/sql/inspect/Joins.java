@@ -277,12 +277,12 @@ final class Joins {
 
   private static Consumer<Runnable> scan(
       Cursor cursor, Supplier<List<List<@Nullable Object>>> rows) {
-    return action ->
-        rows.get()
-            .forEach(row -> {
-              cursor.moveTo(row);
-              action.run();
-            });
+    return action -> {
+      for (List<@Nullable Object> row : rows.get()) {
+        cursor.moveTo(row);
+        action.run();
+      }
+    };
   }
 
   private static <T> Supplier<T> once(Supplier<T> make) {

@@ -21,16 +21,12 @@ record Order(List<Value> keys, Comparator<List<@Nullable Object>> comparator) {
       int place = keys.size();
       Limits.checkDepth(place, Limits.EXPRESSION_DEPTH_MAX, "ORDER BY");
       keys.add(bind.apply(key.expression()));
-      int sign = key.DESC() != null ? -1 : 1;
-      int nulls = (key.NULLS() == null ? key.DESC() != null : key.FIRST() != null) ? -1 : 1;
-      all =
-          all.thenComparing((one, other) -> {
-            Object left = one.get(place);
-            Object right = other.get(place);
-            return left == null || right == null
-                ? nulls * Boolean.compare(left == null, right == null)
-                : sign * Cells.compare(left, right);
-          });
+      Comparator<Object> rising = Cells::compare;
+      Comparator<Object> values = key.DESC() != null ? rising.reversed() : rising;
+      boolean nullsFirst = key.NULLS() == null ? key.DESC() != null : key.FIRST() != null;
+      Comparator<@Nullable Object> cells =
+          nullsFirst ? Comparator.nullsFirst(values) : Comparator.nullsLast(values);
+      all = all.thenComparing((one, other) -> cells.compare(one.get(place), other.get(place)));
     }
     return new Order(keys, all);
   }

@@ -1,6 +1,7 @@
 package dev.dunlin.sql.inspect;
 
 import dev.dunlin.core.SqlState;
+import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.grammar.SqlParser.GroupingContext;
 import dev.dunlin.sql.grammar.SqlParser.ItemContext;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
 /** One SELECT of a catalog query. */
@@ -71,7 +73,10 @@ final class Select {
     if (node.row() != null) {
       distinctOn = node.row().expression().stream().map(this::key).toList();
     } else {
-      distinctOn = node.getChild(1) == node.DISTINCT(0) ? outputs : List.of();
+      boolean distinct =
+          node.getChild(1) instanceof TerminalNode word
+              && word.getSymbol().getType() == SqlLexer.DISTINCT;
+      distinctOn = distinct ? outputs : List.of();
     }
   }
 

@@ -158,10 +158,7 @@ final class Selects {
         table.columns(),
         () ->
             Select.project(
-                order.sort(
-                    table.rows().get().stream()
-                        .<Runnable>map(row -> () -> cursor.moveTo(row))
-                        .toList()),
+                order.sort(table.rows().get().stream().map(cursor::bookmarkOf).toList()),
                 outputs,
                 frame));
   }

@@ -78,7 +78,6 @@ public final class ExpressionBinder {
     this.windows = windows;
   }
 
-  /** An expression. A quoted literal, NULL or parameter on its own is left of type UNKNOWN. */
   /** A binder for a column's default, which may call for the time or a new UUID. */
   public static ExpressionBinder ofDefault(Binding binding) {
     ExpressionBinder binder = new ExpressionBinder(binding, Scope.EMPTY, "DEFAULT expressions");
@@ -86,6 +85,7 @@ public final class ExpressionBinder {
     return binder;
   }
 
+  /** An expression. A quoted literal, NULL or parameter on its own is left of type UNKNOWN. */
   public Expr bind(ExpressionContext node) {
     return node instanceof PlainContext plain
         ? bind(plain.operand())
