@@ -3,6 +3,7 @@ package dev.dunlin.plan;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import java.util.ArrayList;
@@ -101,7 +102,10 @@ public final class Pins {
   /** The ways for a value to equal one of the values after it. */
   private static List<Map<Integer, Object>> oneOf(List<Expr> values, List<Integer> key) {
     Expr value = column(values.getFirst());
-    if (!(value instanceof Expr.Input column && key.contains(column.index()))) {
+    // Keys are found by their cells, and equal values such as 1.0 and 1.00 may differ in those.
+    if (!(value instanceof Expr.Input column
+        && key.contains(column.index())
+        && Casts.canonical(column).equals(column))) {
       return ANY;
     }
     List<Map<Integer, Object>> ways = new ArrayList<>();

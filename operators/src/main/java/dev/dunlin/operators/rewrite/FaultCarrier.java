@@ -56,7 +56,9 @@ public final class FaultCarrier {
     if (merges) {
       // The row that is left stands for all that had its key, so none of its own values may show.
       doubts = carried.faultColumns();
-      rows = KeyedErrors.oneForEachKey(rows, key.orElseThrow(), ErrorExprs.any(doubts));
+      rows =
+          KeyedErrors.oneForEachKey(
+              rows, key.orElseThrow().stream().map(all::get).toList(), ErrorExprs.any(doubts));
     }
     List<Expr> columns = new ArrayList<>(all.subList(0, width));
     for (int at = spared.nextClearBit(0); at < width; at = spared.nextClearBit(at + 1)) {
@@ -110,6 +112,16 @@ public final class FaultCarrier {
   private Carried join(Rel.Join join, Carried left, Carried right) {
     keyMayRepeat |= JoinFaults.equalityMayFail(join, left, right);
     boolean single = new SingleMatches(relations, !right.faults().isEmpty()).of(join);
+    if (!single
+        && join.kind() == Rel.JoinKind.LEFT
+        && join.condition().equals(Ops.TRUE)
+        && new SingleMatches(relations, false).of(join)) {
+      // Only rows in doubt can be more than one match, and one of them says as much as all.
+      List<Expr> key = join.keys().stream().map(Rel.JoinKey::right).toList();
+      Rel merged =
+          KeyedErrors.oneForEachKey(right.rel(), key, ErrorExprs.any(right.faultColumns()));
+      return JoinFaults.carry(join, left, right.withRel(merged), true);
+    }
     return JoinFaults.carry(JoinFaults.guarded(join, left, right), left, right, single);
   }
 

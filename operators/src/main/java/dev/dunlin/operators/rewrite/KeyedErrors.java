@@ -28,13 +28,8 @@ final class KeyedErrors {
    *
    * @param doubt an error in the rows that are in doubt
    */
-  static Rel oneForEachKey(Rel rows, List<Integer> key, Expr doubt) {
-    List<Expr> columns = Ops.identity(rows.types());
-    return best(
-        rows,
-        Rel.RankKind.ROW_NUMBER,
-        key.stream().map(columns::get).toList(),
-        ErrorExprs.first(doubt));
+  static Rel oneForEachKey(Rel rows, List<Expr> key, Expr doubt) {
+    return best(rows, Rel.RankKind.ROW_NUMBER, key, ErrorExprs.first(doubt));
   }
 
   /**
