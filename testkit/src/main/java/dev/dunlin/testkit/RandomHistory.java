@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  */
 public final class RandomHistory {
   private static final int ROUNDS = 30;
+  private static final int SELECTS_MAX = 14;
 
   /** The last rounds only write, so that even the last view meets revisions. */
   private static final int WRITE_ROUNDS = 8;
@@ -73,7 +74,10 @@ public final class RandomHistory {
       }
       if (random.nextBoolean()) {
         RandomQueries queries = new RandomQueries(values, relations(views));
-        steps.add(new Step(queries.query(1).sql(), queries.probes()));
+        String query = queries.query(1).sql();
+        if (isModest(query)) {
+          steps.add(new Step(query, queries.probes()));
+        }
       }
     }
   }
@@ -90,6 +94,9 @@ public final class RandomHistory {
     for (int count = values.pick(List.of(1, 1, 1, 1, 2, 4)); count > 0; count--) {
       RandomQueries queries = queriesOf(recipe);
       Source query = queries.query(recipe.depth());
+      if (!isModest(query.sql())) {
+        continue;
+      }
       String name = "v" + seed + "_" + steps.size();
       View view = new View(query.named(name), query.sql(), random.nextInt(12) > 0, recipe);
       views.add(view);
@@ -108,11 +115,19 @@ public final class RandomHistory {
     boolean alike = random.nextBoolean() && inputs.containsAll(old.recipe().inputs());
     RandomQueries queries = alike ? queriesOf(old.recipe()) : new RandomQueries(values, inputs);
     String query = (alike ? queries.query(old.recipe().depth()) : queries.like(old.source())).sql();
+    if (!isModest(query)) {
+      return;
+    }
     views.set(place, new View(old.source(), old.queries() + " " + query, true, old.recipe()));
     steps.add(
         new Step(
             "CREATE OR REPLACE " + old.kind() + old.source().sql() + " AS " + query,
             queries.probes()));
+  }
+
+  /** A plan can grow much faster than its text, and there is a limit on its steps. */
+  private static boolean isModest(String query) {
+    return Dialect.DUNLIN.of(query).split("SELECT", -1).length <= SELECTS_MAX;
   }
 
   private RandomQueries queriesOf(Recipe recipe) {

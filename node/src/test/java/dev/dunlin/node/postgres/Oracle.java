@@ -101,6 +101,11 @@ final class Oracle implements AutoCloseable {
     return ask(Dialect.POSTGRES.of(sql));
   }
 
+  /** Whether nothing that it reads has changed since {@link #rowsOf} last gave it. */
+  boolean isUnchanged(String relation) {
+    return known.containsKey(relation);
+  }
+
   Answer rowsOf(String relation) throws SQLException {
     if (!known.containsKey(relation)) {
       known.put(relation, answer("TABLE " + relation));

@@ -1,12 +1,12 @@
 package dev.dunlin.node.postgres;
 
+import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.node.TestCluster;
 import dev.dunlin.testkit.RandomHistory;
 import dev.dunlin.testkit.Step;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -18,102 +18,142 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Plays the histories of consecutive seeds, several at once, and shrinks those that fail. */
+/** Plays the histories of consecutive seeds, several at once, or shrinks those that have failed. */
 public final class RandomCases {
   private static final int FAILURES_MAX = 20;
   private static final int REASON_LENGTH_MAX = 3_000;
 
+  /** An epoch costs more with each live view, so several small clusters beat one large one. */
+  private static final int CLUSTERS = Integer.getInteger("clusters", 3);
+
+  private static final int HISTORIES_PER_CLUSTER = Integer.getInteger("histories", 12);
+
   final Coverage coverage = new Coverage();
   final Queue<Long> failedSeeds = new ConcurrentLinkedQueue<>();
-  private final TestCluster cluster;
-  private final AtomicLong nextSeed;
+  private final List<TestCluster> clusters;
 
-  RandomCases(TestCluster cluster, long firstSeed) {
-    this.cluster = cluster;
-    nextSeed = new AtomicLong(firstSeed);
+  /** What one thread does, with a PostgreSQL database of its own. */
+  private interface Player {
+    void play(int number, TestCluster cluster, Oracle oracle) throws InterruptedException;
   }
 
-  /**
-   * Takes a folder for the nodes, the first seed, the number of cases, and of histories at once.
-   */
+  RandomCases(List<TestCluster> clusters) {
+    this.clusters = clusters;
+  }
+
+  /** Takes a folder for the nodes, and then a first seed and a number of cases, or some seeds. */
   public static void main(String[] arguments) throws Exception {
-    long firstSeed = Long.parseLong(arguments[1]);
-    long startNanos = System.nanoTime();
-    RandomCases cases;
-    try (TestCluster cluster = TestCluster.start(Path.of(arguments[0]), 3)) {
-      cases = new RandomCases(cluster, firstSeed);
-      cases.run(Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
+    List<Long> seeds = Stream.of(arguments[1].split(",", -1)).map(Long::valueOf).toList();
+    // One cluster builds its views a few rows at a time, as it would over large tables.
+    List<TestCluster> clusters =
+        IntStream.range(0, CLUSTERS)
+            .mapToObj(at ->
+                TestCluster.start(
+                    Path.of(arguments[0], "cluster-" + at),
+                    3,
+                    at == 1 ? BuildSettings.slow(3) : BuildSettings.DEFAULT))
+            .toList();
+    RandomCases cases = new RandomCases(clusters);
+    if (arguments.length > 2) {
+      cases.run(seeds.getFirst(), Long.parseLong(arguments[2]), HISTORIES_PER_CLUSTER);
+    } else {
+      cases.shrink(seeds);
     }
-    System.out.printf(
-        "%s%n%d cases from seeds %d to %d in %d s. Failed seeds: %s%n",
-        cases.coverage,
-        cases.coverage.cases(),
-        firstSeed,
-        cases.nextSeed.get() - 1,
-        (System.nanoTime() - startNanos) / 1_000_000_000,
-        cases.failedSeeds);
+    clusters.forEach(TestCluster::close);
     System.exit(cases.failedSeeds.isEmpty() ? 0 : 1);
   }
 
   /** Starts histories until there have been this many cases, or too many failures. */
-  void run(long cases, int historiesAtOnce) throws InterruptedException, ExecutionException {
-    Callable<Void> player =
-        () -> {
-          try (Oracle oracle = new Oracle()) {
-            while (coverage.cases() < cases && failedSeeds.size() < FAILURES_MAX) {
-              play(nextSeed.getAndIncrement(), oracle);
+  void run(long firstSeed, long cases, int historiesPerCluster) throws Exception {
+    long startNanos = System.nanoTime();
+    AtomicLong seeds = new AtomicLong(firstSeed);
+    atOnce(
+        historiesPerCluster * clusters.size(),
+        (_, cluster, oracle) -> {
+          while (coverage.cases() < cases && failedSeeds.size() < FAILURES_MAX) {
+            long seed = seeds.getAndIncrement();
+            failureOf(RandomHistory.of(seed), cluster, oracle, coverage)
+                .ifPresent(failure -> failed(seed, "failed: " + reason(failure)));
+            if (seed % 250 == 0) {
+              System.out.printf("seed %d: %d cases so far%n", seed, coverage.cases());
             }
           }
-          return null;
-        };
-    try (ExecutorService threads = Executors.newFixedThreadPool(historiesAtOnce)) {
-      for (Future<Void> done : threads.invokeAll(Collections.nCopies(historiesAtOnce, player))) {
+        });
+    System.out.printf(
+        "%s%n%d cases from seeds %d to %d in %d s. Failed seeds: %s%n",
+        coverage,
+        coverage.cases(),
+        firstSeed,
+        seeds.get() - 1,
+        (System.nanoTime() - startNanos) / 1_000_000_000,
+        failedSeeds.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  private void shrink(List<Long> seeds) throws Exception {
+    atOnce(seeds.size(), (number, _, oracle) -> shrink(seeds.get(number), oracle));
+  }
+
+  /** Leaves out ever shorter runs of steps, for as long as the rest fails in the same way. */
+  private void shrink(long seed, Oracle oracle) throws InterruptedException {
+    List<Step> steps = RandomHistory.of(seed);
+    for (TestCluster cluster : clusters) {
+      Optional<Throwable> failure = failureOf(steps, cluster, oracle, coverage);
+      if (failure.isEmpty()) {
+        continue;
+      }
+      for (int length = steps.size() / 2; length > 0; length /= 2) {
+        for (int end = steps.size(); end > 0; end -= length) {
+          List<Step> fewer = new ArrayList<>(steps);
+          fewer.subList(Math.max(0, end - length), end).clear();
+          Optional<Throwable> again = failureOf(fewer, cluster, oracle, coverage);
+          if (again.map(RandomCases::kind).equals(failure.map(RandomCases::kind))) {
+            steps = fewer;
+            failure = again;
+          }
+        }
+      }
+      String script = steps.stream().map(Step::sql).collect(Collectors.joining("\n"));
+      failed(seed, "shrunk: " + reason(failure.orElseThrow()) + "\n" + script);
+      return;
+    }
+    System.out.printf("seed %d passed%n", seed);
+  }
+
+  private void failed(long seed, String report) {
+    failedSeeds.add(seed);
+    System.out.printf("seed %d, %s%n", seed, report);
+  }
+
+  private void atOnce(int count, Player player) throws Exception {
+    List<Callable<Void>> tasks = new ArrayList<>();
+    for (int at = 0; at < count; at++) {
+      int number = at;
+      tasks.add(() -> {
+        try (Oracle oracle = new Oracle()) {
+          player.play(number, clusters.get(number % clusters.size()), oracle);
+        }
+        return null;
+      });
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(count)) {
+      for (Future<Void> done : threads.invokeAll(tasks)) {
         done.get();
       }
     }
   }
 
-  private void play(long seed, Oracle oracle) throws InterruptedException {
-    List<Step> steps = RandomHistory.of(seed);
-    Optional<Throwable> failure = failureOf(steps, oracle, coverage);
-    if (failure.isPresent()) {
-      failedSeeds.add(seed);
-      System.out.printf("seed %d failed: %s%n", seed, reason(failure.get()));
-      shrink(seed, steps, oracle, failure.get());
-    }
-    if (seed % 250 == 0) {
-      System.out.printf("seed %d: %d cases so far%n", seed, coverage.cases());
-    }
-  }
-
-  /** Leaves out ever shorter runs of steps, for as long as the rest still fails. */
-  private void shrink(long seed, List<Step> all, Oracle oracle, Throwable first)
+  private static Optional<Throwable> failureOf(
+      List<Step> steps, TestCluster cluster, Oracle oracle, Coverage coverage)
       throws InterruptedException {
-    List<Step> steps = all;
-    Throwable failure = first;
-    for (int length = steps.size() / 2; length > 0; length /= 2) {
-      for (int end = steps.size(); end > 0; end -= length) {
-        List<Step> fewer = new ArrayList<>(steps);
-        fewer.subList(Math.max(0, end - length), end).clear();
-        Optional<Throwable> again = failureOf(fewer, oracle, new Coverage());
-        if (again.isPresent() && kind(again.get()).equals(kind(first))) {
-          steps = fewer;
-          failure = again.get();
-        }
-      }
-    }
-    System.out.printf(
-        "seed %d, shrunk: %s%n%s%n",
-        seed, reason(failure), steps.stream().map(Step::sql).collect(Collectors.joining("\n")));
-  }
-
-  private Optional<Throwable> failureOf(List<Step> steps, Oracle oracle, Coverage counts)
-      throws InterruptedException {
-    try (Referee referee = new Referee(cluster, oracle, counts)) {
+    try (Referee referee = new Referee(cluster, oracle, coverage)) {
       referee.play(steps);
       return Optional.empty();
-    } catch (AssertionError | SQLException | RuntimeException e) {
+    } catch (InterruptedException e) {
+      throw e;
+    } catch (AssertionError | Exception e) {
       return Optional.of(e);
     }
   }
@@ -121,7 +161,9 @@ public final class RandomCases {
   private static String kind(Throwable failure) {
     return failure instanceof SQLException error
         ? error.getSQLState()
-        : failure.getClass().getName();
+        : failure instanceof ExecutionException
+            ? kind(failure.getCause())
+            : failure.getClass().getName();
   }
 
   private static String reason(Throwable failure) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.node.Layout;
 import dev.dunlin.node.TestCluster;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,21 +18,22 @@ class RandomHistoriesTest {
   @Test
   void onThreeNodes() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3)) {
-      check(new RandomCases(cluster, 1), 250);
+      check(cluster, 1, 250);
     }
   }
 
   @Test
   void onNineNodesThatRelayForEachOther() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 9, new Layout(3, 3, false))) {
-      check(new RandomCases(cluster, 100), 1);
+      check(cluster, 100, 1);
     }
   }
 
-  private static void check(RandomCases cases, int count) throws Exception {
-    cases.run(count, HISTORIES_AT_ONCE);
+  private static void check(TestCluster cluster, long firstSeed, int count) throws Exception {
+    RandomCases cases = new RandomCases(List.of(cluster));
+    cases.run(firstSeed, count, HISTORIES_AT_ONCE);
     assertThat(cases.failedSeeds).as("seeds that failed, as printed above").isEmpty();
     assertThat(cases.coverage.count("reads of a relation, with rows")).isPositive();
-    assertThat(cases.coverage.count("subscribers' copies compared")).isPositive();
+    assertThat(cases.coverage.count("subscribers' copies")).isPositive();
   }
 }

@@ -9,96 +9,88 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.testkit.Dialect;
 import dev.dunlin.testkit.Step;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
-import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * Plays one history in Dunlin and in PostgreSQL. After each change it compares every table and
- * view, as a read gives it and as a subscriber has it. A step that names what does not exist is
+ * view, as a read gives it or as a subscriber has it. A step that names what does not exist is
  * skipped, so any part of a history is a history.
  */
 final class Referee implements AutoCloseable {
-  private static final Pattern ERRORS = Pattern.compile("2[123]...|54000");
-  private static final Pattern BREAKS_DEPENDENT = Pattern.compile("2BP01");
-
   private static final Pattern CHANGE =
       Pattern.compile(
           "«?(CREATE OR REPLACE|CREATE|DROP|ALTER|TRUNCATE|INSERT|UPDATE|DELETE)([A-Z ]*) ("
               + Oracle.RELATION
               + ")(?: AS (.*))?.*");
 
-  private final TestCluster cluster;
+  private final Sessions dunlin;
   private final Oracle oracle;
   private final Coverage coverage;
+  private final Judge judge;
   private final Random random = new Random(0);
-  private final Connection fresh;
-
-  /** Waits for no epoch to read, which makes a history several times faster. */
-  private final Connection quick;
 
   /** Each name, with its kind as a DROP says it. */
   private final Map<String, String> relations = new LinkedHashMap<>();
 
   private final Map<String, Watch> watches = new HashMap<>();
+  private final Map<String, Follower> followers = new ConcurrentHashMap<>();
 
-  private final Set<String> withErrors = new HashSet<>();
-
-  /** Those of them that hold a row whose key failed. */
-  private final Set<String> withFailedKeys = new HashSet<>();
-
-  private long version;
+  /** Relations that follow each other in a history are made at once. Each gives its version. */
+  private final Map<String, Future<Long>> creations = new LinkedHashMap<>();
 
   Referee(TestCluster cluster, Oracle oracle, Coverage coverage) throws SQLException {
-    this.cluster = cluster;
     this.oracle = oracle;
     this.coverage = coverage;
-    fresh = cluster.connect(cluster.size() - 1);
-    quick = DriverManager.getConnection(cluster.jdbcUrl(0) + "&preferQueryMode=simple");
-    run(quick, "SET read_mode = 'latest'");
+    dunlin = new Sessions(cluster);
+    judge = new Judge(dunlin, oracle, coverage);
   }
 
-  void play(List<Step> steps) throws SQLException, InterruptedException {
+  void play(List<Step> steps) throws Exception {
     for (Step step : steps) {
       play(step);
     }
-    for (Watch watch : watches.values()) {
-      coverage.add("subscribers' copies compared", watch.check());
+    awaitCreations();
+    for (String name : List.copyOf(watches.keySet())) {
+      unwatch(name);
     }
   }
 
   @Override
-  public void close() throws SQLException {
-    for (Watch watch : watches.values()) {
-      watch.close();
+  public void close() throws SQLException, InterruptedException {
+    for (Future<Long> creation : creations.values()) {
+      while (!creation.isDone()) {
+        Thread.sleep(10);
+      }
+    }
+    for (Follower follower : followers.values()) {
+      follower.close();
     }
     oracle.clear();
-    try (fresh;
-        quick) {
+    try (dunlin) {
       for (String kind : List.of("TABLE", "MATERIALIZED VIEW", "VIEW")) {
         List<String> names =
             relations.keySet().stream().filter(name -> relations.get(name).equals(kind)).toList();
         if (!names.isEmpty()) {
-          run(quick, "DROP %s IF EXISTS %s CASCADE".formatted(kind, String.join(", ", names)));
+          dunlin.change("DROP %s IF EXISTS %s CASCADE".formatted(kind, String.join(", ", names)));
         }
       }
     }
   }
 
-  private void play(Step step) throws SQLException, InterruptedException {
+  private void play(Step step) throws Exception {
     Matcher change = CHANGE.matcher(step.sql());
     String verb = change.matches() ? change.group(1) : "";
     String created = verb.equals("CREATE") ? change.group(3) : "";
@@ -106,18 +98,26 @@ final class Referee implements AutoCloseable {
         .allMatch(name -> name.equals(created) || relations.containsKey(name))) {
       return;
     }
+    if (!created.isEmpty()) {
+      create(created, change.group(2).strip(), step, change.group(4));
+      return;
+    }
+    awaitCreations();
+    if (verb.isEmpty()) {
+      judge.query(step, oracle.answer(step.sql()));
+      return;
+    }
     switch (verb) {
-      case "" -> compare(step, oracle.answer(step.sql()), "one-off queries");
-      case "CREATE" -> create(created, change.group(2).strip(), step, change.group(4));
       case "CREATE OR REPLACE" -> replace(change.group(3), step, change.group(4));
       case "DROP" -> drop(change.group(3), step.sql());
       case "ALTER" -> alter(change.group(3), step.sql());
       default -> write(change.group(3), step.sql());
     }
+    coverage.statement(step.sql());
+    compareAll();
   }
 
-  private void create(String name, String kind, Step step, String query)
-      throws SQLException, InterruptedException {
+  private void create(String name, String kind, Step step, String query) throws SQLException {
     if (kind.equals("TABLE")) {
       oracle.createTable(name, step.sql());
     } else if (oracle.hasPlanFor(query)) {
@@ -127,12 +127,44 @@ final class Referee implements AutoCloseable {
       return;
     }
     relations.put(name, kind);
-    change(step.sql());
+    coverage.statement(step.sql());
+    List<Future<Long>> inputs =
+        Oracle.names(step.sql()).stream()
+            .filter(creations::containsKey)
+            .map(creations::get)
+            .toList();
     // A view with no subscriber takes its input late, which is another way through the engine.
-    if (!kind.equals("VIEW") && random.nextInt(10) > 0) {
-      watches.put(name, new Watch(connect(), name, keyOf(name)));
+    boolean follows = !kind.equals("VIEW") && random.nextInt(10) > 0;
+    Connection connection = dunlin.connect();
+    FutureTask<Long> creation =
+        new FutureTask<>(() -> {
+          for (Future<Long> input : inputs) {
+            input.get();
+          }
+          run(connection, Dialect.DUNLIN.of(step.sql()));
+          long version = number(connection, "SHOW last_version");
+          if (follows) {
+            followers.put(name, new Follower(connection, name));
+          } else {
+            connection.close();
+          }
+          return version;
+        });
+    creations.put(name, creation);
+    Thread.ofVirtual().start(creation);
+  }
+
+  private void awaitCreations() throws SQLException, InterruptedException, ExecutionException {
+    for (Future<Long> creation : creations.values()) {
+      dunlin.reach(creation.get());
     }
-    compareRelation(name);
+    for (String name : creations.keySet()) {
+      if (followers.containsKey(name)) {
+        watches.put(name, new Watch(followers.get(name), name, dunlin.relation(name).key()));
+      }
+      compare(name);
+    }
+    creations.clear();
   }
 
   private void replace(String name, Step step, String query)
@@ -143,33 +175,21 @@ final class Referee implements AutoCloseable {
     Map<String, Relation> before = new HashMap<>();
     for (String view : oracle.readers(name)) {
       if (watches.containsKey(view)) {
-        before.put(view, relation(view));
+        before.put(view, dunlin.relation(view));
       }
     }
-    Connection session = session();
-    if (Answer.of(session, Dialect.DUNLIN.of(step.sql()), BREAKS_DEPENDENT).failed()) {
+    if (dunlin.change(step.sql()).failed()) {
       assertThat(oracle.readers(name)).as("the readers of %s", name).hasSizeGreaterThan(1);
-      coverage.add(
-          oracle.fits(name, query)
-              ? "replaces refused, of the same types"
-              : "replaces refused, of other types",
-          1);
+      assertThat(oracle.fits(name, query)).as("%s keeps its types, but is refused", name).isFalse();
+      coverage.add("replaces refused for a dependent", 1);
       return;
     }
     oracle.defineView(name, new Step(query, step.probes()));
-    changed(session, step.sql());
     for (Map.Entry<String, Relation> old : before.entrySet()) {
-      Relation now = relation(old.getKey());
+      Relation now = dunlin.relation(old.getKey());
       if (!now.types().equals(old.getValue().types()) || !now.key().equals(old.getValue().key())) {
         watchAgain(old.getKey());
       }
-    }
-    compareAll();
-  }
-
-  private void unwatch(String name) throws SQLException, InterruptedException {
-    try (Watch watch = watches.remove(name)) {
-      coverage.add("subscribers' copies compared", watch == null ? 0 : watch.check());
     }
   }
 
@@ -177,216 +197,78 @@ final class Referee implements AutoCloseable {
     unwatch(name);
     oracle.dropView(name);
     relations.remove(name);
-    change(sql);
-    compareAll();
+    assertThat(dunlin.change(sql).error()).as(sql).isEmpty();
   }
 
   private void alter(String table, String sql) throws SQLException, InterruptedException {
-    assertThat(oracle.write(table, sql).error()).isEmpty();
-    change(sql);
+    write(table, sql);
     if (sql.contains("ADD COLUMN")) {
       // A subscriber keeps the columns that it started with.
       watchAgain(table);
-    } else {
-      awaitExpiry(table);
+      return;
     }
-    compareAll();
-  }
-
-  private void awaitExpiry(String table) throws SQLException, InterruptedException {
-    int left = oracle.rowsOf(table).rows().size();
+    // A shorter retention takes effect in its own time.
+    int left = oracle.answer("TABLE " + table).rows().size();
     long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-    while (number(fresh, "SELECT count(*) FROM " + table) > left && System.nanoTime() < deadline) {
+    while (dunlin.read("TABLE " + table).rows().size() > left && System.nanoTime() < deadline) {
       Thread.sleep(50);
     }
-    try (Follower late = new Follower(connect(), table)) {
-      reach(late.snapshotVersion());
+    try (Follower late = new Follower(dunlin.connect(), table)) {
+      dunlin.reach(late.snapshotVersion());
     }
   }
 
-  private void change(String sql) throws SQLException {
-    Connection session = session();
-    run(session, Dialect.DUNLIN.of(sql));
-    changed(session, sql);
-  }
-
-  private void changed(Connection session, String sql) throws SQLException {
-    reach(number(session, "SHOW last_version"));
-    coverage.statement(sql);
-  }
-
-  /** Later reads and subscribers' copies must show this version. */
-  private void reach(long next) throws SQLException {
-    version = Math.max(version, next);
-    run(quick, "SET min_version = " + version);
+  private void write(String table, String sql) throws SQLException {
+    Answer actual = dunlin.change(sql);
+    assertThat(actual.failed())
+        .as("%s fails (%s)", sql, actual.error())
+        .isEqualTo(oracle.write(table, sql).failed());
   }
 
   private void watchAgain(String name) throws SQLException, InterruptedException {
     unwatch(name);
-    watches.put(name, new Watch(connect(), name, keyOf(name)));
+    followers.put(name, new Follower(dunlin.connect(), name));
+    watches.put(name, new Watch(followers.get(name), name, dunlin.relation(name).key()));
   }
 
-  private void write(String table, String sql) throws SQLException, InterruptedException {
-    Connection session = session();
-    Answer actual = Answer.of(session, Dialect.DUNLIN.of(sql), ERRORS);
-    assertThat(actual.failed())
-        .as("%s fails (%s)", sql, actual.error())
-        .isEqualTo(oracle.write(table, sql).failed());
-    changed(session, sql);
-    compareAll();
+  private void unwatch(String name) throws SQLException, InterruptedException {
+    if (watches.containsKey(name)) {
+      coverage.add("subscribers' copies", watches.remove(name).check());
+      followers.remove(name).close();
+    }
   }
 
   private void compareAll() throws SQLException, InterruptedException {
     for (String name : relations.keySet()) {
-      compareRelation(name);
+      compare(name);
     }
     List<String> views = oracle.views();
-    if (!views.isEmpty()) {
-      String view = pick(views);
-      compare(oracle.queryOf(view), oracle.rowsOf(view), "one-off queries");
+    if (!views.isEmpty() && random.nextBoolean()) {
+      String view = views.get(random.nextInt(views.size()));
+      judge.query(oracle.queryOf(view), oracle.rowsOf(view));
     }
   }
 
-  private void compareRelation(String name) throws SQLException, InterruptedException {
-    withErrors.remove(name);
-    withFailedKeys.remove(name);
+  private void compare(String name) throws SQLException, InterruptedException {
     Watch watch = watches.get(name);
-    // Reads cost the most, so a subscriber's copy often stands in for them.
-    if (watch != null
-        && random.nextInt(6) > 0
-        && !oracle.mayFail(name)
-        && !oracle.rowsOf(name).failed()) {
-      watch.expect(version, oracle.rowsOf(name), oracle.mayRespell(name), List.of());
-      return;
-    }
-    Answer answer = compare(new Step("TABLE " + name), oracle.rowsOf(name), "reads of a relation");
-    List<List<String>> rows = answer.rows();
-    List<List<String>> errors = List.of();
-    if (answer.failed() && !relations.get(name).equals("VIEW")) {
-      withErrors.add(name);
-      Replica snapshot = Watch.snapshot(connect(), name, keyOf(name));
-      rows = snapshot.rows();
-      errors = snapshot.errors();
-      compareAmongErrors(name, snapshot);
-    } else if (!rows.isEmpty() && random.nextInt(10) == 0) {
-      List<Integer> columns =
-          IntStream.range(0, answer.types().size())
-              .filter(_ -> random.nextInt(4) > 0)
-              .boxed()
-              .toList();
-      String query =
-          lookUp(name, random.nextBoolean() ? keyOf(name).orElse(columns) : columns, pick(rows));
-      compare(new Step(query), oracle.answer(query), "lookups");
-    }
-    if (watch != null) {
-      watch.expect(version, new Answer(answer.types(), rows, ""), false, errors);
-    }
-  }
-
-  /** The rows beside an error must not depend on it, and a read by key must agree with them. */
-  private void compareAmongErrors(String view, Replica snapshot) throws SQLException {
-    assertThat(snapshot.errors()).as("the errors of %s, which cannot be read", view).isNotEmpty();
-    Optional<List<Integer>> key = keyOf(view);
-    if (key.isEmpty()) {
-      return;
-    }
-    if (!snapshot.rows().isEmpty()) {
-      List<String> row = pick(snapshot.rows());
-      String query = lookUp(view, key.get(), row);
-      assertThat(Answer.of(session(), query, ERRORS).rows()).as(query).containsExactly(row);
-    }
-    if (snapshot.hasLoneErrors()) {
-      withFailedKeys.add(view);
-      return;
-    }
-    String query = lookUp(view, key.get(), pick(snapshot.errors()));
-    assertThat(Answer.of(session(), query, ERRORS).failed()).as("%s fails", query).isTrue();
-    for (Answer repaired : repairsOf("TABLE " + view)) {
-      assertThat(repaired.byValue().rows())
-          .as("%s with values for its errors", view)
-          .containsAll(new Answer(repaired.types(), snapshot.rows(), "").byValue().rows());
-      coverage.add("rows beside an error compared", snapshot.rows().size());
-    }
-  }
-
-  /**
-   * SQL leaves open which expressions are computed, so either side may fail alone. But Dunlin's
-   * error must be one that some order of work gives, and its rows must not depend on any error.
-   */
-  private Answer compare(Step query, Answer expected, String kind) throws SQLException {
-    String sql = Dialect.DUNLIN.of(query.sql());
-    Answer actual = Answer.of(session(), sql, ERRORS);
-    if (expected.error().equals("0A000")) {
-      coverage.add("answers that PostgreSQL refuses", 1);
-    } else if (actual.failed()) {
-      if (!actual.error().equals(expected.error())) {
-        assertThat(oracle.possibleErrors(query))
-            .as("the errors that %s may give", sql)
-            .contains(actual.error());
-      }
-      boolean readsError = !Collections.disjoint(oracle.viewsRead(query.sql()), withErrors);
-      coverage.add(
-          expected.failed()
-              ? "errors in both"
-              : readsError
-                  ? "errors in Dunlin alone, of a view that is read"
-                  : "errors in Dunlin alone",
-          1);
-    } else if (expected.failed()) {
-      for (Answer repaired : repairsOf(query.sql())) {
-        assertThat(actual.byValue().rows())
-            .as("%s with values for its errors", sql)
-            .isEqualTo(repaired.byValue().rows());
-      }
-      coverage.add("errors in PostgreSQL alone", 1);
+    if (relations.get(name).equals("VIEW")) {
+      judge.query(new Step("TABLE " + name), oracle.rowsOf(name));
+    } else if (watch == null) {
+      judge.relation(name);
     } else {
-      if (!actual.equals(expected)) {
-        boolean respells = oracle.mayRespell(query.sql());
-        assertThat(respells ? actual.byValue() : actual)
-            .as(sql)
-            .isEqualTo(respells ? expected.byValue() : expected);
-        coverage.add("answers equal but for spelling", 1);
-      }
-      coverage.add(kind + (actual.rows().isEmpty() ? ", empty" : ", with rows"), 1);
+      // Reads cost the most, so a subscriber's copy often stands in for them.
+      Optional<Watch.Copy> known =
+          random.nextInt(8) == 0 ? Optional.empty() : withoutReading(name, watch);
+      watch.expect(dunlin.version(), known.isPresent() ? known.get() : judge.relation(name));
     }
-    return actual;
   }
 
-  /** None if the query reads a failed key: a lookup passes over that, whatever it might be. */
-  private List<Answer> repairsOf(String query) throws SQLException {
-    return Collections.disjoint(oracle.viewsRead(query), withFailedKeys)
-        ? oracle.withoutErrors(query).stream().filter(answer -> !answer.failed()).toList()
-        : List.of();
-  }
-
-  private static String lookUp(String relation, List<Integer> columns, List<String> row) {
-    StringJoiner where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
-    for (int at : columns) {
-      String cell = row.get(at);
-      where.add("c" + at + (cell == null ? " IS NULL" : " = '" + cell.replace("'", "''") + "'"));
+  private Optional<Watch.Copy> withoutReading(String name, Watch watch) throws SQLException {
+    if (oracle.isUnchanged(name) && watch.last().isPresent()) {
+      return watch.last();
     }
-    return "SELECT * FROM " + relation + where;
-  }
-
-  private Optional<List<Integer>> keyOf(String name) throws SQLException {
-    return relations.get(name).equals("VIEW") ? Optional.empty() : relation(name).key();
-  }
-
-  private Relation relation(String name) throws SQLException {
-    // A read makes this node wait for the newest catalog.
-    run(quick, "SELECT FROM " + name + " LIMIT 0");
-    return cluster.database(0).catalog().find(name).orElseThrow();
-  }
-
-  private Connection session() {
-    return random.nextInt(10) == 0 ? fresh : quick;
-  }
-
-  private Connection connect() throws SQLException {
-    return cluster.connect(random.nextInt(cluster.size()));
-  }
-
-  private <T> T pick(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+    return oracle.mayFail(name) || oracle.rowsOf(name).failed()
+        ? Optional.empty()
+        : Optional.of(new Watch.Copy(oracle.rowsOf(name), oracle.mayRespell(name), List.of()));
   }
 }

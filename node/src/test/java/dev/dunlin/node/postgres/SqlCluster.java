@@ -56,6 +56,10 @@ final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
     return cluster.database(0).catalog();
   }
 
+  TestCluster nodes() {
+    return cluster;
+  }
+
   int port(int node) {
     return cluster.port(node);
   }

@@ -9,57 +9,58 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A subscriber, and what it must hold at each step's version. Progress can take a second to come,
- * so the steps are checked together, at the end.
+ * What a subscriber must hold at each step's version. Progress can take a second to come, so the
+ * steps are checked together, at the end.
  */
-final class Watch implements AutoCloseable {
-  private record Moment(long version, Answer rows, boolean byValue, List<List<String>> errors) {}
+final class Watch {
+  /** With {@code byValue}, equal values may be spelled otherwise. */
+  record Copy(Answer values, boolean byValue, List<List<String>> errors) {}
 
-  private final String relation;
+  private record Moment(long version, Copy copy) {}
+
   private final Follower follower;
+  private final String relation;
   private final Replica replica;
   private final List<Moment> moments = new ArrayList<>();
 
-  Watch(Connection connection, String relation, Optional<List<Integer>> key) throws SQLException {
+  Watch(Follower follower, String relation, Optional<List<Integer>> key) {
+    this.follower = follower;
     this.relation = relation;
-    follower = new Follower(connection, relation);
     replica = new Replica(key);
   }
 
   /** What a new subscriber is given. */
   static Replica snapshot(Connection connection, String relation, Optional<List<Integer>> key)
       throws SQLException, InterruptedException {
-    try (Watch watch = new Watch(connection, relation, key)) {
+    try (Follower follower = new Follower(connection, relation)) {
+      Watch watch = new Watch(follower, relation, key);
       watch.advance(0);
       return watch.replica;
     }
   }
 
-  /** With {@code byValue}, equal values may be spelled otherwise. */
-  void expect(long version, Answer rows, boolean byValue, List<List<String>> errors) {
-    moments.add(new Moment(version, rows, byValue, Answer.sorted(errors)));
+  void expect(long version, Copy copy) {
+    moments.add(new Moment(version, copy));
+  }
+
+  Optional<Copy> last() {
+    return moments.isEmpty() ? Optional.empty() : Optional.of(moments.getLast().copy());
   }
 
   /** Returns how many moments were checked. */
   int check() throws InterruptedException {
     for (Moment moment : moments) {
       advance(moment.version());
-      Answer held = new Answer(moment.rows().types(), replica.rows(), "");
-      assertThat(moment.byValue() ? held.byValue() : held)
+      Copy copy = moment.copy();
+      Answer held = new Answer(copy.values().types(), replica.rows(), "");
+      assertThat(copy.byValue() ? held.byValue() : held)
           .as("the subscriber's copy of %s", relation)
-          .isEqualTo(moment.byValue() ? moment.rows().byValue() : moment.rows());
+          .isEqualTo(copy.byValue() ? copy.values().byValue() : copy.values());
       assertThat(Answer.sorted(replica.errors()))
           .as("the subscriber's errors of %s", relation)
-          .isEqualTo(moment.errors());
+          .isEqualTo(Answer.sorted(copy.errors()));
     }
-    int count = moments.size();
-    moments.clear();
-    return count;
-  }
-
-  @Override
-  public void close() throws SQLException {
-    follower.close();
+    return moments.size();
   }
 
   private void advance(long version) throws InterruptedException {
