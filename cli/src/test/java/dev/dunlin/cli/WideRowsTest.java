@@ -47,6 +47,10 @@ class WideRowsTest {
           .isInstanceOfSatisfying(
               SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("54000"));
 
+      sql.execute(
+          "CREATE TABLE many (k INT); INSERT INTO many SELECT * FROM generate_series(1, 9000)");
+      assertThatThrownBy(() -> sql.execute("SELECT max(repeat('x', 1000000 - k)) FROM many"))
+          .hasMessageContaining("long text");
       try (ResultSet total = sql.executeQuery("SELECT sum(length(v)) FROM t")) {
         assertThat(total.next()).isTrue();
         assertThat(total.getLong(1)).isEqualTo(ROWS * 100_003L);

@@ -6,6 +6,7 @@ import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
+import dev.dunlin.expr.kernel.TextBudget;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.plan.Rel;
@@ -42,7 +43,8 @@ public final class OneOff {
   /** The plan's rows. A row may come more than once, but is never given and then retracted. */
   public static List<Batch> run(Rel rel, Source source) {
     List<Batch> result = new ArrayList<>();
-    Batches.slices(new OneOff(source, new Quota()).collect(rel), Batches.ROWS_MAX, result::add);
+    Batch rows = TextBudget.during(() -> new OneOff(source, new Quota()).collect(rel));
+    Batches.slices(rows, Batches.ROWS_MAX, result::add);
     return result;
   }
 

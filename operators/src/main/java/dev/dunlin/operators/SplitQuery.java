@@ -5,6 +5,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.kernel.TextBudget;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.ColumnPruning;
 import dev.dunlin.operators.rewrite.ErrorExprs;
@@ -71,7 +72,7 @@ public final class SplitQuery {
    *     step towards it is past the limits of {@link OneOff}
    */
   public Batch finish(List<List<Batch>> resultsByFragment) {
-    return finish(resultsByFragment, new Quota());
+    return TextBudget.during(() -> finish(resultsByFragment, new Quota()));
   }
 
   Batch finish(List<List<Batch>> resultsByFragment, Quota quota) {

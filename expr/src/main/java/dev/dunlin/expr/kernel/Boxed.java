@@ -13,6 +13,7 @@ import dev.dunlin.expr.value.Integers;
 import dev.dunlin.expr.value.Json;
 import dev.dunlin.expr.value.JsonText;
 import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs any function a row at a time, and turns what it throws into an error mark. */
@@ -28,6 +29,7 @@ public final class Boxed implements Kernel {
 
   private final Kernel[] arguments;
   private final Type[] argumentTypes;
+  private final List<Expr> sources;
   private final Type type;
   private final Body body;
   private final boolean strict;
@@ -35,6 +37,7 @@ public final class Boxed implements Kernel {
   private Boxed(Expr.Call call, Body body, boolean strict) {
     arguments = Kernels.compileAll(call.arguments());
     argumentTypes = Ops.types(call.arguments()).toArray(Type[]::new);
+    sources = call.arguments();
     type = call.type();
     this.body = body;
     this.strict = strict;
@@ -64,16 +67,33 @@ public final class Boxed implements Kernel {
     for (int row = 0; row < rows.count(); row++) {
       if (!result.isMarked(row)) {
         cursor.moveTo(row);
+        Object made = null;
         try {
-          result.set(row, cell(body.apply(cursor)));
+          made = cell(body.apply(cursor));
+          result.set(row, made);
         } catch (SqlException e) {
           result.raise(row, Marks.error(e));
         } catch (ArithmeticException _) {
           result.raise(row, Marks.error(Errors.outOfRange(type)));
         }
+        if (made instanceof String text && text.length() > TextBudget.SHORT_MAX) {
+          TextBudget.spend(Math.max(0, text.length() - longestRead(columns, row)));
+        }
       }
     }
     return result.build();
+  }
+
+  /** A constant does not count, as it is held once for all the rows. */
+  private int longestRead(Column[] columns, int row) {
+    int longest = 0;
+    for (int c = 0; c < columns.length; c++) {
+      if (!(sources.get(c) instanceof Expr.Literal)
+          && columns[c].cell(row) instanceof String text) {
+        longest = Math.max(longest, text.length());
+      }
+    }
+    return longest;
   }
 
   private @Nullable Object cell(@Nullable Object value) {
