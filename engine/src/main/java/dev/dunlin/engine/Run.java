@@ -144,7 +144,8 @@ final class Run implements Cluster, Residents.Listener {
 
   @Override
   public long finished() {
-    return residents.finished();
+    // With no route, a shard finishes an epoch that others may still have open to writes.
+    return Math.min(residents.finished(), residents.ledger().current() - 1);
   }
 
   @Override

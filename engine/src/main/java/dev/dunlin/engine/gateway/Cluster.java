@@ -10,7 +10,7 @@ public interface Cluster {
 
   Rules rules();
 
-  /** The newest version that this node has finished. */
+  /** The newest version that this node has finished, and that every shard has closed. */
   long finished();
 
   /** A version that holds every write acknowledged so far, on any node. */
