@@ -4,7 +4,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +117,15 @@ public final class WireReader {
       items.add(readItem.apply(this));
     }
     return Collections.unmodifiableList(items);
+  }
+
+  public <K, V> SequencedMap<K, V> readMap(
+      Function<WireReader, K> readKey, Function<WireReader, V> readValue) {
+    SequencedMap<K, V> map = new LinkedHashMap<>();
+    for (int left = readCount(); left > 0; left--) {
+      map.put(readKey.apply(this), readValue.apply(this));
+    }
+    return map;
   }
 
   public List<Integer> readInts() {

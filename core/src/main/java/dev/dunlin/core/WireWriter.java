@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 
 /** Writes Dunlin's binary form, which {@link WireReader} reads. Numbers are zigzag varints. */
@@ -85,6 +86,19 @@ public final class WireWriter {
       writeItem.accept(item, this);
     }
     return this;
+  }
+
+  /** In the map's order. */
+  public <K, V> WireWriter writeMap(
+      SequencedMap<K, V> map,
+      BiConsumer<K, WireWriter> writeKey,
+      BiConsumer<V, WireWriter> writeValue) {
+    return writeList(
+        map.entrySet(),
+        (entry, out) -> {
+          writeKey.accept(entry.getKey(), out);
+          writeValue.accept(entry.getValue(), out);
+        });
   }
 
   public WireWriter writeInts(List<Integer> values) {

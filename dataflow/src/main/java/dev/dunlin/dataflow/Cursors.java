@@ -1,6 +1,8 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,6 +24,23 @@ final class Cursors {
 
   private final SortedSet<Integer> tapped = new TreeSet<>();
   private int firstUnplanned;
+
+  void write(WireWriter out) {
+    out.writeList(new TreeSet<>(largeTables), RelationId::write)
+        .writeMap(
+            new TreeMap<>(byOperator),
+            (number, to) -> to.writeInt(number),
+            (cursor, to) -> to.writeLong(cursor))
+        .writeInts(List.copyOf(tapped))
+        .writeInt(firstUnplanned);
+  }
+
+  void read(WireReader in) {
+    largeTables.addAll(in.readList(RelationId::read));
+    byOperator.putAll(in.readMap(WireReader::readInt, WireReader::readLong));
+    tapped.addAll(in.readInts());
+    firstUnplanned = in.readInt();
+  }
 
   void markLarge(RelationId table) {
     largeTables.add(table);

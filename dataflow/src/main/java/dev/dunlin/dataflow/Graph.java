@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -46,6 +49,44 @@ final class Graph implements Normaliser.Operators {
         nextOperator,
         cursors.plan(nodes, nextOperator, onTrial),
         new TreeSet<>(multiplying));
+  }
+
+  void write(WireWriter out) {
+    placer.write(nodes, out);
+    cursors.write(out);
+    out.writeList(views.values(), ViewPlan::write)
+        .writeMap(new TreeMap<>(primaryKeys), RelationId::write, (key, to) -> to.writeInts(key))
+        .writeList(onTrial, RelationId::write)
+        .writeInts(List.copyOf(multiplying))
+        .writeInt(nextOperator);
+  }
+
+  /** Fills a graph that is new. */
+  void read(WireReader in) {
+    nodes = placer.read(in);
+    cursors.read(in);
+    in.readList(ViewPlan::read).forEach(view -> views = views.with(view.id().number(), view));
+    primaryKeys.putAll(in.readMap(RelationId::read, WireReader::readInts));
+    onTrial.addAll(in.readList(RelationId::read));
+    multiplying.addAll(in.readInts());
+    nextOperator = in.readInt();
+    nodes.values().stream()
+        .map(Node::operator)
+        .filter(operator -> !operator.isFrozen())
+        .forEach(this::offerForSharing);
+  }
+
+  private void offerForSharing(Operator operator) {
+    if (operator.step() instanceof Step.Aggregate aggregate) {
+      aggregatesByInput
+          .computeIfAbsent(aggregate.input(), _ -> new ArrayList<>())
+          .add(operator.number());
+    } else {
+      numbers.put(operator.step(), operator.number());
+    }
+    if (operator.step() instanceof Step.Table table) {
+      tables.put(table.scan().relation(), table);
+    }
   }
 
   Cursors cursors() {

@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.Type;
 import dev.dunlin.operators.Aggregation;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,15 @@ sealed interface Inlet {
   record Partials(
       Family family, int firstLane, Section.Target target, Aggregation atLeaf, Aggregation atRoot)
       implements Inlet {
+    Partials(Family family, int firstLane, Section.Target target) {
+      this(
+          family,
+          firstLane,
+          target,
+          family.aggregation(List.of(Type.BIGINT)),
+          family.aggregation(List.of()));
+    }
+
     @Override
     public int stage() {
       return family.stage();

@@ -1,13 +1,15 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Section;
-import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 
 /** The inlets of the plan under construction, and their lanes. A lane is never used twice. */
@@ -17,13 +19,28 @@ final class Inlets {
 
   private static final int MERGED_CALLS_MAX = 12;
 
-  private final Map<Family, Inlet> byFamily = new LinkedHashMap<>();
+  private final SequencedMap<Family, Inlet> byFamily = new LinkedHashMap<>();
   private final Map<Integer, Integer> usersByLane = new HashMap<>();
   private IntTrie<Inlet> byLane = new IntTrie<>();
   private int nextLane;
 
   IntTrie<Inlet> byLane() {
     return byLane;
+  }
+
+  void write(WireWriter out) {
+    out.writeMap(byFamily, NodeCodec::writeFamily, (inlet, to) -> to.writeInt(inlet.firstLane()))
+        .writeInt(nextLane);
+  }
+
+  /** Takes up a saved plan, whose operators have these inlets in use. */
+  void read(WireReader in, List<Inlet> used) {
+    for (Inlet inlet : used) {
+      nextLane = inlet.firstLane();
+      use(inlet);
+    }
+    byFamily.putAll(in.readMap(NodeCodec::readFamily, from -> byLane.get(from.readInt())));
+    nextLane = in.readInt();
   }
 
   /** The family for an aggregate: its own shape, or else the narrowest that has its calls. */
@@ -73,13 +90,7 @@ final class Inlets {
         new Section.ByKey(IntStream.rangeClosed(0, family.keyTypes().size()).boxed().toList());
     return switch (family.kind()) {
       case ROWS -> new Inlet.Rows(family.stage(), nextLane, target);
-      case PARTIALS ->
-          new Inlet.Partials(
-              family,
-              nextLane,
-              target,
-              family.aggregation(List.of(Type.BIGINT)),
-              family.aggregation(List.of()));
+      case PARTIALS -> new Inlet.Partials(family, nextLane, target);
     };
   }
 

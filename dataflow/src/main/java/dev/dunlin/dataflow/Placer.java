@@ -1,6 +1,8 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.match.Terms;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
@@ -23,6 +25,27 @@ final class Placer {
 
   IntTrie<Inlet> inletsByLane() {
     return inlets.byLane();
+  }
+
+  /** Writes a plan's nodes, and the places that they have taken. */
+  void write(IntTrie<Node> nodes, WireWriter out) {
+    NodeCodec.write(nodes, out);
+    inlets.write(out);
+    stages.write(out.writeInt(nextFeed));
+  }
+
+  IntTrie<Node> read(WireReader in) {
+    IntTrie<Node> nodes = new NodeCodec(terms).read(in);
+    inlets.read(
+        in,
+        nodes.values().stream()
+            .map(Node::operator)
+            .filter(operator -> !operator.isFrozen())
+            .flatMap(operator -> operator.inlets().stream())
+            .toList());
+    nextFeed = in.readInt();
+    stages.read(in);
+    return nodes;
   }
 
   void release(Operator operator, Set<Integer> upstream) {

@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,9 @@ public interface Planner {
 
   /** As {@link Plan#suspension}, with every change so far. */
   Optional<Suspension> suspension(RelationId view);
+
+  /** Writes all that decides its later plans, between two epochs. */
+  void write(WireWriter out);
 
   /** The plan with every change so far. It is the same object until the next change. */
   Plan plan();

@@ -3,6 +3,8 @@ package dev.dunlin.dataflow;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
@@ -18,6 +20,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,25 @@ public final class SharedPlanner implements Planner {
   private final Set<RelationId> filteringLate = new HashSet<>();
   private final Map<RelationId, List<RelationId>> inputs = new HashMap<>();
   private @Nullable Plan plan;
+
+  /** One that gives the same plans, from the same calls, as the one that was written. */
+  public static SharedPlanner read(WireReader in) {
+    SharedPlanner planner = new SharedPlanner();
+    planner.graph.read(in);
+    planner.filteringLate.addAll(in.readList(RelationId::read));
+    planner.inputs.putAll(in.readMap(RelationId::read, from -> from.readList(RelationId::read)));
+    return planner;
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    graph.write(out);
+    out.writeList(new TreeSet<>(filteringLate), RelationId::write)
+        .writeMap(
+            new TreeMap<>(inputs),
+            RelationId::write,
+            (read, to) -> to.writeList(read, RelationId::write));
+  }
 
   @Override
   public void addTable(RelationId table, List<Integer> primaryKey) {

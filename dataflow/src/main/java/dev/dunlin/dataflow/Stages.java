@@ -2,6 +2,8 @@ package dev.dunlin.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +31,33 @@ final class Stages {
 
   Stages() {
     entries.put(Stage.TABLES, new Entry(new Key(0, NO_JOIN, Set.of()), Map.of()));
+  }
+
+  void write(WireWriter out) {
+    out.writeMap(
+        entries,
+        (number, to) -> to.writeInt(number),
+        (entry, to) ->
+            to.writeInt(entry.key().depth())
+                .writeInt(entry.key().join())
+                .writeInts(entry.key().upstream().stream().sorted().toList())
+                .writeMap(
+                    new TreeMap<>(entry.readers()),
+                    (stage, item) -> item.writeInt(stage),
+                    (count, item) -> item.writeInt(count)));
+  }
+
+  void read(WireReader in) {
+    entries.putAll(
+        in.readMap(
+            WireReader::readInt,
+            from ->
+                new Entry(
+                    new Key(from.readInt(), from.readInt(), Set.copyOf(from.readInts())),
+                    from.readMap(WireReader::readInt, WireReader::readInt))));
+    entries
+        .tailMap(Stage.TABLES, false)
+        .forEach((number, entry) -> numbers.put(entry.key(), number));
   }
 
   /** The stage for one more operator that reads these stages. */

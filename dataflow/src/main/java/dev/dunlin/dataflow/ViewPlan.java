@@ -2,7 +2,10 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.StepCodec;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
@@ -30,6 +33,31 @@ final class ViewPlan {
             ? null
             : Evaluator.compile(Ops.and(List.copyOf(tail.conditions())));
     projection = Projection.compile(tail.columns());
+  }
+
+  void write(WireWriter out) {
+    id.write(out);
+    StepCodec.writeArm(tail, out.writeList(arms, StepCodec::writeArm));
+    out.writeList(
+        suspension.stream().toList(),
+        (why, to) ->
+            to.writeString(why.reason())
+                .writeLong(why.lastVersion())
+                .writeLong(why.since())
+                .writeBoolean(why.keepsRows()));
+  }
+
+  static ViewPlan read(WireReader in) {
+    return new ViewPlan(
+        RelationId.read(in),
+        in.readList(StepCodec::readArm),
+        StepCodec.readArm(in),
+        in
+            .readList(from ->
+                new Suspension(
+                    from.readString(), from.readLong(), from.readLong(), from.readBoolean()))
+            .stream()
+            .findFirst());
   }
 
   RelationId id() {

@@ -3,10 +3,13 @@ package dev.dunlin.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.operators.OneOff;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Runs views on a fake cluster. Whenever a stage finishes an epoch, it compares the watched changes
@@ -31,6 +35,10 @@ final class CheckedRun implements FakeCluster.Observer {
   private final Random random;
   private final FakeCluster cluster;
   private final SharedPlanner planner = new SharedPlanner();
+
+  /** Gets the same calls, and is now and then made anew from its saved form. */
+  private SharedPlanner reread = new SharedPlanner();
+
   private final Map<RelationId, Relation.View> views = new TreeMap<>();
   private final Map<RelationId, List<Batch>> contents = new HashMap<>();
   private final Map<RelationId, Batch> changes = new HashMap<>();
@@ -51,8 +59,8 @@ final class CheckedRun implements FakeCluster.Observer {
     label = "seed " + seed;
     random = new Random(seed);
     cluster = new FakeCluster(shardCount, random, this);
-    RandomPlans.TABLES.forEach(table -> planner.addTable(table, List.of(0)));
-    versions.add(new Version(planner.plan(), Set.of(), Map.of()));
+    RandomPlans.TABLES.forEach(table -> tell(each -> each.addTable(table, List.of(0))));
+    versions.add(new Version(plan(), Set.of(), Map.of()));
   }
 
   FakeCluster cluster() {
@@ -60,6 +68,7 @@ final class CheckedRun implements FakeCluster.Observer {
   }
 
   SharedPlan plan() {
+    var _ = reread.plan();
     return (SharedPlan) planner.plan();
   }
 
@@ -70,7 +79,7 @@ final class CheckedRun implements FakeCluster.Observer {
   /** From now on a view takes many epochs to build, and is compared once it has. */
   void buildSlowly(RelationId table) {
     slow = true;
-    planner.markLarge(table);
+    tell(each -> each.markLarge(table));
   }
 
   boolean isBuilt(RelationId view) {
@@ -79,12 +88,12 @@ final class CheckedRun implements FakeCluster.Observer {
 
   void add(Relation.View view) {
     views.put(view.id(), view);
-    planner.add(view);
+    tell(each -> each.add(view));
   }
 
   void remove(RelationId view) {
     views.remove(view);
-    planner.remove(view);
+    tell(each -> each.remove(view));
   }
 
   /** Gives the next epoch weighted rows of a table whose first column places them. */
@@ -98,11 +107,12 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** Opens an epoch, and lets the cluster get some way with the open ones. */
   void epoch() {
-    for (Scan scan : planner.plan().scans()) {
+    for (Scan scan : plan().scans()) {
       if (!slow || finishing) {
-        planner.moveCursor(scan.operator(), scan.end());
+        tell(each -> each.moveCursor(scan.operator(), scan.end()));
       } else if (random.nextBoolean()) {
-        planner.moveCursor(scan.operator(), scan.cursor() + random.nextLong(Scan.TURN / 2));
+        long to = scan.cursor() + random.nextLong(Scan.TURN / 2);
+        tell(each -> each.moveCursor(scan.operator(), to));
       }
     }
     Set<RelationId> watched = new HashSet<>();
@@ -124,7 +134,10 @@ final class CheckedRun implements FakeCluster.Observer {
       }
     }
     expected.keySet().retainAll(built);
-    versions.add(new Version(planner.plan(), watched, expected));
+    versions.add(new Version(plan(), watched, expected));
+    if (versions.size() % 5 == 0) {
+      compareWithReread();
+    }
     cluster.open(planner.plan(), watched, changes);
     changes.clear();
     for (int steps = random.nextInt(120); steps > 0; steps--) {
@@ -247,5 +260,22 @@ final class CheckedRun implements FakeCluster.Observer {
     }
     weights.values().removeIf(weight -> weight == 0);
     return weights;
+  }
+
+  private void tell(Consumer<Planner> call) {
+    call.accept(planner);
+    call.accept(reread);
+  }
+
+  private void compareWithReread() {
+    assertThat(saved(reread)).as(label).isEqualTo(saved(planner));
+
+    reread = SharedPlanner.read(new WireReader(saved(reread).array()));
+  }
+
+  private static Bytes saved(Planner some) {
+    WireWriter out = new WireWriter();
+    some.write(out);
+    return new Bytes(out.toBytes());
   }
 }

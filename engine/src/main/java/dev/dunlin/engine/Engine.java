@@ -96,7 +96,7 @@ public final class Engine {
             new FromKeeper());
     residents =
         new Residents(
-            new Ledger(gateway.events()),
+            new Ledger(gateway.events(), settings.recapBytesMin()),
             keeper,
             environment.hub(),
             environment.workers(),

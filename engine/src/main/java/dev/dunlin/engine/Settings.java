@@ -9,25 +9,29 @@ import dev.dunlin.log.Limits;
  *
  * @param epochMillis the least time for which an epoch with inputs stays open
  * @param checkpointMillis the least time between checkpoints while inputs flow
+ * @param recapBytesMin the least size of the definitions and build steps that checkpoints keep,
+ *     before they keep the outcome instead
  */
 public record Settings(
     long epochMillis,
     long checkpointMillis,
     Limits log,
     CheckpointSettings checkpoints,
-    BuildSettings builds) {
+    BuildSettings builds,
+    long recapBytesMin) {
   public static final Settings DEFAULT =
-      new Settings(20, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT, BuildSettings.DEFAULT);
+      new Settings(
+          20, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT, BuildSettings.DEFAULT, 1 << 20);
 
   public Settings withEpochMillis(long millis) {
-    return new Settings(millis, checkpointMillis, log, checkpoints, builds);
+    return new Settings(millis, checkpointMillis, log, checkpoints, builds, recapBytesMin);
   }
 
   public Settings withCheckpointMillis(long millis) {
-    return new Settings(epochMillis, millis, log, checkpoints, builds);
+    return new Settings(epochMillis, millis, log, checkpoints, builds, recapBytesMin);
   }
 
   public Settings withBuilds(BuildSettings others) {
-    return new Settings(epochMillis, checkpointMillis, log, checkpoints, others);
+    return new Settings(epochMillis, checkpointMillis, log, checkpoints, others, recapBytesMin);
   }
 }

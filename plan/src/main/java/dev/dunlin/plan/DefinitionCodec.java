@@ -77,6 +77,35 @@ public final class DefinitionCodec {
     };
   }
 
+  /** A relation as the catalog has it. */
+  public static void writeRelation(Relation relation, WireWriter out) {
+    write(new Definition.Create(relation, false), out);
+    out.writeInt(relation.id().number())
+        .writeInt(relation.queryVersion())
+        .writeInt(relation.origin().number());
+  }
+
+  public static Relation readRelation(WireReader in) {
+    Relation unnumbered = ((Definition.Create) read(in)).relation();
+    RelationId id = RelationId.read(in);
+    int queryVersion = in.readInt();
+    RelationId origin = RelationId.read(in);
+    return switch (unnumbered) {
+      case Relation.Table table -> table.withId(id);
+      case Relation.PlainView view -> view.withId(id);
+      case Relation.View view ->
+          new Relation.View(
+              id,
+              view.name(),
+              view.fields(),
+              view.key(),
+              queryVersion,
+              origin,
+              view.text(),
+              view.query());
+    };
+  }
+
   private static Relation readTable(WireReader in) {
     return new Relation.Table(
         Relation.UNASSIGNED,

@@ -1,6 +1,9 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,14 +11,12 @@ import java.util.OptionalLong;
 
 /** The latest query versions of one relation, oldest first. There is at least one. */
 public record QueryVersions(List<Entry> entries) {
-  private static final int KEPT_MAX = 1_000;
-  private static final int SQL_CHARS_MAX = 1 << 20;
 
   /**
    * One query version.
    *
    * @param firstVersion the position from which it governs
-   * @param sql absent once the newer versions' texts have taken all the room
+   * @param sql absent once it is forgotten
    */
   public record Entry(
       int number, RelationId id, RelationId origin, long firstVersion, Optional<String> sql) {
@@ -38,13 +39,51 @@ public record QueryVersions(List<Entry> entries) {
   }
 
   public QueryVersions then(Relation relation, long firstVersion) {
-    List<Entry> newestFirst = new ArrayList<>(List.of(Entry.of(relation, firstVersion)));
-    long chars = 0;
-    for (Entry entry : entries.reversed().subList(0, Math.min(entries.size(), KEPT_MAX - 1))) {
-      chars += entry.sql().map(String::length).orElse(0);
-      newestFirst.add(chars > SQL_CHARS_MAX ? entry.withoutSql() : entry);
+    return new QueryVersions(Lists.concat(entries, List.of(Entry.of(relation, firstVersion))));
+  }
+
+  /**
+   * Without the past versions that gave way up to one position, and without the text of those that
+   * did up to another.
+   */
+  public QueryVersions forgetting(long endedThrough, long sqlEndedThrough) {
+    List<Entry> kept = new ArrayList<>();
+    for (int place = 0; place < entries.size(); place++) {
+      long end = end(place);
+      if (end > endedThrough) {
+        kept.add(end > sqlEndedThrough ? entries.get(place) : entries.get(place).withoutSql());
+      }
     }
-    return new QueryVersions(List.copyOf(newestFirst.reversed()));
+    return new QueryVersions(List.copyOf(kept));
+  }
+
+  /**
+   * The position at which an entry gave way to the next. The live one's is the highest there is.
+   */
+  public long end(int place) {
+    return place + 1 < entries.size() ? entries.get(place + 1).firstVersion() : Long.MAX_VALUE;
+  }
+
+  public void write(WireWriter out) {
+    out.writeList(
+        entries,
+        (entry, to) ->
+            to.writeInt(entry.number())
+                .writeInt(entry.id().number())
+                .writeInt(entry.origin().number())
+                .writeLong(entry.firstVersion())
+                .writeList(entry.sql().stream().toList(), (sql, item) -> item.writeString(sql)));
+  }
+
+  public static QueryVersions read(WireReader in) {
+    return new QueryVersions(
+        in.readList(from ->
+            new Entry(
+                from.readInt(),
+                RelationId.read(from),
+                RelationId.read(from),
+                from.readLong(),
+                from.readList(WireReader::readString).stream().findFirst())));
   }
 
   public Entry live() {

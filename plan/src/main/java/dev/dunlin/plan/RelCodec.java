@@ -97,11 +97,11 @@ public final class RelCodec {
     };
   }
 
-  static void writeExpressions(List<Expr> expressions, WireWriter out) {
+  public static void writeExpressions(List<Expr> expressions, WireWriter out) {
     out.writeList(expressions, ExprCodec::write);
   }
 
-  static List<Expr> readExpressions(WireReader in) {
+  public static List<Expr> readExpressions(WireReader in) {
     return in.readList(ExprCodec::read);
   }
 
@@ -115,7 +115,7 @@ public final class RelCodec {
     return new Rel.JoinKey(ExprCodec.read(in), ExprCodec.read(in), in.readBoolean());
   }
 
-  private static void writeCall(AggregateCall call, WireWriter out) {
+  public static void writeCall(AggregateCall call, WireWriter out) {
     ExprCodec.write(call.argument(), out.writeEnum(call.kind()));
     ExprCodec.write(call.filter(), out.writeBoolean(call.distinct()));
     call.type().write(out);
@@ -126,7 +126,7 @@ public final class RelCodec {
     }
   }
 
-  private static AggregateCall readCall(WireReader in) {
+  public static AggregateCall readCall(WireReader in) {
     return new AggregateCall(
         in.readEnum(AggregateCall.Kind.class),
         ExprCodec.read(in),

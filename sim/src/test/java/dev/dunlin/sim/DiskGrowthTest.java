@@ -29,7 +29,12 @@ class DiskGrowthTest {
   private final Delay quick = new Delay(500, 1000, 10_000);
   private final Settings settings =
       new Settings(
-          20, 200, new Limits(20_000, 4_000), CheckpointSettings.TINY, BuildSettings.DEFAULT);
+          20,
+          200,
+          new Limits(20_000, 4_000),
+          CheckpointSettings.TINY,
+          BuildSettings.DEFAULT,
+          2_000);
   private final Console console =
       new Console(
           new Layout(3, 3, 1, 1, true, settings, quick, quick, quick, 100),
@@ -62,6 +67,40 @@ class DiskGrowthTest {
     subscribeFor(12);
     long late = subscribeFor(4);
     assertThat(late - early).isLessThan(16 * 60);
+  }
+
+  /**
+   * A definition takes over 500 bytes in each of nine replicas. Only its ticket may stay, for a
+   * while.
+   */
+  @Test
+  void disksStayLevelWhileViewsComeAndGo() {
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
+    long early = defineAndDrop(200);
+    defineAndDrop(600);
+    long late = defineAndDrop(200);
+    assertThat(late - early).isLessThan(800 * 9 * 100);
+  }
+
+  /** Returns the least size of all checkpoints in the second half. */
+  private long defineAndDrop(int count) {
+    long least = Long.MAX_VALUE;
+    for (int view = 0; view < count; view++) {
+      console.define(
+          database,
+          "CREATE MATERIALIZED VIEW c AS SELECT v, count(*) FROM t WHERE v <> '%s' GROUP BY v"
+              .formatted("x".repeat(200) + ++sequence));
+      console.define(database, "DROP MATERIALIZED VIEW c");
+      if (2 * view > count) {
+        least =
+            Math.min(
+                least,
+                console.cluster.machines().stream()
+                    .mapToLong(machine -> machine.checkpoints().totalBytes())
+                    .sum());
+      }
+    }
+    return least;
   }
 
   /** Returns the mean size of the nodes' checkpoints meanwhile. */

@@ -29,7 +29,7 @@ public final class Term {
     return (long) (rowCount + gatherFixedRows) * users * 4 < batch.size();
   }
 
-  Expr expression() {
+  public Expr expression() {
     return expression;
   }
 

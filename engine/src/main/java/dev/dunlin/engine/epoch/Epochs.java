@@ -367,6 +367,9 @@ public final class Epochs {
         && !ledger.hasUnsafeCut()
         && pace.isCutDue((double) ringIndex(first) / ring.roster().shards().size())) {
       pace.cutCalled();
+      if (ledger.isDueForRecap()) {
+        log.append(first, residents.resident(first).toLog(new Command.Recap().encode()));
+      }
       log.append(first, residents.resident(first).toLog(new Command.Cut().encode()));
     }
   }

@@ -7,6 +7,8 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.api.Database;
@@ -72,6 +74,9 @@ final class Definitions {
       addWithInputs(view, change, catalog, planner, added);
     }
     var _ = planner.plan();
+    WireWriter recap = new WireWriter();
+    planner.write(recap);
+    var _ = SharedPlanner.read(new WireReader(recap.toBytes()));
   }
 
   void start(

@@ -25,6 +25,7 @@ public sealed interface Command {
   byte WATCH = 3;
   byte CUT = 5;
   byte BUILD = 6;
+  byte RECAP = 7;
   byte REFUSAL = 4;
   byte TICK = 20;
   byte FORGET = 21;
@@ -112,6 +113,12 @@ public sealed interface Command {
   /** A step of a build, or the end of a runaway. */
   record Build(BuildOrder order) implements Notice {}
 
+  /**
+   * From this epoch on, checkpoints keep the state of the rules in place of the notices that led to
+   * it.
+   */
+  record Recap() implements Notice {}
+
   /** What one node wants of a relation's changes. */
   record Watch(NodeId node, long ticket, RelationId relation, Interest interest)
       implements Notice {}
@@ -169,6 +176,7 @@ public sealed interface Command {
       case Forget forget ->
           out.writeByte(FORGET).writeLong(forget.through()).writeInt(forget.producersMax());
       case Cut _ -> out.writeByte(CUT);
+      case Recap _ -> out.writeByte(RECAP);
       case Build build -> build.order().write(out.writeByte(BUILD));
       case Tick tick ->
           out.writeByte(TICK)
@@ -210,6 +218,7 @@ public sealed interface Command {
       case DEFINE -> new Define(in.readLong(), DefinitionCodec.read(in));
       case FORGET -> new Forget(in.readLong(), in.readInt());
       case CUT -> new Cut();
+      case RECAP -> new Recap();
       case BUILD -> new Build(BuildOrder.read(in));
       case TICK ->
           new Tick(new ClusterTime(in.readLong(), in.readLong()), in.readList(Slice::read));

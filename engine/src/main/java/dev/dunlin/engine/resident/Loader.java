@@ -61,7 +61,7 @@ final class Loader {
         resident.id(),
         0,
         cut,
-        store -> store == Chunk.NOTICES,
+        Ledger::isOfNotices,
         new Reading(
             resident,
             (some, more) -> {
@@ -78,7 +78,7 @@ final class Loader {
         resident.id(),
         resident.finished(),
         cut,
-        store -> store != Chunk.NOTICES,
+        store -> !Ledger.isOfNotices(store),
         new Reading(
             resident,
             (some, more) ->

@@ -2,7 +2,10 @@ package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** The catalog after some number of definitions. */
 public final class CatalogVersion implements Catalog {
@@ -111,6 +115,49 @@ public final class CatalogVersion implements Catalog {
     };
   }
 
+  /** This catalog, with no more past query versions than it may keep. */
+  CatalogVersion trimmed() {
+    PastVersions old =
+        PastVersions.beyondLimits(relations().stream().map(this::queryVersions).toList());
+    CatalogVersion next =
+        new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), lastNumber, tableDates);
+    relations()
+        .forEach(relation ->
+            next.put(
+                new Entry(
+                    relation,
+                    queryVersions(relation)
+                        .forgetting(old.endedThrough(), old.sqlEndedThrough()))));
+    return next;
+  }
+
+  void write(WireWriter out) {
+    out.writeInt(lastNumber)
+        .writeLong(tableDates.lastAltered())
+        .writeMap(
+            new TreeMap<>(tableDates.retainedFrom()),
+            RelationId::write,
+            (from, to) -> to.writeLong(from));
+    out.writeList(
+        relations(),
+        (relation, to) -> {
+          DefinitionCodec.writeRelation(relation, to);
+          queryVersions(relation).write(to);
+        });
+  }
+
+  static CatalogVersion read(WireReader in) {
+    CatalogVersion catalog =
+        new CatalogVersion(
+            new LinkedHashMap<>(),
+            new HashMap<>(),
+            in.readInt(),
+            new TableDates(in.readLong(), in.readMap(RelationId::read, WireReader::readLong)));
+    in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
+        .forEach(catalog::put);
+    return catalog;
+  }
+
   /** This catalog, in which the numbers up to that of a relation are taken. */
   CatalogVersion reserving(Relation numbered) {
     return new CatalogVersion(
@@ -127,9 +174,7 @@ public final class CatalogVersion implements Catalog {
                 ? queryVersions(last.get()).then(numbered, firstVersion)
                 : QueryVersions.first(numbered, firstVersion));
     CatalogVersion next = without(last.stream().toList()).reserving(numbered);
-    next.byId.put(numbered.id(), entry);
-    next.byId.put(numbered.origin(), entry);
-    next.byName.put(numbered.name(), numbered);
+    next.put(entry);
     return next.with(tableDates.with(numbered, firstVersion));
   }
 
@@ -157,6 +202,13 @@ public final class CatalogVersion implements Catalog {
       dates = dates.without(relation);
     }
     return next.with(dates);
+  }
+
+  /** Only on a catalog that nobody else has yet. */
+  private void put(Entry entry) {
+    byId.put(entry.relation().id(), entry);
+    byId.put(entry.relation().origin(), entry);
+    byName.put(entry.relation().name(), entry.relation());
   }
 
   private Optional<Relation> lookUp(RelationId id) {

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The rules of each recent epoch. They come from the words as epochs close, or from a checkpoint
@@ -22,16 +23,41 @@ public final class Ledger {
   /** The rules from some epoch on, and what a checkpoint keeps of the passing notices in them. */
   private record Era(Rules rules, List<Rulebook.Dated> standing) {}
 
+  /** Other stores have their kind in the top byte. */
+  private static final long NOTICE_STORES = 1L << 56;
+
   private final Rulebook rulebook;
   private final NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
   private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
   private final TreeSet<Long> cuts = new TreeSet<>();
+  private final NavigableMap<Long, Bytes> recapsByEpoch = new TreeMap<>();
+  private final long recapBytesMin;
+  private long recapBytes;
+  private long lastingBytes;
   private long current = 1;
   private long safeCut;
 
-  public Ledger(Rulebook.Listener listener) {
+  public Ledger(Rulebook.Listener listener, long recapBytesMin) {
+    this.recapBytesMin = recapBytesMin;
     rulebook = new Rulebook(listener);
     rulesFrom.put(0L, new Era(rulebook.rules(), List.of()));
+  }
+
+  /**
+   * Whether a checkpoint's store holds notices. The lasting ones have a new store after each recap.
+   */
+  public static boolean isOfNotices(long store) {
+    return store < NOTICE_STORES;
+  }
+
+  /** Whether a store of notices is still needed at a cut that these rules govern. */
+  public static boolean isLive(long store, Rules rules) {
+    return store == Chunk.NOTICES || store >= lastingStore(rules);
+  }
+
+  /** Whether a recap would now save more than it costs. */
+  public boolean isDueForRecap() {
+    return lastingBytes > Math.max(recapBytesMin, recapBytes);
   }
 
   /** The epoch after the last that every shard is known to have closed. */
@@ -74,7 +100,10 @@ public final class Ledger {
     for (Bytes encoded : notices) {
       switch (Command.decode(encoded.array())) {
         case Command.Cut _ -> cuts.add(current);
-        case Command.Notice notice -> changes.add(notice);
+        case Command.Notice notice -> {
+          changes.add(notice);
+          lastingBytes += Rulebook.isLasting(notice) ? encoded.array().length : 0;
+        }
         case Command.OfPiece _, Command.Tick _, Command.Forget _ ->
             throw new IllegalStateException("a write came as a notice");
       }
@@ -82,33 +111,57 @@ public final class Ledger {
     if (!changes.isEmpty()) {
       rulebook.apply(changes, current);
       noteRules();
+      if (rules().recapped() == current) {
+        noteRecap(epoch, rulebook.recap());
+      }
     }
   }
 
   /** What a checkpoint's notices gain and lose from one cut to the next. */
-  public Optional<Chunk> save(long after, long through) {
-    Minutes minutes = new Minutes();
+  public List<Chunk> save(long after, long through) {
+    Rules rules = rulesAt(through).orElseThrow();
+    Minutes lasting = new Minutes();
+    if (rules.recapped() > after) {
+      long epoch = rules.recapped() - 1;
+      lasting.add(1, Minutes.Part.RECAP, epoch, 0, requireNonNull(recapsByEpoch.get(epoch)));
+    }
     noticesByEpoch
-        .subMap(after, through)
+        .subMap(Math.max(after, rules.recapped()), through)
         .forEach((epoch, notices) ->
-            minutes.addAll(
+            lasting.addAll(
                 1,
                 Minutes.Part.LASTING,
                 epoch,
                 notices.stream().filter(Ledger::isLasting).toList()));
+    Minutes minutes = new Minutes();
     minutes.addAll(-1, Minutes.Part.LATEST, after, noticesOf(after));
     minutes.addAll(1, Minutes.Part.LATEST, through, noticesOf(through));
     if (!standingAt(after).equals(standingAt(through))) {
       addStanding(-1, after, minutes);
       addStanding(1, through, minutes);
     }
-    return minutes.chunk();
+    return Stream.concat(
+            minutes.chunk(Chunk.NOTICES).stream(), lasting.chunk(lastingStore(rules)).stream())
+        .toList();
   }
 
   /** Takes all the chunks of notices up to a safe cut, and applies what is news. */
   public void catchUp(List<Chunk> chunks, long cut) {
     if (current <= cut) {
-      Batch sum = Minutes.sum(chunks);
+      long newest = chunks.stream().mapToLong(Chunk::store).max().orElse(Chunk.NOTICES);
+      Batch sum =
+          Minutes.sum(
+              chunks.stream()
+                  .filter(chunk -> chunk.store() == Chunk.NOTICES || chunk.store() == newest)
+                  .toList());
+      Minutes.read(sum, Minutes.Part.RECAP)
+          .tailMap(current)
+          .forEach((epoch, recap) -> {
+            skipTo(epoch + 1);
+            rulebook.resume(recap.getFirst(), current);
+            noteRules();
+            noteRecap(epoch, recap.getFirst());
+          });
       Minutes.read(sum, Minutes.Part.LASTING)
           .tailMap(current)
           .forEach((epoch, notices) -> {
@@ -136,6 +189,16 @@ public final class Ledger {
       forgetBefore(Math.min(safeCut, current));
       safeCut = cut;
     }
+  }
+
+  private static long lastingStore(Rules rules) {
+    return Chunk.NOTICES + 1 + rules.recapped();
+  }
+
+  private void noteRecap(long epoch, Bytes recap) {
+    recapsByEpoch.put(epoch, recap);
+    recapBytes = recap.array().length;
+    lastingBytes = 0;
   }
 
   private void noteRules() {
@@ -177,6 +240,7 @@ public final class Ledger {
       rulesFrom.headMap(governing).clear();
     }
     noticesByEpoch.headMap(epoch).clear();
+    recapsByEpoch.headMap(epoch).clear();
     cuts.headSet(epoch).clear();
   }
 }

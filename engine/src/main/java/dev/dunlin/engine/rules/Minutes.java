@@ -29,12 +29,15 @@ final class Minutes {
 
   /** The order is part of the stored format. */
   enum Part {
-    /** Lasting notices of the epochs before the cut. */
+    /** Lasting notices of the epochs after the last recap, and before the cut. */
     LASTING,
     /** What the other notices of those epochs have come to. */
     STANDING,
     /** All notices of the cut's own epoch, since a loader needs the rules both before and after. */
-    LATEST
+    LATEST,
+
+    /** What the lasting notices up to and in one epoch had come to, in place of those. */
+    RECAP
   }
 
   private final BatchBuilder rows = new BatchBuilder(TYPES, 0);
@@ -49,10 +52,10 @@ final class Minutes {
     }
   }
 
-  Optional<Chunk> chunk() {
+  Optional<Chunk> chunk(long store) {
     return Optional.of(Folding.consolidate(rows.build()))
         .filter(left -> !left.isEmpty())
-        .map(left -> Chunk.of(Chunk.NOTICES, 0, left));
+        .map(left -> Chunk.of(store, 0, left));
   }
 
   /** What all the chunks up to a cut add up to. */

@@ -1,7 +1,10 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
@@ -39,15 +42,17 @@ public final class Rulebook {
   private static final long TICKET_EPOCHS = 100_000;
 
   private final Listener listener;
-  private final Planner planner = new SharedPlanner();
+
   private final Interests interests = new Interests();
-  private final ViewChanges viewChanges;
 
   /** With the version at which each came, the oldest first. */
   private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
 
+  private Planner planner = new SharedPlanner();
+  private ViewChanges viewChanges;
+  private long recapped;
   private CatalogVersion catalog = CatalogVersion.EMPTY;
-  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of());
+  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of(), 0);
 
   Rulebook(Listener listener) {
     this.listener = listener;
@@ -66,11 +71,41 @@ public final class Rulebook {
   }
 
   /**
-   * Whether checkpoints keep a notice for ever. The others are <em>passing</em>: only their {@link
-   * #standing} is kept, so what a lasting notice does must not depend on them.
+   * Whether checkpoints keep a notice until the next recap. The others are <em>passing</em>: only
+   * their {@link #standing} is kept, so what a lasting notice does must not depend on them.
    */
   static boolean isLasting(Command.Notice notice) {
     return !(notice instanceof Command.Watch);
+  }
+
+  /** All that the lasting notices so far have come to. */
+  Bytes recap() {
+    WireWriter out = new WireWriter();
+    planner.write(out);
+    viewChanges.write(out);
+    catalog.write(out);
+    out.writeMap(
+        ticketsSeen, (ticket, to) -> to.writeLong(ticket), (version, to) -> to.writeLong(version));
+    return new Bytes(out.toBytes());
+  }
+
+  /** Goes on from the {@link #recap} of rules that govern from {@code version}. */
+  void resume(Bytes recap, long version) {
+    WireReader in = new WireReader(recap.array());
+    planner = SharedPlanner.read(in);
+    viewChanges = new ViewChanges(planner, listener);
+    viewChanges.read(in);
+    catalog = CatalogVersion.read(in);
+    ticketsSeen.clear();
+    ticketsSeen.putAll(in.readMap(WireReader::readLong, WireReader::readLong));
+    recapped = version;
+    SqlException unknown =
+        new SqlException(
+            SqlState.OUTCOME_UNKNOWN, "this node was cut off, and missed how the definition ended");
+    ticketsSeen.keySet().stream()
+        .filter(ticket -> !viewChanges.isWaiting(ticket))
+        .forEach(ticket -> listener.rejected(ticket, unknown));
+    publish(List.of(), version);
   }
 
   /** Notices that, in any order, have the same effect as all the passing ones so far. */
@@ -95,6 +130,10 @@ public final class Rulebook {
         }
         viewChanges.obey(order, version);
       }
+      case Command.Recap _ -> {
+        catalog = catalog.trimmed();
+        recapped = version;
+      }
       case Command.Watch watch ->
           interests.set(watch.relation(), watch.node(), watch.interest(), version);
     }
@@ -102,7 +141,8 @@ public final class Rulebook {
 
   private void publish(List<Command.Notice> notices, long version) {
     Plan plan = planner.plan();
-    rules = new Rules(catalog, plan, interests.watches(catalog, plan), viewChanges.waiting());
+    rules =
+        new Rules(catalog, plan, interests.watches(catalog, plan), viewChanges.waiting(), recapped);
     listener.applied(notices, version);
   }
 

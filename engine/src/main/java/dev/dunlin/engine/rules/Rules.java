@@ -7,6 +7,7 @@ import java.util.List;
  * What governs an epoch: the outcome of every notice logged before it. Immutable.
  *
  * @param building the changes whose views are in the plan, and not in the catalog yet
+ * @param recapped the first version after the last recap, or 0
  */
 public record Rules(
-    CatalogVersion catalog, Plan plan, Watches watches, List<ViewChange> building) {}
+    CatalogVersion catalog, Plan plan, Watches watches, List<ViewChange> building, long recapped) {}

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
@@ -17,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Function;
 
 /**
  * The views that are logged and not live yet. Of two changes that conflict, the one that was logged
@@ -26,7 +31,7 @@ import java.util.Optional;
 final class ViewChanges {
   private final Planner planner;
   private final Rulebook.Listener listener;
-  private final Map<Long, ViewChange> byTicket = new LinkedHashMap<>();
+  private final SequencedMap<Long, ViewChange> byTicket = new LinkedHashMap<>();
   private final List<BuildOrder.Move> moves = new ArrayList<>();
 
   ViewChanges(Planner planner, Rulebook.Listener listener) {
@@ -36,6 +41,25 @@ final class ViewChanges {
 
   static SqlException canceled() {
     return new SqlException(SqlState.CANCELED, "the build of the materialized view was canceled");
+  }
+
+  /** Between two epochs. */
+  void write(WireWriter out) {
+    out.writeMap(
+        byTicket,
+        (ticket, to) -> to.writeLong(ticket),
+        (change, to) ->
+            to.writeList(change.views(), DefinitionCodec::writeRelation)
+                .writeList(change.replaced(), DefinitionCodec::writeRelation));
+  }
+
+  void read(WireReader in) {
+    Function<WireReader, Relation.View> view =
+        from -> (Relation.View) DefinitionCodec.readRelation(from);
+    byTicket.putAll(
+        in.readMap(
+            WireReader::readLong,
+            from -> new ViewChange(from.readList(view), from.readList(view))));
   }
 
   List<ViewChange> waiting() {

@@ -1,9 +1,9 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
@@ -26,7 +26,7 @@ public record ShardSieve(Shard shard, Rules rules, long resumable, long forgotte
 
   @Override
   public Batch keep(long store, Batch rows) {
-    if (store == Chunk.NOTICES) {
+    if (Ledger.isOfNotices(store)) {
       return rows;
     }
     return switch (Store.of(store)) {

@@ -1,14 +1,14 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import java.util.List;
 
 /**
  * The kinds of a shard's stores. A store's number has its kind in the top byte, and an id below.
- * The numbers are part of the stored format. Kind 0 is {@link Chunk#NOTICES}.
+ * The numbers are part of the stored format. Kind 0 is the {@link Ledger}'s.
  */
 enum Store {
   /** The outcomes that producers' writes had. */
@@ -61,8 +61,9 @@ enum Store {
 
   /** A store that these rules do not know yet is live. */
   static boolean isLive(long number, Rules rules, long resumable) {
-    return number == Chunk.NOTICES
-        || switch (of(number)) {
+    return Ledger.isOfNotices(number)
+        ? Ledger.isLive(number, rules)
+        : switch (of(number)) {
           case OUTCOMES, FORGOTTEN, CLOCK -> true;
           case TABLE, TOMBSTONES -> !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));

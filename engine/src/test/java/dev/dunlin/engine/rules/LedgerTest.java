@@ -6,14 +6,19 @@ import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.QueryVersions;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -26,9 +31,11 @@ class LedgerTest {
   private final List<Chunk> saved = new ArrayList<>();
   private long cut;
   private int definitions;
+  private boolean recaps;
 
   @Test
   void aLedgerThatCatchesUpFromAnyEpochGoesOnAsOneThatMissedNothing() {
+    recaps = true;
     Ledger follower = newLedger();
     for (int cuts = 0; cuts < 300; cuts++) {
       long after = cut;
@@ -45,6 +52,7 @@ class LedgerTest {
         for (long epoch = cut; epoch <= cut + 1; epoch++) {
           Rules expected = ledger.rulesAt(epoch).orElseThrow();
           Rules rules = follower.rulesAt(epoch).orElseThrow();
+          assertThat(rules.recapped()).isEqualTo(expected.recapped());
           assertThat(rules.watches()).isEqualTo(expected.watches());
           assertThat(rules.catalog().relations()).isEqualTo(expected.catalog().relations());
         }
@@ -58,8 +66,59 @@ class LedgerTest {
       runToCut(cuts < 20);
     }
     ledger.close(List.of());
-    ledger.save(cut, cut + 1).ifPresent(saved::add);
+    saved.addAll(ledger.save(cut, cut + 1));
     assertThat(Minutes.sum(saved).size()).isBetween(definitions, definitions + NODES * TABLES);
+  }
+
+  @Test
+  void aRecapTakesThePlaceOfTheDefinitionsBeforeIt() {
+    for (int cuts = 0; cuts < 200; cuts++) {
+      runToCut(true);
+    }
+    assertThat(ledger.isDueForRecap()).isTrue();
+    ledger.close(List.of(new Bytes(new Command.Recap().encode())));
+    runToCut(false);
+    assertThat(ledger.isDueForRecap()).isFalse();
+    saved.removeIf(chunk -> !Ledger.isLive(chunk.store(), ledger.rulesAt(cut).orElseThrow()));
+    assertThat(Minutes.read(Minutes.sum(saved), Minutes.Part.LASTING)).isEmpty();
+    Ledger follower = newLedger();
+    follower.catchUp(saved, cut);
+    assertThat(follower.rules().catalog().relations())
+        .isNotEmpty()
+        .isEqualTo(ledger.rules().catalog().relations());
+  }
+
+  @Test
+  void aRecapForgetsTheOldestQueryVersions() {
+    Relation.View.Text text =
+        new Relation.View.Text("x".repeat(1000), ZoneOffset.UTC, List.of(), List.of());
+    Rel query = new Rel.Values(List.of(Type.BIGINT), List.of());
+    for (int ticket = 0; ticket < 11_001; ticket++) {
+      String name = "v" + ticket % 100;
+      RelationId last =
+          ledger.rules().catalog().find(name).map(Relation::id).orElse(Relation.UNASSIGNED);
+      Relation.View view =
+          new Relation.View(
+              last,
+              name,
+              List.of(new Field("c", Type.BIGINT, true)),
+              Optional.empty(),
+              text,
+              query);
+      ledger.close(
+          List.of(
+              new Bytes(
+                  new Command.Define(ticket, new Definition.Replace(List.of(view))).encode())));
+    }
+    ledger.close(List.of(new Bytes(new Command.Recap().encode())));
+    CatalogVersion catalog = ledger.rules().catalog();
+    List<QueryVersions.Entry> kept =
+        catalog.relations().stream()
+            .flatMap(view -> catalog.queryVersions(view).entries().stream())
+            .toList();
+    assertThat(kept).hasSize(100 + 10_000);
+    assertThat(kept).filteredOn(entry -> entry.sql().isPresent()).hasSize(100 + 4_000);
+    assertThat(catalog.find("v0").orElseThrow().queryVersion()).isEqualTo(111);
   }
 
   /** Returns the notices of each epoch. */
@@ -73,7 +132,7 @@ class LedgerTest {
       words.add(word);
       ledger.close(word);
     } while (!ledger.isCut(ledger.current() - 1));
-    ledger.save(cut, ledger.current() - 1).ifPresent(saved::add);
+    saved.addAll(ledger.save(cut, ledger.current() - 1));
     cut = ledger.current() - 1;
     ledger.markSafe(cut);
     return words;
@@ -96,6 +155,9 @@ class LedgerTest {
               ? new Definition.Drop(List.of(name), Relation.Kind.TABLE, true, false)
               : new Definition.Create(table, true));
     }
+    if (recaps && random.nextInt(30) == 0) {
+      return new Command.Recap();
+    }
     if (relations.isEmpty() || random.nextInt(4) == 0) {
       return new Command.Cut();
     }
@@ -117,6 +179,7 @@ class LedgerTest {
 
           @Override
           public void applied(List<Command.Notice> notices, long version) {}
-        });
+        },
+        0);
   }
 }

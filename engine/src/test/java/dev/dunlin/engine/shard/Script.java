@@ -254,6 +254,7 @@ final class Script {
 
           @Override
           public void applied(List<Command.Notice> notices, long version) {}
-        });
+        },
+        0);
   }
 }

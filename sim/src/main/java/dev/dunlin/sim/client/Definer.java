@@ -92,7 +92,12 @@ final class Definer {
 
   private void failed(Step step, SqlException error) {
     if (!Users.isPassing(error) && !error.state().equals(SqlState.OUTDATED_PLAN)) {
-      Users.requireReason(step.races().contains(error.state()), step.sql(), error);
+      // A DROP of a view cancels its build.
+      boolean isDropped =
+          error.state().equals(SqlState.CANCELED)
+              && step.sql().startsWith("CREATE")
+              && Users.mayBeDropped(step.name(), true);
+      Users.requireReason(isDropped || step.races().contains(error.state()), step.sql(), error);
       steps.removeFirst();
     }
   }

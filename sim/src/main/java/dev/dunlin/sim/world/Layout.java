@@ -71,7 +71,8 @@ public record Layout(
             ? Limits.DEFAULT
             : new Limits(random.nextLong(2_000, 40_000), random.nextInt(500, 8_000)),
         random.nextInt(3) == 0 ? CheckpointSettings.DEFAULT : drawSmall(random),
-        random.nextInt(4) == 0 ? BuildSettings.DEFAULT : BuildSettings.slow(random.nextInt(1, 30)));
+        random.nextInt(4) == 0 ? BuildSettings.DEFAULT : BuildSettings.slow(random.nextInt(1, 30)),
+        random.nextInt(4) == 0 ? Settings.DEFAULT.recapBytesMin() : 0);
   }
 
   /** Thresholds that a few hundred rows reach. A slow copy keeps replicas incomplete for longer. */

@@ -1,0 +1,103 @@
+package dev.dunlin.dataflow.normal;
+
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.expr.ExprCodec;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.RelCodec;
+import java.util.LinkedHashSet;
+
+/** The saved form of steps and their parts. */
+public final class StepCodec {
+  private static final byte TABLE = 1;
+  private static final byte CONSTANTS = 2;
+  private static final byte JOIN = 3;
+  private static final byte AGGREGATE = 4;
+  private static final byte PARTITIONED = 5;
+  private static final byte KEEP = 6;
+
+  private StepCodec() {}
+
+  public static void write(Step step, WireWriter out) {
+    switch (step) {
+      case Step.Table(Rel.Scan scan) -> RelCodec.write(scan, out.writeByte(TABLE));
+      case Step.Constants(Rel.Values values) -> RelCodec.write(values, out.writeByte(CONSTANTS));
+      case Step.Join join -> {
+        out.writeByte(JOIN)
+            .writeEnum(join.kind())
+            .writeList(join.left(), StepCodec::writeArm)
+            .writeList(join.right(), StepCodec::writeArm)
+            .writeInts(join.leftKey())
+            .writeInts(join.rightKey())
+            .writeList(join.nullsMatch(), (match, to) -> to.writeBoolean(match));
+        ExprCodec.write(join.condition(), out);
+      }
+      case Step.Aggregate aggregate ->
+          out.writeByte(AGGREGATE)
+              .writeList(aggregate.input(), StepCodec::writeArm)
+              .writeList(aggregate.measures(), StepCodec::writeMeasure);
+      case Step.Partitioned rows ->
+          RelCodec.write(
+              rows.rel(), out.writeByte(PARTITIONED).writeList(rows.input(), StepCodec::writeArm));
+      case Step.Keep keep ->
+          out.writeByte(KEEP)
+              .writeList(keep.input(), StepCodec::writeArm)
+              .writeInt(keep.keyCount());
+    }
+  }
+
+  public static Step read(WireReader in) {
+    byte tag = in.readByte();
+    return switch (tag) {
+      case TABLE -> new Step.Table((Rel.Scan) RelCodec.read(in));
+      case CONSTANTS -> new Step.Constants((Rel.Values) RelCodec.read(in));
+      case JOIN ->
+          new Step.Join(
+              in.readEnum(Rel.JoinKind.class),
+              in.readList(StepCodec::readArm),
+              in.readList(StepCodec::readArm),
+              in.readInts(),
+              in.readInts(),
+              in.readList(WireReader::readBoolean),
+              ExprCodec.read(in));
+      case AGGREGATE ->
+          new Step.Aggregate(in.readList(StepCodec::readArm), in.readList(StepCodec::readMeasure));
+      case PARTITIONED ->
+          new Step.Partitioned(
+              in.readList(StepCodec::readArm), (Rel.Partitioned) RelCodec.read(in));
+      case KEEP -> new Step.Keep(in.readList(StepCodec::readArm), in.readInt());
+      default -> throw new MalformedException("unknown kind of step " + tag);
+    };
+  }
+
+  public static void writeArm(Arm arm, WireWriter out) {
+    out.writeInt(arm.source())
+        .writeList(arm.conditions(), ExprCodec::write)
+        .writeList(arm.columns(), ExprCodec::write);
+  }
+
+  public static Arm readArm(WireReader in) {
+    return new Arm(
+        in.readInt(),
+        new LinkedHashSet<>(in.readList(ExprCodec::read)),
+        in.readList(ExprCodec::read));
+  }
+
+  public static void writeShape(CallShape shape, WireWriter out) {
+    RelCodec.writeCall(shape.callAt(0), out);
+  }
+
+  public static CallShape readShape(WireReader in) {
+    return CallShape.of(RelCodec.readCall(in));
+  }
+
+  private static void writeMeasure(Measure measure, WireWriter out) {
+    writeShape(measure.shape(), out);
+    out.writeList(measure.operands(), RelCodec::writeExpressions);
+  }
+
+  private static Measure readMeasure(WireReader in) {
+    return new Measure(readShape(in), in.readList(RelCodec::readExpressions));
+  }
+}
