@@ -167,6 +167,9 @@ public final class OneOff {
     Batch rows = Batches.withSign(collect(input.rel()), 1);
     Rel.Partitioned keyed = Rels.over(step, input.rel(), 0, input.key());
     PartitionedState state = PartitionedState.of(keyed);
+    if (state instanceof RepeatState series) {
+      quota.giveRows(series.copiesOf(rows));
+    }
     state.add(keyed instanceof Rel.Rank rank ? contenders(rank, rows) : rows);
     List<Integer> shown =
         IntStream.concat(
@@ -175,7 +178,7 @@ public final class OneOff {
             .boxed()
             .toList();
     state.flush(given -> {
-      quota.giveRows(given.size());
+      quota.giveRows(state instanceof RepeatState ? 0 : given.size());
       out.accept(given.withColumns(given.columns(shown)));
     });
   }
