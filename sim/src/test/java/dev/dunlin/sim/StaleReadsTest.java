@@ -27,16 +27,16 @@ class StaleReadsTest {
     console.cluster.stop(down, Cluster.Ending.POWER_OFF);
     for (int round = 0; round < 2; round++) {
       for (Machine machine : console.cluster.machines().subList(0, 2)) {
-        Database.Answer answer = readPromptly(console, machine, 0, Console.DONE).join();
+        Database.Answer answer = readPromptly(console, machine, 0).join();
         assertThat(answer.stale()).isTrue();
         assertThat(answer.rows().size()).isEqualTo(7);
-        readPromptly(console, machine, answer.version() + 1, SqlState.UNAVAILABLE);
+        assertFailsPromptly(console, machine, answer.version() + 1);
       }
       console.scheduler.runFor(600 * SECOND);
     }
     console.cluster.start(down);
     assertThat(console.scheduler.poll(console.cluster::isHealthy, 60 * SECOND)).isTrue();
-    assertThat(readPromptly(console, down, 0, Console.DONE).join().stale()).isFalse();
+    assertThat(readPromptly(console, down, 0).join().stale()).isFalse();
   }
 
   @Test
@@ -48,9 +48,9 @@ class StaleReadsTest {
           .cluster
           .network()
           .block(new Network.Split(Set.of(alone), console.scheduler.nowMicros()));
-      readPromptly(console, alone, 0, SqlState.UNAVAILABLE);
+      assertFailsPromptly(console, alone, 0);
       Database.Answer answer =
-          readPromptly(console, console.cluster.machines().getFirst(), 0, Console.DONE).join();
+          readPromptly(console, console.cluster.machines().getFirst(), 0).join();
       assertThat(answer.stale()).isEqualTo(nodes == 3);
       assertThat(answer.rows().size()).isEqualTo(7);
     }
@@ -65,8 +65,7 @@ class StaleReadsTest {
             .map(node -> console.cluster.machine(roster, node))
             .toList();
     group.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
-    readPromptly(
-        console, console.cluster.processes().getFirst().machine(), 0, SqlState.UNAVAILABLE);
+    assertFailsPromptly(console, console.cluster.processes().getFirst().machine(), 0);
   }
 
   /** The last rows are in no checkpoint, so a new owner has them only from its log. */
@@ -83,12 +82,17 @@ class StaleReadsTest {
     return console;
   }
 
+  private static void assertFailsPromptly(Console console, Machine machine, long versionMin) {
+    assertThat(console.outcome(readPromptly(console, machine, versionMin)))
+        .isEqualTo(SqlState.UNAVAILABLE);
+  }
+
   private static CompletableFuture<Database.Answer> readPromptly(
-      Console console, Machine machine, long versionMin, String outcome) {
+      Console console, Machine machine, long versionMin) {
     long startMicros = console.scheduler.nowMicros();
     CompletableFuture<Database.Answer> answer =
         console.startRead(machine.process().orElseThrow().database(), WHOLE_GROUPS, versionMin);
-    assertThat(console.outcome(answer)).isEqualTo(outcome);
+    console.outcome(answer);
     assertThat(console.scheduler.nowMicros() - startMicros).isLessThan(3 * SECOND);
     return answer;
   }

@@ -27,23 +27,29 @@ final class Minutes {
   private static final List<Type> TYPES =
       List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
 
-  /** The order is part of the stored format. */
+  /** The codes are part of the stored format. */
   enum Part {
     /** Lasting notices of the epochs after the last recap, and before the cut. */
-    LASTING,
+    LASTING(0),
     /** What the other notices of those epochs have come to. */
-    STANDING,
+    STANDING(1),
     /** All notices of the cut's own epoch, since a loader needs the rules both before and after. */
-    LATEST,
+    LATEST(2),
 
     /** What the lasting notices up to and in one epoch had come to, in place of those. */
-    RECAP
+    RECAP(3);
+
+    final long code;
+
+    Part(long code) {
+      this.code = code;
+    }
   }
 
   private final BatchBuilder rows = new BatchBuilder(TYPES, 0);
 
   void add(long weight, Part part, long epoch, long place, Bytes notice) {
-    rows.add(weight, (long) part.ordinal(), epoch, place, notice);
+    rows.add(weight, part.code, epoch, place, notice);
   }
 
   void addAll(long weight, Part part, long epoch, List<Bytes> notices) {
@@ -72,7 +78,7 @@ final class Minutes {
     long[] places = ((LongColumn) sum.column(2)).values();
     NavigableMap<Long, List<Bytes>> notices = new TreeMap<>();
     IntStream.range(0, sum.size())
-        .filter(row -> parts[row] == part.ordinal())
+        .filter(row -> parts[row] == part.code)
         .boxed()
         .sorted(Comparator.comparingLong(row -> places[row]))
         .forEach(row -> {

@@ -73,7 +73,6 @@ public final class Machine {
     return heapBytes;
   }
 
-  /** Whether it has left the cluster or been destroyed. It never starts again. */
   /** Sets its time of day wrong, or right again. */
   public void setCalendarError(Duration error) {
     calendarError = error;
@@ -83,6 +82,7 @@ public final class Machine {
     return calendarError;
   }
 
+  /** Whether it has left the cluster or been destroyed. It never starts again. */
   public boolean isRetired() {
     return isRetired;
   }
