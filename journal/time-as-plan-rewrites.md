@@ -27,6 +27,10 @@ turns the rewrites off. These are single runs on a busy machine, in thousands of
 
 A key with about one row in each slice gains nothing: its 60 results change anyway, and it takes 38,000 rows a second.
 
+A build takes a table in slices by the hash of its key, so each of them touches every slice of time. Over a million rows on three
+node processes, a view of an hour by minute took 46 s to build. Its windows now wait until the slices of time are whole, and it
+took 23 s, which is a microsecond for each of its 20 million copies of a slice. What reads a window function waits in the same way.
+
 ## Sessions
 
 A window function gives each row its session's first time, which a new last row does not move. Where each group is one whole session,

@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.plan.Rel;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,12 +49,21 @@ final class Cursors {
 
   /**
    * Whether a source's rows may be too much for a target at once. One that no plan has had is
-   * empty.
+   * empty, but its readers may do better to wait until it is full.
    */
   boolean needsTap(Operator source, Operator target) {
-    return (source.number() < firstUnplanned || source.step() instanceof Step.Table)
-        && (target.lineage().amplified()
-            || !Collections.disjoint(source.lineage().tables(), largeTables));
+    boolean isLarge = !Collections.disjoint(source.lineage().tables(), largeTables);
+    return source.number() < firstUnplanned || source.step() instanceof Step.Table
+        ? isLarge || target.lineage().amplified()
+        : isLarge && revisesMuch(source.step(), target.step());
+  }
+
+  /** Whether each slice of a build would take back many of the rows that earlier ones gave. */
+  static boolean revisesMuch(Step source, Step target) {
+    return (source instanceof Step.Partitioned rows && rows.rel() instanceof Rel.Window)
+        || (source instanceof Step.Aggregate
+            && target instanceof Step.Partitioned copies
+            && copies.rel() instanceof Rel.Repeat);
   }
 
   Tap newTap(Feed feed, boolean retiring) {

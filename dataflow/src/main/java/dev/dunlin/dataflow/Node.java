@@ -66,6 +66,12 @@ final class Node {
     return !feeds.isEmpty() || !taps.isEmpty();
   }
 
+  boolean feedsAnyRowsAt(long cursor) {
+    return !feeds.isEmpty()
+        || (!taps.isEmpty()
+            && bundles().stream().anyMatch(bundle -> !bundle.like().arcAt(cursor).isEmpty()));
+  }
+
   /** The rows that a feed carries when the cursor is here. */
   Arc arcOf(Feed feed, long cursor) {
     Tap tap = taps.find(feed.number());

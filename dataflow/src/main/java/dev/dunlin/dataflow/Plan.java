@@ -31,7 +31,7 @@ public interface Plan {
   /** Whether new views take a table's rows a slice at a time. */
   boolean isLarge(RelationId table);
 
-  /** The scans that builds wait for. */
+  /** The scans that builds wait for, but for those of operators that are still being built. */
   List<Scan> scans();
 
   /** Whether it has a join that can multiply rows. Without one, no view can run away. */

@@ -10,7 +10,9 @@ import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -41,18 +43,23 @@ record SharedPlan(
 
   @Override
   public double progress(RelationId view) {
-    long leastDone = Arc.TURN;
+    // Feeds that wait until their source is full make a second half.
+    Map<Boolean, Long> leastDone = new HashMap<>(Map.of(false, Arc.TURN));
     NavigableSet<Integer> unvisited = new TreeSet<>(List.of(tailOf(view)));
     while (!unvisited.isEmpty()) {
-      for (Feed feed : nodes.get(unvisited.removeLast()).operator().feeds()) {
-        Tap tap = nodes.get(feed.source()).taps().find(feed.number());
-        if (tap != null) {
-          leastDone = Math.min(leastDone, fills.cursorOf(feed.source()) - tap.start());
-        }
+      Operator target = nodes.get(unvisited.removeLast()).operator();
+      for (Feed feed : target.feeds()) {
+        Node source = nodes.get(feed.source());
+        Tap tap = source.taps().find(feed.number());
+        leastDone.merge(
+            Cursors.revisesMuch(source.operator().step(), target.step()),
+            tap == null ? Arc.TURN : fills.cursorOf(feed.source()) - tap.start(),
+            Math::min);
         unvisited.add(feed.source());
       }
     }
-    return (double) leastDone / Arc.TURN;
+    return leastDone.values().stream().mapToLong(Long::longValue).average().orElseThrow()
+        / Arc.TURN;
   }
 
   @Override
@@ -71,6 +78,9 @@ record SharedPlan(
     fills
         .cursors()
         .forEach((number, cursor) -> {
+          if (fills.unready().contains(number)) {
+            return;
+          }
           Node source = nodes.get(number);
           List<Tap> taps = source.taps().values();
           boolean amplified =

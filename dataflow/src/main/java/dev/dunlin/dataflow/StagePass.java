@@ -142,7 +142,8 @@ final class StagePass {
   }
 
   private boolean hasReaders(Running operator) {
-    return operator.node.hasFeeds() || !epoch.watchers.of(operator.number).isEmpty();
+    return operator.node.feedsAnyRowsAt(epoch.plan.fills().cursorOf(operator.number))
+        || !epoch.watchers.of(operator.number).isEmpty();
   }
 
   /** No view of a new operator, or of one that lacked input, exists at an earlier version. */
@@ -238,6 +239,7 @@ final class StagePass {
    */
   private boolean canWait(Running operator) {
     return operator.firstEpoch < epoch.number
+        && !operator.node.hasFeeds()
         && !hasReaders(operator)
         && !operator.node.operator().lineage().amplified()
         && !epoch.fills(operator.number);
