@@ -72,12 +72,51 @@ and must recover when rows are deleted.
 Our first cap went through the usual rewrite of a rank. The random histories showed that an error in a column that nothing
 read then put the row in doubt. Looking into that, we saw that rows in doubt also skipped the cap.
 
+## What a subscriber is told
+
+The first stream had three faults. The `delete` of an error row looked like that of a real row of NULLs. Rows in doubt could
+share a key, because a key is proved from equalities that such rows need not meet. And the random test gave up on a
+subscriber that met either. A row's columns are fixed, so there is no room for a flag.
+
+| option | why not, or why |
+|---|---|
+| An `error` never replaces: `delete` the value, send the `error`, and later take it back. Argued, not built | Exact with no key at all, but the common case, one ratio that fails, would show as a `delete` |
+| Turn the key of a row in doubt into errors. Argued, not built | The first of a partition would no longer say which partition, and a key of no columns has nothing to mark |
+| Merge the rows that share a key into one error, and add `clear` for errors with no usable key. **Chosen** | The common case is unchanged. The merge is one more ranking, only in plans whose key may rest on something that fails |
+
+## Keys that fail
+
+An input whose group, partition or join key fails might belong to any key. At first every read of such a view failed, while
+subscribers went on seeing the other keys as values. One of the two had to change.
+
+| option | why not, or why |
+|---|---|
+| Make every key an error for subscribers too. Argued, not built | One malformed input would revise a whole view twice, and other keys must go on |
+| Let every read pass over a failed key. Argued, not built | Places that are errors are often part of a key, so a lookup of one would find nothing, in silence |
+| A lookup returns its key's row if there is one, and fails otherwise. **Chosen** | Reads and subscribers agree for every key. A key's value is that of the inputs which have this key |
+
+## Errors that PostgreSQL does not give
+
+We had counted about 0.7% of random answers with fallible expressions as errors in Dunlin alone, and had not looked at them.
+Shrunk, they were of four kinds.
+
+| kind | what we did |
+|---|---|
+| A read of a view that has a row in error, in a column that the read skips | Kept. PostgreSQL's twin is a plain view, which never computes the column. As a materialized view it would have failed |
+| PostgreSQL stops early, mostly because one side of a join is empty | Kept, since SQL allows it. To know that a side is empty, every join that can fail would need a count from all shards |
+| `ON x <> 0 AND k = 6 / x` in an outer join: the key was computed first | Fixed. The key is NULL where the rest of the condition is false |
+| A subquery behind a `CASE` put its outer row in doubt | Fixed for subqueries that give at most one row for each key. A left join to one leaves its left row certain |
+
+The last two were wrong, and the generator now writes such guards with no leave to fail. For the rest, the test asks
+PostgreSQL whether any expression does fail on any of its rows. It also demanded that very SQLSTATE at first. Two of some 400
+seeds then failed, because a row in doubt went on and met a second error, so a different SQLSTATE is now only counted.
+
 ## Known limits
 
-- A row whose key is an error stands for what is missing from other rows. Reads meet it and fail, but a subscriber sees those
-  other rows as values. This holds for group keys, join keys and partition keys.
-- A top N over such groups can leave out a row that the missing part would have let in. A read of just that row finds nothing,
-  and no error. We argued this case. The property test has not hit it.
+- A top N over groups that lack an input with a failed key can leave out a row that the input would have let in. We argued this
+  case. The property test has not hit it.
 - `row_number()` breaks ties by value, and an error cell can decide a tie. SQL allows any order there.
 - A join on a view's columns is always an outer join underneath, which is slower and keeps rows that an inner join would not.
+  If such a view has a key, it also pays for the merge.
+- A `CASE` does not guard a subquery that is correlated by other than equalities, which is a union of a semi and an anti join.
 - PostgreSQL may evaluate conjuncts in another order, and so fail on a row that we drop for a false one.

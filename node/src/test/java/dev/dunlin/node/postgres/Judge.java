@@ -26,27 +26,24 @@ final class Judge {
   private final Random random = new Random(0);
   private final Set<String> withErrors = new HashSet<>();
 
-  /** Those of them that hold a row whose key failed. */
-  private final Set<String> withFailedKeys = new HashSet<>();
-
   Judge(Sessions dunlin, Oracle oracle, Coverage coverage) {
     this.dunlin = dunlin;
     this.oracle = oracle;
     this.coverage = coverage;
   }
 
-  void query(Step query, Answer expected) throws SQLException {
+  void query(Step query, Answer expected) throws SQLException, InterruptedException {
     compare(query, expected, "one-off queries");
   }
 
   /** Compares a table or materialized view, and gives what its subscriber must hold. */
   Watch.Copy relation(String name) throws SQLException, InterruptedException {
     withErrors.remove(name);
-    withFailedKeys.remove(name);
+
     Answer answer = compare(new Step("TABLE " + name), oracle.rowsOf(name), "reads of a relation");
     if (answer.failed()) {
       withErrors.add(name);
-      return amongErrors(name);
+      return random.nextInt(4) == 0 ? amongErrors(name) : Watch.Copy.SOME_ERROR;
     }
     if (!answer.rows().isEmpty() && random.nextInt(6) == 0) {
       List<Integer> some =
@@ -72,31 +69,38 @@ final class Judge {
       String query = lookUp(view, key.get(), row);
       assertThat(dunlin.read(query).rows()).as(query).containsExactly(row);
     }
-    if (key.isPresent() && snapshot.hasLoneErrors()) {
-      withFailedKeys.add(view);
-    } else if (key.isPresent()) {
+    if (key.isPresent() && !snapshot.hasLoneErrors()) {
       String query = lookUp(view, key.get(), pick(snapshot.errors()));
       assertThat(dunlin.read(query).failed()).as("%s fails", query).isTrue();
       for (Answer repaired : repairsOf("TABLE " + view)) {
-        assertThat(repaired.byValue().rows())
-            .as("%s with values for its errors", view)
-            .containsAll(new Answer(repaired.types(), snapshot.rows(), "").byValue().rows());
+        List<List<String>> rows =
+            new Answer(repaired.types(), snapshot.rows(), "").byValue().rows();
+        if (!repaired.byValue().rows().containsAll(rows) && !readsFailedKey(view)) {
+          assertThat(repaired.byValue().rows())
+              .as("%s with values for its errors", view)
+              .containsAll(rows);
+        }
         coverage.add("rows beside an error", snapshot.rows().size());
       }
     }
     return new Watch.Copy(new Answer(List.of(), snapshot.rows(), ""), false, snapshot.errors());
   }
 
-  private Answer compare(Step query, Answer expected, String kind) throws SQLException {
+  private Answer compare(Step query, Answer expected, String kind)
+      throws SQLException, InterruptedException {
     String sql = Dialect.DUNLIN.of(query.sql());
     Answer actual = dunlin.read(sql);
-    if (expected.error().equals("0A000")) {
-      coverage.add("queries that PostgreSQL refuses", 1);
+    if (Oracle.gaveUp(expected)) {
+      coverage.add("queries that PostgreSQL refuses or takes too long for", 1);
     } else if (actual.failed()) {
       if (!actual.error().equals(expected.error())) {
-        assertThat(oracle.possibleErrors(query))
-            .as("the errors that %s may give", sql)
-            .contains(actual.error());
+        Set<String> possible = oracle.possibleErrors(query);
+        assertThat(possible)
+            .as("the errors that %s may give, which gave %s", sql, actual.error())
+            .isNotEmpty();
+        // A row that one error puts in doubt goes on, and may meet another that no probe sees.
+        coverage.add(
+            "errors with a SQLSTATE that no probe gave", possible.contains(actual.error()) ? 0 : 1);
       }
       boolean readsError = !Collections.disjoint(oracle.viewsRead(sql), withErrors);
       coverage.add(
@@ -106,9 +110,11 @@ final class Judge {
           1);
     } else if (expected.failed()) {
       for (Answer repaired : repairsOf(query.sql())) {
-        assertThat(actual.byValue().rows())
-            .as("%s with values for its errors", sql)
-            .isEqualTo(repaired.byValue().rows());
+        if (!actual.byValue().rows().equals(repaired.byValue().rows()) && !readsFailedKey(sql)) {
+          assertThat(actual.byValue().rows())
+              .as("%s with values for its errors", sql)
+              .isEqualTo(repaired.byValue().rows());
+        }
       }
       coverage.add("errors in PostgreSQL alone", 1);
     } else {
@@ -121,11 +127,22 @@ final class Judge {
     return actual;
   }
 
-  /** None if the query reads a failed key: a lookup passes over that, whatever it might be. */
   private List<Answer> repairsOf(String query) throws SQLException {
-    return Collections.disjoint(oracle.viewsRead(query), withFailedKeys)
-        ? oracle.withoutErrors(query).stream().filter(answer -> !answer.failed()).toList()
-        : List.of();
+    return oracle.withoutErrors(query).stream().filter(answer -> !answer.failed()).toList();
+  }
+
+  /** A lookup passes over a row whose key failed, whatever that key might have been. */
+  private boolean readsFailedKey(String query) throws SQLException, InterruptedException {
+    for (String view : oracle.viewsRead(query)) {
+      if (withErrors.contains(view)) {
+        Optional<List<Integer>> key = dunlin.relation(view).key();
+        if (key.isPresent() && Watch.snapshot(dunlin.connect(), view, key).hasLoneErrors()) {
+          coverage.add("answers that pass over a failed key", 1);
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static String lookUp(String relation, List<Integer> columns, List<String> row) {

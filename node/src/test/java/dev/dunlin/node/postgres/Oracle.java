@@ -20,8 +20,8 @@ import java.util.stream.Collectors;
 
 /** A PostgreSQL database that follows one history at a time, and says which answers are right. */
 final class Oracle implements AutoCloseable {
-  /** Errors that the data causes. PostgreSQL also refuses a few valid joins. */
-  private static final Pattern ERRORS = Pattern.compile("2[123]...|54000|0A000");
+  /** Errors that the data causes, and those of {@link #gaveUp}. */
+  private static final Pattern ERRORS = Pattern.compile("2[123]...|54000|0A000|57014");
 
   private static final Pattern OTHER_COLUMNS = Pattern.compile("42P16");
   static final Pattern RELATION = Pattern.compile("\\b[tv]\\d+_\\d+");
@@ -44,6 +44,12 @@ final class Oracle implements AutoCloseable {
   Oracle() throws SQLException {
     postgres = PostgresServer.shared().connect();
     SqlCluster.run(postgres, Dialect.SETUP);
+    SqlCluster.run(postgres, "SET statement_timeout = '20s'");
+  }
+
+  /** PostgreSQL has no plan for a few valid joins, and a very slow one for a few subqueries. */
+  static boolean gaveUp(Answer answer) {
+    return answer.error().equals("0A000") || answer.error().equals("57014");
   }
 
   void createTable(String name, String sql) throws SQLException {
@@ -176,7 +182,7 @@ final class Oracle implements AutoCloseable {
             .collect(Collectors.joining());
     String sql = dialect.of("WITH " + shadows + "answer AS (" + query + ") TABLE answer");
     Answer answer = ask(sql);
-    assertThat(answer.error()).as("the error of %s", sql).isIn("", "0A000");
+    assertThat(answer.error()).as("the error of %s", sql).isIn("", "0A000", "57014");
     return answer;
   }
 

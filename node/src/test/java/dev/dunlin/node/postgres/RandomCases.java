@@ -27,9 +27,9 @@ public final class RandomCases {
   private static final int REASON_LENGTH_MAX = 3_000;
 
   /** An epoch costs more with each live view, so several small clusters beat one large one. */
-  private static final int CLUSTERS = Integer.getInteger("clusters", 3);
+  private static final int CLUSTERS = 4;
 
-  private static final int HISTORIES_PER_CLUSTER = Integer.getInteger("histories", 12);
+  private static final int HISTORIES_PER_CLUSTER = 16;
 
   final Coverage coverage = new Coverage();
   final Queue<Long> failedSeeds = new ConcurrentLinkedQueue<>();

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TimeZone;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -132,6 +133,27 @@ class RevisionsTest {
     step("INSERT INTO t (id, n) VALUES (1, " + largest + ")", "replace " + largest, largest);
     step("INSERT INTO t (id, n) VALUES (2, " + largest + ")", "replace " + twice, twice);
     step("DELETE FROM t WHERE id = 1", "replace " + largest, largest);
+  }
+
+  @Test
+  void aSumOfTheLargestPlainNumericsIsExact() throws Exception {
+    view("SELECT sum(repeat('9', x)::numeric * k) = repeat('9', 131072)::numeric FROM t", "null");
+    step("INSERT INTO t VALUES (1, 1, 131072)", "replace t", "t");
+    step("INSERT INTO t VALUES (2, 1, 131072)", "replace f", "f");
+    step("DELETE FROM t WHERE id = 1", "replace t", "t");
+  }
+
+  @Test
+  void theLargestDecimalsCancelInAnyOrderOfMerging() throws Exception {
+    String largest = "9".repeat(18);
+    List<String> rows =
+        IntStream.rangeClosed(0, 60)
+            .mapToObj(id -> "(%d, %s%s)".formatted(id, id > 30 ? "-" : "", largest))
+            .toList();
+    view("SELECT sum(n) FROM t", "null");
+    run(writer, "INSERT INTO t (id, n) VALUES " + String.join(", ", rows));
+    assertThat(rows(reader, "TABLE v")).containsExactly(largest);
+    assertThat(rows(reader, "SELECT sum(n) FROM t")).containsExactly(largest);
   }
 
   @Test
@@ -270,7 +292,17 @@ class RevisionsTest {
   }
 
   @Test
-  void daysInNewYorkHave23And25Hours() throws Exception {
+  void daysInNewYorkHave23And25HoursWhateverTheNodesZone() throws Exception {
+    TimeZone usual = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Australia/Lord_Howe"));
+    try {
+      countDaysInNewYork();
+    } finally {
+      TimeZone.setDefault(usual);
+    }
+  }
+
+  private void countDaysInNewYork() throws Exception {
     List<String> events = new ArrayList<>();
     for (String start : List.of("2026-03-07 12:00Z", "2026-10-31 12:00Z")) {
       for (int hour = 0; hour < 48; hour++) {

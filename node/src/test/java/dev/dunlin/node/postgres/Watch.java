@@ -14,7 +14,11 @@ import java.util.Optional;
  */
 final class Watch {
   /** With {@code byValue}, equal values may be spelled otherwise. */
-  record Copy(Answer values, boolean byValue, List<List<String>> errors) {}
+  record Copy(Answer values, boolean byValue, List<List<String>> errors) {
+    /** Any copy that holds an error. */
+    static final Copy SOME_ERROR =
+        new Copy(new Answer(List.of(), List.of(), "any"), false, List.of());
+  }
 
   private record Moment(long version, Copy copy) {}
 
@@ -52,6 +56,10 @@ final class Watch {
     for (Moment moment : moments) {
       advance(moment.version());
       Copy copy = moment.copy();
+      if (copy.values().failed()) {
+        assertThat(replica.errors()).as("the subscriber's errors of %s", relation).isNotEmpty();
+        continue;
+      }
       Answer held = new Answer(copy.values().types(), replica.rows(), "");
       assertThat(copy.byValue() ? held.byValue() : held)
           .as("the subscriber's copy of %s", relation)
