@@ -77,6 +77,15 @@ class TimeWindowsTest {
   }
 
   @Test
+  void monthsSlide() throws SQLException {
+    compare(
+        "HOP(%s, t, '3 months', '1 year', INTERVAL '1 month')".formatted(EVENTS),
+        "SELECT s, s + INTERVAL '1 year', count(*) FROM %s e, generate_series(TIMESTAMPTZ '2025-02-01', t, '3 months') s"
+                .formatted(EVENTS)
+            + " WHERE t < s + INTERVAL '1 year' GROUP BY s");
+  }
+
+  @Test
   void flinksSpellingMeansTheSame() {
     String query = "SELECT id, window_start, window_end FROM ";
     assertThat(

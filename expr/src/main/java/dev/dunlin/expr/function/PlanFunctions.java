@@ -12,6 +12,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.kernel.Kernel;
+import dev.dunlin.expr.kernel.TimeSteps;
 import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.expr.value.Series;
 import dev.dunlin.expr.value.SortText;
@@ -59,7 +60,8 @@ public final class PlanFunctions {
               type,
               row ->
                   Series.time(
-                      row.whole(0), row.whole(1), row.interval(2), Zones.named(row.text(3))));
+                      row.whole(0), row.whole(1), row.interval(2), Zones.named(row.text(3))))
+          .specialised(PlanFunctions::evenSeries);
     }
     table
         .define(FIRST_READING, TEXT, TIMESTAMP)
@@ -82,6 +84,14 @@ public final class PlanFunctions {
         .returns(BIGINT, _ -> null)
         .neverFails()
         .specialised(PlanFunctions::buckets);
+  }
+
+  private static @Nullable Kernel evenSeries(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    TimeSteps step = TimeSteps.of(arguments.get(2), 1);
+    return step != null && arguments.getLast().equals(new Expr.Literal(TEXT, "UTC"))
+        ? step.after(arguments.get(0), arguments.get(1))
+        : null;
   }
 
   /** Null, for a result that is always NULL, unless the call is as the planner writes it. */

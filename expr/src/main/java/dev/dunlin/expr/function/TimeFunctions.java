@@ -13,6 +13,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.kernel.Arguments;
+import dev.dunlin.expr.kernel.Kernel;
+import dev.dunlin.expr.kernel.TimeSteps;
 import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.expr.value.DateField;
 import dev.dunlin.expr.value.Extraction;
@@ -42,13 +44,15 @@ final class TimeFunctions {
   private static void addTimestamps(FunctionTable table, Type type) {
     table
         .define("+", type, INTERVAL)
-        .returns(type, row -> Timestamps.add(row.whole(0), row.interval(1)));
+        .returns(type, row -> Timestamps.add(row.whole(0), row.interval(1)))
+        .specialised(call -> shifted(call, 1));
     table
         .define("+", INTERVAL, type)
         .returns(type, row -> Timestamps.add(row.whole(1), row.interval(0)));
     table
         .define("-", type, INTERVAL)
-        .returns(type, row -> Timestamps.add(row.whole(0), Intervals.negate(row.interval(1))));
+        .returns(type, row -> Timestamps.add(row.whole(0), Intervals.negate(row.interval(1))))
+        .specialised(call -> shifted(call, -1));
     table
         .define("-", type, type)
         .returns(INTERVAL, row -> Timestamps.between(row.whole(0), row.whole(1)));
@@ -60,6 +64,13 @@ final class TimeFunctions {
         .define("to_char", type, TEXT)
         .returns(TEXT, row -> TimePattern.format(row.whole(0), row.text(1)));
     extracting(table, type, row -> Extraction.ofTimestamp(row.text(0), row.whole(1), type));
+  }
+
+  private static @Nullable Kernel shifted(Expr.Call call, int sign) {
+    TimeSteps step = TimeSteps.of(call.arguments().getLast(), sign);
+    return step == null
+        ? null
+        : step.after(call.arguments().getFirst(), new Expr.Literal(Type.BIGINT, 1L));
   }
 
   private static void addDates(FunctionTable table) {

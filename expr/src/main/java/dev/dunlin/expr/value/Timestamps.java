@@ -28,8 +28,12 @@ public final class Timestamps {
 
   private Timestamps() {}
 
+  public static boolean isInRange(long micros) {
+    return micros >= FIRST && micros < END;
+  }
+
   public static long checked(long micros) {
-    if (micros < FIRST || micros >= END) {
+    if (!isInRange(micros)) {
       throw Errors.outOfRange(Type.TIMESTAMP);
     }
     return micros;

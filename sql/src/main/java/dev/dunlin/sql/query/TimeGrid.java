@@ -74,7 +74,7 @@ record TimeGrid(Interval slide, Interval size, Interval offset, @Nullable String
     if (overlap > 1) {
       Expr number = symbols.fresh(Type.BIGINT);
       flow = flow.repeat(Literals.bigint(overlap), number);
-      first = apply("-", first, apply("*", number, span(length(slide))));
+      first = apply(PlanFunctions.SERIES_TIME, first, number, span(-length(slide)), text("UTC"));
     }
     if (length(size) % length(slide) != 0) {
       long slice =
