@@ -60,6 +60,9 @@ of 160 views on 3 nodes, each node had 88 MB of checkpoints, and a restart took 
 | Plan all live views afresh now and then | Only argued. It would rebuild all state |
 | **Save the planner and the catalog at a logged recap** | Built. After 40,000 replaces, a restart took 6.8 s, against 5.2 s after 10,000. Checkpoints rose to 453 MB, and fell to 178 MB as shards reached their usual threshold for compaction |
 
+Those runs took a recap after 1 MiB. With the 3,000 queries, whose definitions take 3.0 MB, a recap takes 6.5 MB and 99 ms of
+the hub's thread. Reading it takes 0.14 s, against 0.84 s to apply them again. So the least is now 4 MiB, and loading them takes none.
+
 The price is a codec that must follow the planner's state. The dataflow tests give a second planner the same calls, make it
 anew from its saved form every five epochs, and compare the two forms. Three seeds in four of the simulator take recaps as often as they can.
 

@@ -21,7 +21,7 @@ public record Settings(
     long recapBytesMin) {
   public static final Settings DEFAULT =
       new Settings(
-          20, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT, BuildSettings.DEFAULT, 1 << 20);
+          20, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT, BuildSettings.DEFAULT, 4 << 20);
 
   public Settings withEpochMillis(long millis) {
     return new Settings(millis, checkpointMillis, log, checkpoints, builds, recapBytesMin);
