@@ -124,7 +124,7 @@ class BuildsTest {
       assertThat(rows(reader, states))
           .containsExactly("calm|live", "pairs|suspended", "total|suspended");
       assertThat(error(() -> rows(reader, "SELECT * FROM pairs")).getMessage())
-          .matches("materialized view \"pairs\" is suspended at version \\d+: a join in it .*");
+          .matches("materialized view \"pairs\" is suspended at version \\d+: .* rows at once");
       assertThat(stateOf(reader, "SUBSCRIBE pairs")).isEqualTo("55000");
       assertThat(stateOf(reader, "CREATE MATERIALIZED VIEW more AS SELECT x FROM pairs"))
           .isEqualTo("55000");
