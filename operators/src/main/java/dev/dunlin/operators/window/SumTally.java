@@ -155,7 +155,9 @@ abstract class SumTally extends Tally {
     @Override
     boolean hasSameValue(Tally other) {
       OfDecimals tally = (OfDecimals) other;
-      return sum.equals(tally.sum) && Double.compare(special, tally.special) == 0;
+      return sum.compareTo(tally.sum) == 0
+          && sum.scale() == tally.sum.scale()
+          && Double.compare(special, tally.special) == 0;
     }
 
     @Override
