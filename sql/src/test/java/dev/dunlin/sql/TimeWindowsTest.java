@@ -24,22 +24,13 @@ class TimeWindowsTest {
                     ('2026-10-31 12:00Z')) days (day), generate_series(0, 120) step)
       """;
 
-  /** A bound is the first quarter of an hour at which the clocks have reached its reading. */
-  private static final String BY_READINGS =
-      """
-      SELECT (%1$s >= s), (%1$s >= s + INTERVAL '%5$s'), count(*)
-      FROM (SELECT s, t FROM %2$s e, generate_series(
-              date_bin('%4$s', (t AT TIME ZONE '%3$s') - INTERVAL '%5$s', TIMESTAMP '2001-01-01' + INTERVAL '%6$s') + INTERVAL '%4$s',
-              t AT TIME ZONE '%3$s', INTERVAL '%4$s') s) w
-      GROUP BY s
-      """;
-
   private final TestDatabase dunlin = TestDatabase.loaded();
 
   @ParameterizedTest
   @ValueSource(
       strings = {"America/New_York", "Europe/Paris", "America/Havana", "Asia/Kolkata", "UTC"})
   void longSlidesFollowTheClocks(String zone) throws SQLException {
+    // A bound is the first quarter of an hour at which the clocks have reached its reading.
     String instant =
         "SELECT min(q) FROM generate_series((s AT TIME ZONE 'UTC') - INTERVAL '1 day',"
             + " (s AT TIME ZONE 'UTC') + INTERVAL '8 days', '15 minutes') q WHERE q AT TIME ZONE '%s'"
@@ -55,7 +46,14 @@ class TimeWindowsTest {
       compare(
           "HOP(%s, t, '%s', '%s', INTERVAL '%s', '%s')"
               .formatted(EVENTS, parts[0], parts[1], parts[2], zone),
-          BY_READINGS.formatted(instant, EVENTS, zone, parts[0], parts[1], parts[2]));
+          """
+          SELECT (%1$s >= s), (%1$s >= s + INTERVAL '%5$s'), count(*)
+          FROM (SELECT s, t FROM %2$s e, generate_series(
+                  date_bin('%4$s', (t AT TIME ZONE '%3$s') - INTERVAL '%5$s', TIMESTAMP '2001-01-01' + INTERVAL '%6$s') + INTERVAL '%4$s',
+                  t AT TIME ZONE '%3$s', INTERVAL '%4$s') s) w
+          GROUP BY s
+          """
+              .formatted(instant, EVENTS, zone, parts[0], parts[1], parts[2]));
     }
   }
 
