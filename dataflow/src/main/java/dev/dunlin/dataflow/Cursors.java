@@ -53,7 +53,8 @@ final class Cursors {
    */
   boolean needsTap(Operator source, Operator target) {
     boolean isLarge = !Collections.disjoint(source.lineage().tables(), largeTables);
-    return source.number() < firstUnplanned || source.step() instanceof Step.Table
+    boolean mayHaveRows = source.number() < firstUnplanned || source.step() instanceof Step.Table;
+    return mayHaveRows
         ? isLarge || target.lineage().amplified()
         : isLarge && revisesMuch(source.step(), target.step());
   }
