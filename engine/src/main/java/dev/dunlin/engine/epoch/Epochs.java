@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Shortage;
@@ -17,6 +18,7 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -73,6 +75,7 @@ public final class Epochs {
   private final Pace pace;
   private final Headroom headroom;
   private final Expiry expiry;
+  private final long nodesUp;
   private final InstantSource calendar;
   private final Map<ShardId, Progress> shards = new LinkedHashMap<>();
   private final Map<Long, Word> earlyWords = new HashMap<>();
@@ -100,6 +103,7 @@ public final class Epochs {
     this.headroom = headroom;
     this.calendar = calendar;
     expiry = new Expiry(residents, log);
+    nodesUp = ring.roster().members().stream().filter(Member::isUp).count();
     ledger = residents.ledger();
     residents.owned().forEach(resident -> shards.put(resident.id(), new Progress()));
   }
@@ -285,7 +289,7 @@ public final class Epochs {
       if (ledger.isCut(ledger.current())) {
         pace.cutCalled();
       }
-      expiry.setTime(word.time());
+      expiry.setTime(ClusterTime.of(word.nodesByClock(), nodesUp));
       shortages = word.shortages();
       headroom.review();
 

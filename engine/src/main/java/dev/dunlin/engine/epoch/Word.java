@@ -8,7 +8,6 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
-import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.expr.value.Timestamps;
 import java.time.Instant;
 import java.util.Comparator;
@@ -23,11 +22,13 @@ import java.util.stream.IntStream;
  * @param notices those logged in the epoch, by their shards' places on the ring and then in order
  * @param storedCut the last cut that every shard has on three nodes
  * @param shortages the bits of all that any owner is short of
+ * @param nodesByClock how many owners' clocks showed each time of day
  */
-record Word(List<Bytes> notices, long storedCut, long shortages, ClusterTime time) {
+record Word(
+    List<Bytes> notices, long storedCut, long shortages, NavigableMap<Long, Long> nodesByClock) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
-  private static final int CLOCKS = 9;
+  private static final int CLOCKS = 2;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -91,6 +92,6 @@ record Word(List<Bytes> notices, long storedCut, long shortages, ClusterTime tim
         }
       }
     }
-    return new Word(notices, storedCut, shortages, ClusterTime.of(nodesByClock));
+    return new Word(notices, storedCut, shortages, nodesByClock);
   }
 }

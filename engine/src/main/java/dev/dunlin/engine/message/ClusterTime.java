@@ -5,15 +5,22 @@ import java.util.Map;
 import java.util.NavigableMap;
 
 /**
- * The time of day as the owners' clocks have it. More than half of them say that it is no earlier
- * than one bound, and more than half that it is no later than the other.
+ * The time of day as the nodes' clocks have it. More than half of the nodes that are up say that it
+ * is no earlier than one bound, and more than half that it is no later than the other.
  */
 public record ClusterTime(long earliestMicros, long latestMicros) {
   public static final ClusterTime UNKNOWN = new ClusterTime(0, Long.MAX_VALUE);
 
-  /** {@code counts} says how many clocks show each time. */
-  public static ClusterTime of(NavigableMap<Long, Long> counts) {
-    return counts.isEmpty() ? UNKNOWN : new ClusterTime(middle(counts), middle(counts.reversed()));
+  /**
+   * {@code counts} says how many clocks show each time. Only owners report theirs, and after a
+   * failover one node may own every shard.
+   */
+  public static ClusterTime of(NavigableMap<Long, Long> counts, long nodesUp) {
+    long reported = counts.values().stream().mapToLong(Long::longValue).sum();
+    long majority = Math.max(nodesUp, reported) / 2 + 1;
+    return reported < majority
+        ? UNKNOWN
+        : new ClusterTime(reachedBy(majority, counts.reversed()), reachedBy(majority, counts));
   }
 
   /** A shard's clock moves only as far as a majority requires, in either direction. */
@@ -21,12 +28,10 @@ public record ClusterTime(long earliestMicros, long latestMicros) {
     return Math.clamp(clockMicros, earliestMicros, latestMicros);
   }
 
-  private static long middle(NavigableMap<Long, Long> counts) {
-    long toSkip = (counts.values().stream().mapToLong(Long::longValue).sum() - 1) / 2;
+  private static long reachedBy(long clockCount, NavigableMap<Long, Long> counts) {
     Iterator<Map.Entry<Long, Long>> entries = counts.entrySet().iterator();
     Map.Entry<Long, Long> entry = entries.next();
-    while (toSkip >= entry.getValue()) {
-      toSkip -= entry.getValue();
+    for (long seen = entry.getValue(); seen < clockCount; seen += entry.getValue()) {
       entry = entries.next();
     }
     return entry.getKey();

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom) {
   static final TableDates NONE = new TableDates(0, Map.of());
 
-  private static final int EXPIRY_PERIOD_EPOCHS = 4;
+  public static final int EXPIRY_PERIOD_EPOCHS = 4;
 
   public boolean hasRetention() {
     return !retainedFrom.isEmpty();

@@ -5,9 +5,11 @@ import static dev.dunlin.core.Invariants.check;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.store.Age;
 import dev.dunlin.store.KeyedRows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,9 @@ final class RevisedRows {
 
   private final List<Batch> openChanges = new ArrayList<>();
   private final List<Batch> misfits = new ArrayList<>();
-  private long putsSinceSlice;
-  private long putsBeforeSlice;
+
+  /** In the open epoch, and in the last few before it. */
+  private final long[] recentPuts = new long[TableDates.EXPIRY_PERIOD_EPOCHS + 1];
 
   RevisedRows(List<Type> types, List<Integer> key) {
     rows = new KeyedRows(types, key);
@@ -29,13 +32,12 @@ final class RevisedRows {
 
   /** Stores rows and deletes keys, as {@link KeyedRows#apply} does. */
   void apply(Batch puts) {
-    putsSinceSlice += puts.size();
+    recentPuts[0] += puts.size();
     note(rows.apply(puts));
   }
 
   Batch removeBefore(Age end) {
-    putsBeforeSlice = putsSinceSlice;
-    putsSinceSlice = 0;
+
     Batch removed = rows.removeBefore(end);
     note(removed);
     return removed;
@@ -43,7 +45,7 @@ final class RevisedRows {
 
   /** Where the next expiry should stop: it takes a little more than has come, so it catches up. */
   Age endOfSlice() {
-    return rows.ageAfter(SLICE_ROWS_MIN + Math.max(putsBeforeSlice, putsSinceSlice) * 5 / 4);
+    return rows.ageAfter(SLICE_ROWS_MIN + Arrays.stream(recentPuts).sum() * 5 / 4);
   }
 
   List<Batch> openChanges() {
@@ -54,6 +56,8 @@ final class RevisedRows {
   @Nullable Batch close() {
     Batch changes = openChanges.isEmpty() ? null : Batch.concat(List.copyOf(openChanges));
     openChanges.clear();
+    System.arraycopy(recentPuts, 0, recentPuts, 1, recentPuts.length - 1);
+    recentPuts[0] = 0;
     return changes;
   }
 

@@ -9,6 +9,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
@@ -34,6 +35,11 @@ import java.util.stream.IntStream;
 final class Revisions {
   /** The time of a tombstone that was made while its table had no retention. */
   private static final long UNDATED = 0;
+
+  /**
+   * A shard's clock lags by a second or two, so what was deleted may be dated a little after it.
+   */
+  private static final long CLOCK_LAG_MICROS = 10 * Timestamps.SECOND;
 
   private final int keyWidth;
   private final List<Type> types;
@@ -63,7 +69,7 @@ final class Revisions {
     int[] undated = IntStream.range(0, times.length).filter(row -> times[row] == UNDATED).toArray();
     Batch kept = removed.gather(undated, 0, undated.length).negate();
     long[] today = new long[undated.length];
-    Arrays.fill(today, clockMicros);
+    Arrays.fill(today, clockMicros + CLOCK_LAG_MICROS);
     tombstones.apply(
         kept.withColumns(
             Lists.concat(kept.columns().subList(0, keyWidth + 1), List.of(new LongColumn(today)))));
@@ -148,7 +154,8 @@ final class Revisions {
       Optional<TableOptions.Retention> retention = table.options().retention();
       eventTimes =
           retention.map(kept -> longs(rows, kept.column())).orElseGet(() -> new long[rows.size()]);
-      deletedAtMicros = retention.isPresent() ? clockMicros : UNDATED;
+      deletedAtMicros =
+          retention.isPresent() && clockMicros != 0 ? clockMicros + CLOCK_LAG_MICROS : UNDATED;
       leader = new int[puts.size()];
       Arrays.fill(leader, NOTHING);
       leadingRevision = new long[puts.size()];

@@ -1,0 +1,140 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.checkpoint.CheckpointSettings;
+import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.Changes;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.log.Limits;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Times are virtual. */
+class RetentionTest {
+  private static final long SECOND = 1_000_000;
+  private static final long OUTCOME_BYTES_MAX = 128;
+  private static final String TABLE =
+      "CREATE TABLE t (k INT PRIMARY KEY, rev INT, at TIMESTAMPTZ, v TEXT) WITH (revision = 'rev'%s)";
+  private static final String RETAINED = ", event_time = 'at', retention = '20 seconds'";
+
+  private final Console console =
+      Console.quick(
+          3,
+          new Settings(
+              20,
+              200,
+              new Limits(20_000, 4_000),
+              CheckpointSettings.TINY,
+              Settings.DEFAULT.builds()),
+          1L << 30);
+  private final Database database = console.cluster.processes().getFirst().database();
+  private long sequence;
+
+  @Test
+  void disksLevelOffWhileRowsAndTombstonesKeepComing() {
+    console.define(database, TABLE.formatted(RETAINED));
+    console.define(database, "CREATE MATERIALIZED VIEW c AS SELECT v, count(*) FROM t GROUP BY v");
+    long early = mostCheckpointBytesIn(100);
+    mostCheckpointBytesIn(100);
+    long late = mostCheckpointBytesIn(100);
+
+    // Only the outcomes of the two writes a second stay. Rows or tombstones would add a megabyte.
+    int shardCount = database.status().roster().shards().size();
+    assertThat(late - early).isLessThan(200 * 2 * shardCount * OUTCOME_BYTES_MAX);
+    assertThat(console.countRows(database, "SELECT * FROM c")).isBetween(1000, 1500);
+  }
+
+  @Test
+  void aTombstoneFromBeforeTheRetentionLastsOneRetentionMore() {
+    console.define(database, TABLE.formatted(""));
+    console.write(database, ++sequence, "DELETE FROM t WHERE k = 0 AND rev <= 5");
+    console.define(database, "ALTER TABLE t SET (" + RETAINED.substring(1) + ")");
+    for (int rowCount : new int[] {0, 1}) {
+      console.scheduler.runFor(25 * SECOND);
+      insert(0, 1, console.cluster.calendar());
+      assertThat(console.countRows(database, "SELECT * FROM t")).isEqualTo(rowCount);
+    }
+  }
+
+  @Test
+  void aBacklogOfOneTimestampLeavesInSlices() {
+    console.define(database, TABLE.formatted(""));
+    for (int first = 0; first < 60_000; first += 10_000) {
+      insert(first, 10_000, Instant.EPOCH);
+    }
+    console.define(database, "ALTER TABLE t ADD spare INT");
+    Subscription changes =
+        database.subscribe(
+            database.catalog().find("t").orElseThrow(), OptionalLong.empty(), false, 0);
+    console.await(changes.next());
+    console.define(database, "ALTER TABLE t SET (" + RETAINED.substring(1) + ")");
+
+    Map<Long, Integer> expiredByVersion = new TreeMap<>();
+    for (int expired = 0; expired < 60_000; ) {
+      Changes part = console.await(changes.next());
+      assertThat(part.ops()).allMatch(ChangeOp.EXPIRE::equals);
+      expiredByVersion.merge(part.version(), part.ops().size(), Integer::sum);
+      expired += part.ops().size();
+    }
+    int shardCount = database.status().roster().shards().size();
+    assertThat(Collections.max(expiredByVersion.values())).isLessThan(1500 * shardCount);
+  }
+
+  /**
+   * The node with the wrong clock is the only one that does not restart, so it owns every shard.
+   */
+  @Test
+  void aLoneOwnerWithAWrongClockExpiresNothing() {
+    console.define(database, TABLE.formatted(", event_time = 'at', retention = '1 day'"));
+    insert(0, 100, console.cluster.calendar());
+    List<Machine> machines = console.cluster.machines();
+    machines.getFirst().setCalendarError(Duration.ofDays(20_000));
+    console.scheduler.runFor(10 * SECOND);
+    machines
+        .subList(1, 3)
+        .forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
+    machines.subList(1, 3).forEach(console.cluster::start);
+    console.scheduler.runFor(30 * SECOND);
+
+    assertThat(console.countRows(database, "SELECT * FROM t")).isEqualTo(100);
+  }
+
+  private long mostCheckpointBytesIn(int seconds) {
+    long most = 0;
+    for (int second = 0; second < seconds; second++) {
+      int first = (int) sequence * 1000;
+      insert(first, 60, console.cluster.calendar());
+      console.write(
+          database,
+          ++sequence,
+          IntStream.range(first + 100, first + 1000)
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining(", ", "DELETE FROM t WHERE rev <= 1 AND k IN (", ")")));
+      console.scheduler.runFor(SECOND);
+      most = Math.max(most, console.cluster.machines().getFirst().checkpoints().totalBytes());
+    }
+    return most;
+  }
+
+  private void insert(int firstKey, int count, Instant at) {
+    console.write(
+        database,
+        ++sequence,
+        IntStream.range(firstKey, firstKey + count)
+            .mapToObj(key -> "(%d, 1, '%s', 'value of %d')".formatted(key, at, key))
+            .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
+  }
+}
