@@ -38,7 +38,8 @@ class RetentionTest {
               200,
               new Limits(20_000, 4_000),
               CheckpointSettings.TINY,
-              Settings.DEFAULT.builds()),
+              Settings.DEFAULT.builds(),
+              Settings.DEFAULT.recapBytesMin()),
           1L << 30);
   private final Database database = console.cluster.processes().getFirst().database();
   private long sequence;
@@ -110,6 +111,23 @@ class RetentionTest {
     console.scheduler.runFor(30 * SECOND);
 
     assertThat(console.countRows(database, "SELECT * FROM t")).isEqualTo(100);
+  }
+
+  @Test
+  void rowsThatWaitToExpireFailNoUpdateOrDelete() {
+    console.define(
+        database, "CREATE TABLE t (k INT, rev INT, at TIMESTAMPTZ, v TEXT, PRIMARY KEY (k, at))");
+    insert(0, 30_000, Instant.EPOCH);
+    console.scheduler.runFor(10 * SECOND);
+    console.define(database, "ALTER TABLE t SET (" + RETAINED.substring(1) + ")");
+    String where =
+        IntStream.range(0, 50)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(", ", " WHERE at = '1970-01-01' AND k IN (", ")"));
+    for (String verb : List.of("UPDATE t SET v = 'new'", "DELETE FROM t")) {
+      assertThat(console.await(console.startWrite(database, ++sequence, verb + where)).rowCount())
+          .isPositive();
+    }
   }
 
   private long mostCheckpointBytesIn(int seconds) {

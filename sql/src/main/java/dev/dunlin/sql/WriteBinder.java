@@ -2,6 +2,7 @@ package dev.dunlin.sql;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -45,6 +46,9 @@ final class WriteBinder {
   private final Expr version;
   private final Range stored;
 
+  /** The items of a FROM or a USING. */
+  private List<Range> joined = List.of();
+
   WriteBinder(WriteContext node, Binding binding) {
     this.node = node;
     this.binding = binding;
@@ -69,6 +73,7 @@ final class WriteBinder {
       }
     }
     RowSearch search = new RowSearch(table, stored.withoutHidden(), node, binding);
+    joined = search.scope().ranges().subList(1, search.scope().ranges().size());
     Optional<Batch> keys = search.pinnedKeys();
     if (node.UPDATE() == null) {
       Statement.Verb verb = node.DELETE() != null ? Statement.Verb.DELETE : Statement.Verb.TRUNCATE;
@@ -215,11 +220,17 @@ final class WriteBinder {
     if (node.items() == null) {
       return Optional.empty();
     }
-    Scope scope = Scope.EMPTY.with(List.of(stored));
+    Scope scope = Scope.EMPTY.with(Lists.concat(List.of(stored), joined));
     List<Named> outputs =
         Outputs.bind(node.items(), new ExpressionBinder(binding, scope, "RETURNING"));
     List<Expr> written = new ArrayList<>(Named.values(stored.columns()));
     written.add(version);
+    for (Named output : outputs) {
+      if (!binding.symbols().hasSubquery(output.value())
+          && !written.containsAll(Symbols.in(output.value()))) {
+        throw Errors.unsupported(node.items(), "RETURNING a column of FROM or USING");
+      }
+    }
     List<Expr> columns = rowOf(written).lower(Outputs.typed(outputs, binding));
     List<Field> fields =
         IntStream.range(0, columns.size())

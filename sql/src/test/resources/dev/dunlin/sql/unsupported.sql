@@ -9,6 +9,7 @@ ALTER TABLE a RENAME TO z -- ALTER TABLE ... RENAME
 ALTER TABLE a ADD z INT NOT NULL -- with no default
 ALTER TABLE a ADD PRIMARY KEY (x) -- adding a constraint
 ALTER TABLE a SET (revision = 'x') -- changing the revision column
+UPDATE a SET x = b.x FROM b RETURNING * -- RETURNING a column of FROM
 TRUNCATE a, b -- TRUNCATE of several tables
 REFRESH MATERIALIZED VIEW v -- REFRESH
 COMMIT AND CHAIN -- AND CHAIN

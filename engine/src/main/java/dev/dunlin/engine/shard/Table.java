@@ -70,12 +70,14 @@ final class Table {
   /** What a mutation would do to the rows as they are now. Throws if it must be rejected. */
   Effects effectsOf(Mutation asSent, long clockMicros) {
     Mutation mutation = AddedColumns.fit(asSent, definition);
-    Violations.checkAge(definition, mutation.rows(), clockMicros);
+    if (!(mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete)) {
+      Violations.checkAge(definition, mutation.rows(), clockMicros);
+    }
     Effects effects =
         revisions == null
             ? Effects.of(mutation, definition, rows.rows)
             : revisions.effectsOf(mutation, definition, rows.rows, clockMicros);
-    if (mutation instanceof Mutation.Update || mutation instanceof Mutation.Upsert) {
+    if (setsTime(mutation)) {
       Violations.checkAge(definition, effects.puts(), clockMicros);
     }
     return effects;
@@ -205,6 +207,22 @@ final class Table {
 
   void forgetBefore(long version) {
     closedChanges.removeIf(change -> change.epoch() <= version);
+  }
+
+  /**
+   * A row that is about to expire may still be changed in other ways, or few UPDATEs would pass.
+   */
+  private boolean setsTime(Mutation mutation) {
+    List<Expr> newRow =
+        switch (mutation) {
+          case Mutation.Update update -> update.newRow();
+          case Mutation.Upsert upsert -> upsert.newRow();
+          case Mutation.Put _, Mutation.Insert _, Mutation.Delete _ -> List.of();
+        };
+    return !newRow.isEmpty()
+        && timeColumn(definition).stream()
+            .anyMatch(column ->
+                !(newRow.get(column) instanceof Expr.Input same && same.index() == column));
   }
 
   private List<Batch> changesAfter(long version) {

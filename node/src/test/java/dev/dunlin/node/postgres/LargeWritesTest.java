@@ -70,6 +70,13 @@ class LargeWritesTest {
         assertThat(run(limited, "DELETE FROM " + table + " WHERE n > 1")).isEqualTo(ROWS / 10 * 9);
         assertThat(rows(plain, totals)).containsExactly(ROWS / 10 + "|" + ROWS / 10);
       }
+      run(plain, "CREATE TABLE copied (id INT, n INT)");
+      String copy =
+          "SET write_id = 'copy:1'; INSERT INTO copied SELECT * FROM t UNION ALL SELECT * FROM bag";
+      run(plain, copy);
+      run(limited, copy);
+      assertThat(rows(plain, "SELECT count(*), count(DISTINCT id) FROM copied"))
+          .containsExactly(ROWS / 5 + "|" + ROWS / 10);
     }
   }
 

@@ -6,6 +6,7 @@ import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,24 @@ class LookupTest {
       for (int absent = 9; absent < 30; absent++) {
         assertThat(stateOf(connection, "SELECT * FROM numbers WHERE n = " + absent))
             .isEqualTo("22P02");
+      }
+    }
+  }
+
+  @Test
+  void equalValuesThatAreSpelledOtherwiseAreFound() throws Exception {
+    try (Connection connection = CLUSTER.connect(0)) {
+      run(
+          connection,
+          "CREATE TABLE odd (n NUMERIC, f FLOAT8, i INTERVAL); INSERT INTO odd VALUES (1.50, '-0', '24 hours')");
+      run(connection, "CREATE MATERIALIZED VIEW kept AS SELECT * FROM odd");
+      run(connection, "CREATE MATERIALIZED VIEW grouped AS SELECT DISTINCT * FROM odd");
+      for (String view : List.of("kept", "grouped")) {
+        assertThat(
+                rows(
+                    connection,
+                    "SELECT 1 FROM " + view + " WHERE n = 1.500 AND f = 0 AND i = '1 day'"))
+            .hasSize(1);
       }
     }
   }

@@ -9,10 +9,13 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -54,6 +57,19 @@ record Writes(Session session, Reads reads) {
     return Result.done(tag);
   }
 
+  /**
+   * A piece of an INSERT is known by its rows' places, so a named one has them in a fixed order.
+   */
+  private Query rowsOf(Statement.Write write) {
+    Query query = write.rows().orElseThrow();
+    if (write.verb() != Statement.Verb.INSERT || session.versions().nextWriteId().isEmpty()) {
+      return query;
+    }
+    // Ties are broken by the rows' values.
+    List<SortKey> allTie = List.of(new SortKey(Ops.TRUE, false, false));
+    return new Query(query.rows(), query.fields(), allTie, query.offset(), query.limit());
+  }
+
   /** The rows are read first, so that a query which fails leaves no table. */
   Result createAs(Statement.CreateAs statement) throws IOException {
     String name = statement.create().relation().name();
@@ -75,7 +91,7 @@ record Writes(Session session, Reads reads) {
     Mutation mutation = write.mutation();
     if (write.rows().isPresent()) {
       try {
-        mutation = mutation.withRows(reads.readForWrite(write.rows().get()));
+        mutation = mutation.withRows(reads.readForWrite(rowsOf(write)));
       } catch (SqlException error) {
         if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
           throw error;
