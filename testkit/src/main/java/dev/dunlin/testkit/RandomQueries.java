@@ -50,6 +50,8 @@ public final class RandomQueries {
     this.values = values;
     this.relations = new ArrayList<>(relations);
     random = values.random;
+    // These would be of an earlier query that nobody probed.
+    values.takeFailures();
   }
 
   /** A query whose columns are c0, c1 and so on. */
@@ -226,7 +228,7 @@ public final class RandomQueries {
             " ON "
                 + on
                 + (random.nextInt(4) == 0
-                    ? " AND " + (kind.isEmpty() ? condition(seen) : values.comparison(seen))
+                    ? " AND " + onCondition(kind, seen, next.columns())
                     : ""));
       }
     }
@@ -235,6 +237,18 @@ public final class RandomQueries {
     }
     text.append(where.isEmpty() ? "" : " WHERE " + String.join(" AND ", where));
     return new From(text.toString(), seen, degree);
+  }
+
+  /** In an outer join, a subquery may use only one side. */
+  private String onCondition(String kind, List<Column> seen, List<Column> right) {
+    if (kind.isEmpty()) {
+      return condition(seen);
+    }
+    return switch (random.nextInt(6)) {
+      case 0 -> condition(right);
+      case 1 -> condition(seen.subList(0, seen.size() - right.size()));
+      default -> values.comparison(seen);
+    };
   }
 
   private String timeBound(List<Column> left, List<Column> right) {
@@ -399,21 +413,22 @@ public final class RandomQueries {
     }
     return random.nextInt(4) == 0
         ? "("
-            + lookUp(inner -> values.value(family, inner), outer, "=")
+            + lookUp(inner -> values.value(family, inner), outer, correlation())
             + " ORDER BY 1 LIMIT 1"
             + values.pick(")", " OFFSET 1)")
-        : "("
-            + lookUp(
-                inner -> values.aggregate(family, inner),
-                outer,
-                values.pick("=", "=", "IS NOT DISTINCT FROM"))
-            + ")";
+        : "(" + lookUp(inner -> values.aggregate(family, inner), outer, correlation()) + ")";
   }
 
   private String subquery(Function<List<Column>, String> output, List<Column> outer) {
     return random.nextInt(4) == 0
-        ? "(" + lookUp(output, outer, "=").replaceFirst("SELECT ", "SELECT DISTINCT ") + ")"
-        : "(" + lookUp(output, outer, values.pick("=", "=", "<>", "IS NOT DISTINCT FROM")) + ")";
+        ? "("
+            + lookUp(output, outer, correlation()).replaceFirst("SELECT ", "SELECT DISTINCT ")
+            + ")"
+        : "(" + lookUp(output, outer, correlation()) + ")";
+  }
+
+  private String correlation() {
+    return values.pick("=", "=", "=", "=", "<>", "<", "IS NOT DISTINCT FROM");
   }
 
   private String lookUp(

@@ -38,6 +38,11 @@ final class Coverage {
     outcomes.merge(outcome, count, Long::sum);
   }
 
+  void addAll(Coverage other) {
+    other.outcomes.forEach(this::add);
+    other.parts.forEach((part, count) -> parts.merge(part, count, Long::sum));
+  }
+
   void statement(String both) {
     String sql = Dialect.DUNLIN.of(both);
     PART.matcher(sql).results().map(part -> part.group()).distinct().forEach(this::used);

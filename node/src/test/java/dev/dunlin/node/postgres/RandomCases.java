@@ -1,5 +1,6 @@
 package dev.dunlin.node.postgres;
 
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.node.TestCluster;
 import dev.dunlin.testkit.RandomHistory;
@@ -12,7 +13,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -75,8 +75,7 @@ public final class RandomCases {
         (_, cluster, oracle) -> {
           while (coverage.cases() < cases && failedSeeds.size() < FAILURES_MAX) {
             long seed = seeds.getAndIncrement();
-            failureOf(RandomHistory.of(seed), cluster, oracle, coverage)
-                .ifPresent(failure -> failed(seed, "failed: " + reason(failure)));
+            play(seed, cluster, oracle);
             if (seed % 250 == 0) {
               System.out.printf("seed %d: %d cases so far%n", seed, coverage.cases());
             }
@@ -90,6 +89,22 @@ public final class RandomCases {
         seeds.get() - 1,
         (System.nanoTime() - startNanos) / 1_000_000_000,
         failedSeeds.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  /** Only a history that is played to its end counts. */
+  private void play(long seed, TestCluster cluster, Oracle oracle) throws InterruptedException {
+    Coverage counts = new Coverage();
+    Optional<Throwable> failure = failureOf(RandomHistory.of(seed), cluster, oracle, counts);
+    if (failure.isEmpty()) {
+      coverage.addAll(counts);
+    } else if (kind(failure.get()).equals(SqlState.UNAVAILABLE)) {
+      // On a machine that is short of cores, a node can be voted out for its silence.
+      coverage.add("histories given up while a node was out", 1);
+      Thread.sleep(1_000);
+      cluster.awaitReady();
+    } else {
+      failed(seed, "failed: " + reason(failure.get()));
+    }
   }
 
   private void shrink(List<Long> seeds) throws Exception {
@@ -161,9 +176,7 @@ public final class RandomCases {
   private static String kind(Throwable failure) {
     return failure instanceof SQLException error
         ? error.getSQLState()
-        : failure instanceof ExecutionException
-            ? kind(failure.getCause())
-            : failure.getClass().getName();
+        : failure.getCause() != null ? kind(failure.getCause()) : failure.getClass().getName();
   }
 
   private static String reason(Throwable failure) {

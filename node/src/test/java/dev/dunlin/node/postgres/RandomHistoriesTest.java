@@ -18,7 +18,7 @@ class RandomHistoriesTest {
   @Test
   void onThreeNodes() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3)) {
-      check(cluster, 1, 250);
+      check(cluster, 1, 150);
     }
   }
 

@@ -239,6 +239,8 @@ final class Referee implements AutoCloseable {
   }
 
   private void compareAll() throws SQLException, InterruptedException {
+    // This read ends the change's epoch, which the next change could otherwise join.
+    dunlin.read("SELECT FROM " + relations.keySet().iterator().next() + " LIMIT 0");
     for (String name : relations.keySet()) {
       compare(name);
     }
