@@ -110,9 +110,9 @@ class SplitCasesTest {
     assertSame(await(console, console.startWrite(database, 2, upsert)), before);
     assertSame(await(console, console.startWrite(database, sequence, upsert)), during);
     String counted =
-        "SELECT k FROM t WHERE n = CASE WHEN k %% 2 = 1 THEN 0 WHEN k %% 3 = 0 THEN %d ELSE %d END";
-    assertThat(console.countRows(database, counted.formatted(sequence - 1, sequence - 2)))
-        .isEqualTo(600);
+        "SELECT k FROM t WHERE n = CASE WHEN k %% 2 = 1 THEN 0 WHEN k %% 3 = 0 THEN %d ELSE %d END"
+            .formatted(sequence - 1, sequence - 2);
+    assertThat(console.countRows(database, counted)).isEqualTo(600);
   }
 
   @Test

@@ -35,7 +35,7 @@ final class Producers {
   /** Writes this recent may still be on their way, so they go only at twice the limit. */
   private static final long EPOCHS_SPARED = 500;
 
-  private static final int PIECE_OVERHEAD_BYTES = 320;
+  private static final long PIECE_OVERHEAD_BYTES = 320;
 
   /** Epoch, producer, sequence, the piece's start, and the outcome as bytes. */
   private static final List<Type> TYPES =
