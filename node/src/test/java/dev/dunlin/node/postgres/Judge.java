@@ -91,7 +91,7 @@ final class Judge {
     String sql = Dialect.DUNLIN.of(query.sql());
     Answer actual = dunlin.read(sql);
     if (Oracle.gaveUp(expected)) {
-      coverage.add("queries that PostgreSQL refuses or takes too long for", 1);
+      coverage.add("queries that PostgreSQL gives up on", 1);
     } else if (actual.failed()) {
       if (!actual.error().equals(expected.error())) {
         Set<String> possible = oracle.possibleErrors(query);
@@ -128,7 +128,10 @@ final class Judge {
   }
 
   private List<Answer> repairsOf(String query) throws SQLException {
-    return oracle.withoutErrors(query).stream().filter(answer -> !answer.failed()).toList();
+    List<Answer> repairs = oracle.withoutErrors(query);
+    // PostgreSQL's planner may compute a constant behind a CASE, to estimate with it.
+    coverage.add("repairs that PostgreSQL fails", repairs.stream().filter(Answer::failed).count());
+    return repairs.stream().filter(answer -> !answer.failed()).toList();
   }
 
   /** A lookup passes over a row whose key failed, whatever that key might have been. */

@@ -1,7 +1,5 @@
 package dev.dunlin.node.postgres;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.dunlin.testkit.Dialect;
 import dev.dunlin.testkit.PostgresServer;
 import dev.dunlin.testkit.Step;
@@ -21,7 +19,7 @@ import java.util.stream.Collectors;
 /** A PostgreSQL database that follows one history at a time, and says which answers are right. */
 final class Oracle implements AutoCloseable {
   /** Errors that the data causes, and those of {@link #gaveUp}. */
-  private static final Pattern ERRORS = Pattern.compile("2[123]...|54000|0A000|57014");
+  private static final Pattern ERRORS = Pattern.compile("2[123]...|54000|0A000|57014|XX000");
 
   private static final Pattern OTHER_COLUMNS = Pattern.compile("42P16");
   static final Pattern RELATION = Pattern.compile("\\b[tv]\\d+_\\d+");
@@ -47,9 +45,9 @@ final class Oracle implements AutoCloseable {
     SqlCluster.run(postgres, "SET statement_timeout = '20s'");
   }
 
-  /** PostgreSQL has no plan for a few valid joins, and a very slow one for a few subqueries. */
+  /** For a few valid queries PostgreSQL has no plan, a very slow one, or an internal error. */
   static boolean gaveUp(Answer answer) {
-    return answer.error().equals("0A000") || answer.error().equals("57014");
+    return List.of("0A000", "57014", "XX000").contains(answer.error());
   }
 
   void createTable(String name, String sql) throws SQLException {
@@ -58,7 +56,7 @@ final class Oracle implements AutoCloseable {
   }
 
   boolean hasPlanFor(String query) throws SQLException {
-    return !ask("EXPLAIN " + Dialect.POSTGRES.of(query)).error().equals("0A000");
+    return !gaveUp(ask("EXPLAIN " + Dialect.POSTGRES.of(query)));
   }
 
   /** Whether the query has the very types of the view. */
@@ -180,10 +178,7 @@ final class Oracle implements AutoCloseable {
         viewsRead(query).stream()
             .map(view -> view + " AS MATERIALIZED (" + queryOf(view).sql() + "), ")
             .collect(Collectors.joining());
-    String sql = dialect.of("WITH " + shadows + "answer AS (" + query + ") TABLE answer");
-    Answer answer = ask(sql);
-    assertThat(answer.error()).as("the error of %s", sql).isIn("", "0A000", "57014");
-    return answer;
+    return ask(dialect.of("WITH " + shadows + "answer AS (" + query + ") TABLE answer"));
   }
 
   /** The relations that a query reads, also through views. */

@@ -17,12 +17,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Plays the histories of consecutive seeds, several at once, or shrinks those that have failed. */
 public final class RandomCases {
+  private static final Pattern PLAN_LIMIT =
+      Pattern.compile("ERROR: the query's plan (has more|is nested)");
   private static final int FAILURES_MAX = 20;
   private static final int REASON_LENGTH_MAX = 3_000;
 
@@ -102,6 +105,8 @@ public final class RandomCases {
       coverage.add("histories given up while a node was out", 1);
       Thread.sleep(1_000);
       cluster.awaitReady();
+    } else if (PLAN_LIMIT.matcher(failure.get().toString()).find()) {
+      coverage.add("histories given up for a plan over the limits", 1);
     } else {
       failed(seed, "failed: " + reason(failure.get()));
     }

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 /** One history's connections to Dunlin, and the version that holds all its changes so far. */
 final class Sessions implements AutoCloseable {
   /** Errors that the data causes, and a replace that would break a dependent view. */
-  private static final Pattern ERRORS = Pattern.compile("2[123]...|54000|2BP01");
+  private static final Pattern ERRORS = Pattern.compile("2[123]...|2BP01");
 
   private final TestCluster cluster;
   private final Random random = new Random(0);
