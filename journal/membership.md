@@ -37,6 +37,9 @@ before its other members call them.
 A torn end of the roster file cannot be told from a flipped bit there. Both leave what an old copy would hold, and are
 treated as one. Counting them as blank would let a power cut in mid-vote, with one node that never returns, block a cold start.
 
+So is a disk whose roster is from before its node joined. We first counted that as blank, and the simulator found a cluster of six that
+stood still for good: two newcomers had lost power just before they stored their seats, beside one wiped node and one destroyed.
+
 A late message of a dead process cannot displace the living one. A request to be named counts only under the roster in
 which it was made, and the earlier process never saw the roster that names the later.
 

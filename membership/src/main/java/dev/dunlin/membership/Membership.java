@@ -64,6 +64,10 @@ public final class Membership {
   private @Nullable Sitting sitting;
   private @Nullable Contact contact;
   private @Nullable Runnable onHandedOver;
+
+  /** Its disk is from before it joined. That is an old copy at worst, and not a wiped one. */
+  private boolean startedAsNewcomer;
+
   private boolean wasNamed;
   private boolean isRemoved;
   private long askedMillis = Self.LONG_AGO;
@@ -126,6 +130,10 @@ public final class Membership {
 
   public void start() {
     noticedMillis = self.now();
+    startedAsNewcomer =
+        file.contents()
+            .filter(stored -> stored.roster().memberAt(self.address()).isEmpty())
+            .isPresent();
     file.contents()
         .ifPresentOrElse(
             stored -> adopt(stored.roster(), stored.isInterim(), stored.pledge()),
@@ -286,7 +294,14 @@ public final class Membership {
     Optional<NodeId> before = file.contents().flatMap(RosterFile.Contents::member);
     boolean isDropped = before.isPresent() && view.member(before.get()).isEmpty();
     isRemoved = isDropped && !isInterim;
-    Optional<NodeId> member = isDropped ? before : view.seat.map(Member::id).or(() -> before);
+    Optional<NodeId> member =
+        isDropped
+            ? before
+            : view.seat
+                .map(Member::id)
+                .or(() -> before)
+                .or(() ->
+                    roster.memberAt(self.address()).filter(_ -> startedAsNewcomer).map(Member::id));
     file.replace(new RosterFile.Contents(roster, isInterim, member, pledge));
     wasNamed |= view.seat.isPresent();
     // At the founding every disk is blank, with nothing to have forgotten.

@@ -42,6 +42,30 @@ class RestartTest {
     }
   }
 
+  @Test
+  void newcomersThatLostPowerBeforeTheyStoredTheirSeatAreNotTakenForWiped() {
+    for (int seed = 0; seed < 20; seed++) {
+      World world = World.running(seed, 4);
+      List<Host> founders = List.copyOf(world.hosts);
+      List<Host> newcomers =
+          List.of(world.addJoiner(founders.getFirst()), world.addJoiner(founders.getFirst()));
+      newcomers.forEach(Host::start);
+      world.run(100);
+      List<Map<String, byte[]>> old = newcomers.stream().map(host -> host.disk.backUp()).toList();
+      assertThat(newcomers).allMatch(host -> host.roster().memberAt(host.address).isEmpty());
+      world.await(10_000, world::isWhole);
+
+      List<Host> back = List.of(founders.get(1), newcomers.get(0), newcomers.get(1));
+      founders.getFirst().cutPower();
+      back.forEach(Host::cutPower);
+      back.get(0).disk.restore(Map.of());
+      back.get(1).disk.restore(old.get(0));
+      back.get(2).disk.restore(old.get(1));
+      back.forEach(Host::start);
+      world.await(10_000, () -> back.stream().allMatch(Host::isSeated));
+    }
+  }
+
   /** Two of three decide a roster, and one of them forgets. The third never heard of it. */
   @Test
   void aNodeThatForgotItsVoteCannotHelpToDecideAgain() {
