@@ -354,7 +354,7 @@ final class Run implements Cluster, Residents.Listener {
 
     @Override
     public void deliver(int route, long epoch, Trees.Delivery delivery) {
-      if (route >= 0) {
+      if (route >= 0 || route == Routes.SWITCH) {
         int index = 0;
         for (ShardWorker worker : residents.ownedWorkers()) {
           worker.deliver(route, epoch, delivery.byShard().get(index++));

@@ -8,12 +8,15 @@ public final class Routes {
   /** Carries what each shard has, once at the start of a roster. */
   public static final int MUSTER = -2;
 
+  /** Carries the rows of replaced views between the shards, in the epoch of their switch. */
+  public static final int SWITCH = -3;
+
   /**
    * Stands in for a stage where tables are watched. It finishes when the shard closes the epoch.
    */
   public static final int TABLE_STAGE = -1;
 
-  private static final int FIRST_STAGE_FEED = -4;
+  private static final int FIRST_STAGE_FEED = -5;
 
   private Routes() {}
 

@@ -225,7 +225,7 @@ public final class Residents {
             resident.worker().limitHistory(memory.historyBytesMax() / residents.size()));
     loader.skipAbandoned();
     ownedWorkers = owned.stream().map(Resident::worker).toList();
-    ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax()));
+    ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax(), owned.size()));
     ownedWorkers.forEach(worker -> worker.limitOutcomes(memory.outcomeBytesMax() / owned.size()));
   }
 

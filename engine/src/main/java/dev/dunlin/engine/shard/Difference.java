@@ -51,6 +51,7 @@ final class Difference {
         bucket.clear();
         bytes += RowBytes.of(left.getLast());
         if (bytes > bytesMax) {
+          buckets.forEach(List::clear);
           return Optional.empty();
         }
       }

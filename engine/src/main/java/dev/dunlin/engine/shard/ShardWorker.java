@@ -32,6 +32,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -46,9 +48,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardWorker {
   private static final int RESEND_TURN_ROWS = 32_768;
-
-  /** A small view may have all its rows on one shard. */
-  private static final long DIFFERENCE_BYTES_MIN = 1 << 20;
 
   /** What a parcel costs before its first row, counted in rows. */
   private static final int PARCEL_COST_ROWS = 64;
@@ -87,6 +86,7 @@ public final class ShardWorker {
   private final Sent sent = new Sent();
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
   private final Outputs outputs;
+  private final Switches switches = new Switches(flow);
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Answers answers;
@@ -96,6 +96,14 @@ public final class ShardWorker {
   private @Nullable Connection connection;
   private @Nullable Rules finishedRules;
   private long finished;
+
+  /**
+   * The last epoch that the flow has finished, and its rules. One with a switch is finished only
+   * after that.
+   */
+  private long flowed;
+
+  private @Nullable Rules flowedRules;
 
   /** The last epoch that the hub was told is finished. A cut waits until its delta is encoded. */
   private long reported;
@@ -117,7 +125,7 @@ public final class ShardWorker {
     tables = new Tables(shard);
     footprint = new Footprint(() -> tables.bytes() + flow.bytes());
     history = new History(shard.id());
-    outputs = new Outputs(history, flow);
+    outputs = new Outputs(history);
     answers = new Answers(shard, tables, flow, history, samples);
   }
 
@@ -143,6 +151,8 @@ public final class ShardWorker {
       answers.forgetBefore(through);
       deltas.startAfter(through);
       sent.forgetThrough(through);
+      flowed = through;
+      flowedRules = rules;
       finished = through;
       reported = through;
       finishedRules = rules;
@@ -238,8 +248,12 @@ public final class ShardWorker {
   /** Takes a route's rows. A repeat is ignored, and so is anything for a finished epoch. */
   public void deliver(int route, long epoch, List<Section> sections) {
     submit(() -> {
-      sections.forEach(section -> countInFlow(epoch, section.rows()));
-      flow.deliver(route, epoch, sections);
+      if (route == Routes.SWITCH) {
+        endSwitches(epoch, sections);
+      } else {
+        sections.forEach(section -> countInFlow(epoch, section.rows()));
+        flow.deliver(route, epoch, sections);
+      }
       queueAdvance();
     });
   }
@@ -300,12 +314,12 @@ public final class ShardWorker {
   }
 
   /**
-   * Takes how much one node can hold of a replace's difference, of which this shard gets its share.
-   * It queues nothing.
+   * Takes how much one node can hold of a replace's difference. It shares that with the node's
+   * other shards, and what goes to subscribers with all shards. It queues nothing.
    */
-  public void limitDifferences(long bytes) {
+  public void limitDifferences(long bytes, int shardsOnNode) {
     double share = ((double) shard.last() - (double) shard.first()) / 0x1p64;
-    outputs.limitDifferences(Math.max(DIFFERENCE_BYTES_MIN, (long) (share * (double) bytes)));
+    switches.limitTo(bytes / shardsOnNode, (long) (share * (double) bytes));
   }
 
   public Footprint footprint() {
@@ -436,10 +450,53 @@ public final class ShardWorker {
     return requireNonNull(rulesOfOpenEpochs.get(epoch));
   }
 
-  /** Acts once: when the epoch is open and the one before it is finished, whichever comes last. */
+  /**
+   * Acts once: when the epoch is open and the flow has finished the one before, whichever comes
+   * last.
+   */
   private void enterNextEpoch(long epoch) {
-    if (finishedRules != null && epoch == finished + 1 && rulesOfOpenEpochs.containsKey(epoch)) {
-      outputs.enter(epoch, finishedRules, rulesOf(epoch));
+    if (flowedRules != null && epoch == flowed + 1 && rulesOfOpenEpochs.containsKey(epoch)) {
+      switches.enter(epoch, flowedRules, rulesOf(epoch));
+    }
+  }
+
+  private void endSwitches(long epoch, List<Section> sections) {
+    if (switches.areUnderWay(epoch)) {
+      check(epoch <= flowed, "the switch of epoch %d came in epoch %d", epoch, flowed);
+      Set<Integer> stages = new TreeSet<>();
+      switches.receive(
+          epoch,
+          sections,
+          (view, stage, difference) -> {
+            outputs.add(view.id(), epoch, difference, rulesOf(epoch));
+            stages.add(stage);
+          });
+      stages.forEach(stage -> feed(stage, epoch));
+      finishFlowed();
+    }
+  }
+
+  private void finishFlowed() {
+    while (finished < flowed && !switches.areUnderWay(finished + 1)) {
+      Rules rules = requireNonNull(rulesOfOpenEpochs.remove(++finished));
+      if (finishedRules != null && finishedRules.building().size() > rules.building().size()) {
+        // A build that was given up has freed its state all at once.
+        footprint.weighState();
+      }
+      finishedRules = rules;
+      tables.removeDropped(rules.catalog());
+      Delta delta = deltas.of(finished);
+      if (delta.through == finished) {
+        delta.end(rules);
+      }
+    }
+  }
+
+  /** Sends to the other shards, and keeps it for those that may replay. */
+  private void exchange(int route, long epoch, List<Section> sections) {
+    sent.add(route, epoch, sections);
+    if (connection != null) {
+      send(connection, route, epoch, connection.needed(epoch, sections));
     }
   }
 
@@ -481,11 +538,8 @@ public final class ShardWorker {
 
     @Override
     public void send(int route, long epoch, List<Section> sections) {
-      sent.add(route, epoch, sections);
       samples.add(route, epoch, sections);
-      if (connection != null) {
-        ShardWorker.this.send(connection, route, epoch, connection.needed(epoch, sections));
-      }
+      exchange(route, epoch, sections);
     }
 
     @Override
@@ -496,31 +550,29 @@ public final class ShardWorker {
     @Override
     public void changed(RelationId view, long epoch, Batch changes) {
       countInFlow(epoch, changes);
-      outputs.add(view, epoch, changes, rulesOf(epoch));
+      if (!switches.include(view, epoch)) {
+        outputs.add(view, epoch, changes, rulesOf(epoch));
+      }
     }
 
     @Override
     public void stageFinished(int stage, long epoch) {
-      feed(stage, epoch);
+      if (!switches.takeRows(stage, epoch)) {
+        feed(stage, epoch);
+      }
     }
 
     @Override
     public void epochFinished(long epoch) {
-      check(epoch == finished + 1, "epoch %d finished after %d", epoch, finished);
+      check(epoch == flowed + 1, "epoch %d finished after %d", epoch, flowed);
       footprint.publish(sent.bytes() + deltas.bytes());
-      finished = epoch;
-      Rules rules = requireNonNull(rulesOfOpenEpochs.remove(epoch));
-      if (finishedRules != null && finishedRules.building().size() > rules.building().size()) {
-        // A build that was given up has freed its state all at once.
-        footprint.weighState();
+      flowed = epoch;
+      flowedRules = rulesOf(epoch);
+      if (switches.areUnderWay(epoch)) {
+        exchange(Routes.SWITCH, epoch, switches.sections(epoch));
       }
-      finishedRules = rules;
       enterNextEpoch(epoch + 1);
-      tables.removeDropped(rules.catalog());
-      Delta delta = deltas.of(epoch);
-      if (delta.through == epoch) {
-        delta.end(rules);
-      }
+      finishFlowed();
     }
   }
 }
