@@ -1,0 +1,45 @@
+# Random histories
+
+## The problem
+
+Every view must equal PostgreSQL's answer after every revision. The first test of that played some 17 views at a time, read
+each after each step, and skipped every answer with an error in it. It took about a quarter of a CPU-second for each view, so
+100,000 were out of reach, and a failure was a script of a hundred statements.
+
+## A history is data
+
+The first generator drew each statement while it ran, from the answers so far. Now a seed gives a list of statements with no
+database at hand, and a step that names something missing is skipped. So any part of a history is a history, shrinking is
+leaving out steps, and a shrunk failure is pasted into a file as a fixed test.
+
+## Judging errors
+
+| option | why not, or why |
+|---|---|
+| Skip an answer if either side fails. Built first | It hid two kinds of wrong error, which are in [errors as values](errors-as-values.md) |
+| Demand that both fail together. Argued, not built | Whether PostgreSQL reaches a row depends on its plan. It fails alone on many answers where a false conjunct spares us |
+| Ask PostgreSQL what may fail, and what the answer is without the errors. **Chosen** | Each fallible expression is marked, so one text gives the query, two repaired twins, and probes of its rows |
+
+## Where the time went
+
+We guessed that PostgreSQL would be the cost. It was about a tenth. These are rough figures, from threads' CPU time on a
+machine that other work kept busy.
+
+| step | CPU for each case |
+|---|---|
+| A fresh read of every view at every step | 200 ms |
+| A subscriber's copy in place of most reads | no better. Each epoch costs something for every live view, and the epochs were as many |
+| Reads that wait for no epoch, views created at once, and several clusters | about 100 ms |
+
+The profile also found a fault in the engine: the survey for runaway joins walked the plan in every epoch, and was half of all
+samples.
+
+Skipping reads had one trap. Two writes with no read between them can share an epoch, and then no version holds just the first.
+One cheap read now ends each step.
+
+## What it found
+
+- A lookup in a view by an interval, a float or a plain `NUMERIC` missed the equal values that print differently.
+- `variance` and `stddev` refused `DISTINCT`.
+- A `CASE` did not guard a subquery that takes a first row.
+- Timestamps end 30 years before PostgreSQL's, which was not listed as a difference.
