@@ -11,14 +11,7 @@ read on another thread. It must read whole messages, not one byte, because a dri
 them, and would still not be atomic across keys. A warning on `ROLLBACK` is easy to miss, so it is an error if anything was
 saved. The `COMMIT` of a failed transaction is a rollback too, and gets the same error.
 
-**Time zones.** Sessions are in UTC, but JDBC sends its JVM's zone at start-up, unasked, so refusing that would lock most
-laptops out. The first version only gave a warning. That left one silent error: a `LocalDateTime` for a `timestamptz` is
-converted in the session's zone, so it would be hours from what PostgreSQL stores. Now such a statement is described a
-second time with its time parameters left open, and refused if a local time and an instant meet. Literals in the text are
-still read as UTC. Real session zones in the expression library would remove all of this.
-
-**Catalog queries.** psql's `\d name` sends nine queries, which use `regclass`, arrays and a dozen catalogs. They are known by how
-their text starts, and answered from our catalog. That ties us to the tools' texts: those of psql 15 and JDBC 42.7 are tested.
+[Time zones](plain-views-and-zones.md) and [catalog queries](catalog-queries.md) have their own pages.
 
 **COPY.** A statement is checked whole first, so all its rows are held, as columns, within a third of the heap. Repeated
 texts share one object. The parser is our own, since PostgreSQL's CSV lets quoting start inside a field, and has a separate
@@ -37,3 +30,13 @@ each, on a shared 32-core machine with a load average near 28. One run each:
 
 A sample CSV was saved again in 75 other ways. None was misread: spaces after the commas stay in text, as in PostgreSQL, and
 the rest loaded or were refused with their line. Empty lines were refused then, and are now skipped.
+
+One thing could still be misread: a header with the right names in another order got only a warning, as fields go by place. It
+is now an error.
+
+**Fuzzing and limits.** 2 million damaged statements, 160,000 damaged catalog and session statements, and 40,000 rounds each of
+messages, of the three `COPY` formats and of the Java client's frames gave no internal error. Damage keeps an input small,
+so it missed the two real faults, which came from asking what few bytes can make many. A list of 20,000 numbers such as
+`1e131071` ran a node out of memory while it was bound, and `repeat` over 20,000 rows ran every node out. Each value was within
+its own limit. Now a statement's constants and a one-off query's long texts have a total. A standing query has none: to fail
+the rows that happen to share a batch would not be deterministic.
