@@ -42,12 +42,29 @@ each replay. Rows now wait encoded, in 64 buckets. For two results of 2 million 
 
 I had assumed that equal rows cancel on their shard. A test by hand showed otherwise: leaving 3 of 1.6 million rows out of a
 view went over the limit for a difference. An operator's number is part of its rows' hash, to spread hot keys, so two operators
-hold one row on different shards. Two remedies were only argued. Dropping the number from the hash would put every query's
-busiest group on one root. One more exchange, by the whole row, helps only where few rows differ. So a view can be replaced under
-its subscribers up to about half the size at which it can give a snapshot, and past that they get an error.
+hold one row on different shards. I first left it at that, arguing that an exchange helps only where few rows differ.
+Then `churn` on 40 nodes, with the core set, lost a subscriber to `72000` as it resumed after a kill. The likely cause is that the
+kept changes, two whole results for each switch, were more than one answer may be. Dropping the number from the hash was only
+argued: it would put every query's busiest group on one root. So the shards now exchange both results by the hash of the whole
+row, and that epoch finishes one hop later. The same command then passed, and `LargeReplaceTest` holds the case.
 
-Both scans also run in one turn of the worker. With the core set over 5 million payments, on 3 nodes of 2 cores of a busy
-machine, seven replaces in 60 s gave a p99 freshness of 0.73 s and a longest wait of 1.6 s, at 48bcf54. The median was 26 ms.
+Both scans still run in one turn of the worker. With the core set over 5 million payments, on 3 nodes of 2 cores, seven replaces
+in 60 s gave these waits. Each is one run on a busy machine.
+
+| | p50 | p99 | longest |
+|---|---|---|---|
+| whole results to the subscriber's node (48bcf54) | 26 ms | 0.73 s | 1.6 s |
+| **exchanged first** (3c708dd) | 29 ms | 1.07 s | 1.4 s |
+
+## Churn on 40 processes
+
+```sh
+./dunlin bench --set core --scenario churn --nodes 40 --cores-per-node 1 --memory-per-node 600m --epoch-millis 100 \
+  --rate 3000 --cards 50000 --history 2500000 --for 88s --warm-up 15s --kill-every 22s --p99 20s
+```
+
+At 3c708dd, on a shared machine of 32 cores, it added 32 views, replaced 26 and dropped 31. Two nodes were killed in each of the
+four phases. Nothing was refused, 5.8 million rows agreed with DuckDB, ten switches among them, and p99 freshness was 1.5 s.
 
 ## Definitions were kept for ever
 

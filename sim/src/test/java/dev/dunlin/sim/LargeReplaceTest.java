@@ -1,0 +1,64 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.Changes;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.Relation;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A view whose two results together are more than one node's small heap may take. */
+class LargeReplaceTest {
+  private static final int ROWS = 200_000;
+  private static final int WRITE_ROWS = 5_000;
+  private static final String REPLACE = "CREATE OR REPLACE MATERIALIZED VIEW v AS ";
+
+  private final Console console = Console.quick(5, Settings.DEFAULT, 32 << 20);
+  private final Database database = console.cluster.processes().getFirst().database();
+
+  @Test
+  void aSubscriberResumesAcrossASmallDifferenceAndIsToldOfOneThatIsTooLarge() {
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, a BIGINT, b BIGINT)");
+    console.define(database, REPLACE + "SELECT k, a, b FROM t");
+    for (int first = 0; first < ROWS; first += WRITE_ROWS) {
+      String rows =
+          IntStream.range(first, first + WRITE_ROWS)
+              .mapToObj(key -> "(%1$s, %1$s, %1$s)".formatted(key))
+              .collect(Collectors.joining(", "));
+      console.write(database, first, "INSERT INTO t VALUES " + rows);
+      console.scheduler.runFor(1_000_000);
+    }
+    Relation view = database.catalog().find("v").orElseThrow();
+    long before;
+    try (Subscription first = database.subscribe(view, OptionalLong.empty(), false, 0)) {
+      before = console.await(first.next()).version();
+    }
+
+    console.define(database, REPLACE + "SELECT k, a, b FROM t WHERE k >= 3");
+    Subscription resumed = database.subscribe(view, OptionalLong.of(before), false, 0);
+    Changes difference = console.await(resumed.next());
+    assertThat(difference.queryVersion()).isEqualTo(2);
+    assertThat(difference.ops()).hasSize(3).containsOnly(ChangeOp.DELETE);
+
+    console.scheduler.runFor(10_000_000);
+    console.define(database, REPLACE + "SELECT k, -a AS a, b FROM t");
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                assertThat(console.await(resumed.next()).queryVersion()).isEqualTo(2);
+              }
+            })
+        .cause()
+        .hasFieldOrPropertyWithValue("state", SqlState.VERSION_TOO_OLD)
+        .hasMessageContaining("too large");
+    assertThat(console.countRows(database, "SELECT k FROM v WHERE a = -7")).isOne();
+  }
+}
