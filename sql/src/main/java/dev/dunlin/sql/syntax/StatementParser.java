@@ -21,6 +21,7 @@ public final class StatementParser extends SqlParser {
     super(new CommonTokenStream(new ListTokenSource(tokens)));
     removeErrorListeners();
     setErrorHandler(new BailErrorStrategy());
+    setInterpreter(Predictions.current().simulatorFor(this));
     getInterpreter().setPredictionMode(PredictionMode.SLL);
   }
 

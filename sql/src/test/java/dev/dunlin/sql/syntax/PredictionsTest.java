@@ -1,0 +1,39 @@
+package dev.dunlin.sql.syntax;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.sql.Sql;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class PredictionsTest {
+  private static final List<String> SHAPES =
+      List.of(
+          "(%s + %s)",
+          "f(%s, %s)",
+          "(%s, %s)",
+          "(SELECT %s FROM t WHERE %s)",
+          "CASE WHEN %s THEN %s END",
+          "(%s IN (%s))",
+          "((SELECT %s) UNION (SELECT %s))");
+
+  @Test
+  void everNewShapesOfStatementDoNotGrowTheParserForEver() {
+    Random random = new Random(1);
+    Predictions first = Predictions.current();
+    for (int count = 0; count < 5_000 && first.equals(Predictions.current()); count++) {
+      assertThat(Sql.parse("SELECT " + expression(random, 4))).hasSize(1);
+    }
+    assertThat(first.configurations()).isGreaterThan(Predictions.CONFIGURATIONS_MAX);
+    assertThat(Predictions.current().configurations()).isLessThan(Predictions.CONFIGURATIONS_MAX);
+  }
+
+  private static String expression(Random random, int depth) {
+    return depth == 0 || random.nextInt(5) == 0
+        ? "a"
+        : SHAPES
+            .get(random.nextInt(SHAPES.size()))
+            .formatted(expression(random, depth - 1), expression(random, depth - 1));
+  }
+}
