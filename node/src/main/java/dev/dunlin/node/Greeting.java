@@ -16,7 +16,7 @@ public sealed interface Greeting {
   int CODE = 0x44554E50;
 
   /** Covers all that nodes send each other. */
-  int WIRE_VERSION = 1;
+  int WIRE_VERSION = 2;
 
   int HEAD_BYTES = 8;
   int BYTES_MAX = 1024;

@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
  * length, seven bits to a byte, and one {@link Request} or {@link Response}.
  */
 public final class Frames {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** "DUNC". */
   public static final int START_CODE = 0x44554E43;
