@@ -35,8 +35,9 @@ One thing could still be misread: a header with the right names in another order
 is now an error.
 
 **Fuzzing and limits.** 2 million damaged statements, 160,000 damaged catalog and session statements, and 40,000 rounds each of
-messages, of the three `COPY` formats and of the Java client's frames gave no internal error. Damage keeps an input small,
-so it missed the two real faults, which came from asking what few bytes can make many. A list of 20,000 numbers such as
+messages, of the three `COPY` formats and of the Java client's frames gave no internal error. Other seeds, on later code,
+found two: `_version` as a percentile's fraction, and a negative count in a response to the Java client. Damage keeps an input
+small, so it missed the two worst faults, which came from asking what few bytes can make many. A list of 20,000 numbers such as
 `1e131071` ran a node out of memory while it was bound, and `repeat` over 20,000 rows ran every node out. Each value was within
 its own limit. Now a statement's constants and a one-off query's long texts have a total. A standing query has none: to fail
 the rows that happen to share a batch would not be deterministic.

@@ -82,3 +82,4 @@ SELECT string_agg(t, t) FROM a -- not constant
 SELECT string_agg(t, ',') OVER () FROM a -- as a window function
 SELECT generate_series(1, 2), generate_series(1, 3) -- a second series
 SELECT 1 FROM a WHERE x = generate_series(1, 2) -- a series in WHERE
+SELECT percentile_cont(_version) WITHIN GROUP (ORDER BY x) FROM a -- _version in place of a constant

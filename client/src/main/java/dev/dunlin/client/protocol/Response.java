@@ -72,13 +72,21 @@ public sealed interface Response {
           case 'T' -> new Status(readNode(in));
           case 'O' -> new Pong(in.readBoolean(), in.readLong(), in.readLong());
           case 'D' -> new Described(readRelation(in));
-          case 'W' -> new Written(in.readLong(), new LongColumn(in.readPacked(in.readInt())));
+          case 'W' -> new Written(in.readLong(), readPositions(in));
           case 'C' -> new Changed(readChanges(in));
           case 'P' -> new Progress(in.readLong(), in.readInt());
           default -> throw new MalformedException("unknown kind of response " + tag);
         };
     Frames.expectEnd(in);
     return response;
+  }
+
+  private static LongColumn readPositions(WireReader in) {
+    int count = in.readInt();
+    if (count < 0 || count > CellCheck.CELLS_MAX) {
+      throw new MalformedException("no write has " + count + " rows");
+    }
+    return new LongColumn(in.readPacked(count));
   }
 
   private static void writeNode(NodeInfo node, WireWriter out) {

@@ -7,7 +7,6 @@ import static dev.dunlin.node.postgres.WireClient.message;
 import static dev.dunlin.node.postgres.WireClient.packet;
 import static dev.dunlin.testkit.Mutations.pick;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
@@ -41,8 +40,10 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -248,14 +249,7 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
   @Test
   void javaClientFrames() throws Exception {
     Relation table = table("fuzzed");
-    Object[] cells =
-        IntStream.range(0, VALUES.size())
-            .mapToObj(c -> TextFormat.parse(table.types().get(c), VALUES.get(c)))
-            .toArray();
-    BatchBuilder row = new BatchBuilder(table.types(), 1);
-    row.add(1, cells);
-    WireWriter rows = new WireWriter();
-    BatchCodec.write(row.build(), rows);
+    byte[] rows = validRow(table);
     play(
         1,
         random -> {
@@ -263,7 +257,7 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
           Frames.writeStart(bytes);
           Frames.write(new Request.Hello(Frames.VERSION).encode(0), bytes);
           for (int call = 1; call < 8; call++) {
-            Bytes batch = new Bytes(Mutations.bytes(rows.toBytes(), random));
+            Bytes batch = new Bytes(Mutations.bytes(rows, random));
             List<Request> requests =
                 List.of(
                     new Request.Write(
@@ -288,7 +282,12 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
             socket.getOutputStream().write(bytes.toByteArray());
             InputStream input = new BufferedInputStream(socket.getInputStream());
             while (true) {
-              checkResponse(Frames.read(input, Frames.RESPONSE_BYTES_MAX), random);
+              if (decode(Frames.read(input, Frames.RESPONSE_BYTES_MAX))
+                  instanceof Response.Failed(SqlException error)) {
+                assertThat(error.state())
+                    .as(error.getMessage())
+                    .isNotIn(SqlState.INTERNAL_ERROR, SqlState.OUTCOME_UNKNOWN);
+              }
             }
           } catch (EOFException | SocketException _) {
             // The node has said all that it will.
@@ -296,17 +295,56 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
         });
   }
 
-  /** The client's own reader is given the response with damage too. */
-  private static void checkResponse(byte[] frame, RandomGenerator random) {
-    if (decode(frame) instanceof Response.Failed(SqlException error)) {
-      assertThat(error.state())
-          .as(error.getMessage())
-          .isNotIn(SqlState.INTERNAL_ERROR, SqlState.OUTCOME_UNKNOWN);
+  @Test
+  void responsesToTheJavaClient() throws Exception {
+    Map<String, byte[]> oneOfEachKind = new TreeMap<>();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(2))) {
+      socket.setSoTimeout(60_000);
+      Frames.writeStart(socket.getOutputStream());
+      List<Request> requests =
+          List.of(
+              new Request.Hello(Frames.VERSION),
+              new Request.Status(),
+              new Request.Ping(),
+              new Request.Describe("kinds"),
+              new Request.Describe("absent"),
+              new Request.Write(
+                  new WriteId("valid", 1),
+                  table("fuzzed").id(),
+                  new Bytes(validRow(table("fuzzed")))),
+              new Request.Subscribe(table("kinds").id(), true, 0));
+      for (int call = 0; call < requests.size(); call++) {
+        Frames.write(requests.get(call).encode(call), socket.getOutputStream());
+      }
+      while (!oneOfEachKind
+          .keySet()
+          .containsAll(List.of("Status", "Pong", "Described", "Failed", "Written", "Changed"))) {
+        byte[] frame = Frames.read(socket.getInputStream(), Frames.RESPONSE_BYTES_MAX);
+        oneOfEachKind.putIfAbsent(decode(frame).getClass().getSimpleName(), frame);
+      }
     }
-    assertThat(catchThrowable(() -> decode(Mutations.bytes(frame, random))))
-        .satisfiesAnyOf(
-            thrown -> assertThat(thrown).isNull(),
-            thrown -> assertThat(thrown).isInstanceOf(MalformedException.class));
+    List<byte[]> frames = List.copyOf(oneOfEachKind.values());
+    play(
+        20,
+        random -> {
+          try {
+            decode(Mutations.bytes(pick(frames, random), random));
+          } catch (MalformedException _) {
+            // This is the one failure that the client expects of its reader.
+          }
+        });
+  }
+
+  private static byte[] validRow(Relation table) {
+    Object[] cells =
+        IntStream.range(0, VALUES.size())
+            .mapToObj(c -> TextFormat.parse(table.types().get(c), VALUES.get(c)))
+            .toArray();
+    BatchBuilder row = new BatchBuilder(table.types(), 1);
+    row.add(1, cells);
+    WireWriter rows = new WireWriter();
+    BatchCodec.write(row.build(), rows);
+    return rows.toBytes();
   }
 
   private static Response decode(byte[] frame) {

@@ -161,6 +161,9 @@ public final class Binding {
     if (constant instanceof Expr.Literal literal) {
       return Optional.of(literal);
     }
+    if (readsVersion(constant)) {
+      throw SqlException.notSupported("_version in place of a constant");
+    }
     if (parameters.areUnknown()) {
       return Optional.empty();
     }
@@ -171,5 +174,11 @@ public final class Binding {
     Expr.Literal result = new Expr.Literal(constant.type(), value.cell(0));
     symbols.complexity().check(result);
     return Optional.of(result);
+  }
+
+  private static boolean readsVersion(Expr expression) {
+    return expression instanceof Expr.ReadVersion
+        || (expression instanceof Expr.Call call
+            && call.arguments().stream().anyMatch(Binding::readsVersion));
   }
 }
