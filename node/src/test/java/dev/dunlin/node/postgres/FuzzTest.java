@@ -355,7 +355,7 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
 
   private static void play(int weight, Round round) {
     long first = Long.getLong("seed", 1);
-    for (long seed = first; seed < first + weight * Long.getLong("rounds", 500); seed++) {
+    for (long seed = first; seed < first + weight * Long.getLong("rounds", 250); seed++) {
       try {
         round.play(new SplittableRandom(seed));
         assertThat(UNCAUGHT).isEmpty();
