@@ -144,7 +144,6 @@ final class Tables {
     tables.values().forEach(Table::loaded);
   }
 
-  /** A table's rows at a version, with all the columns that it has by now. */
   /** A table's changes as its subscribers see them. */
   Batch shown(RelationId id, Batch stored) {
     return RowIds.hide(stored, requireNonNull(tables.get(id)).definition());
@@ -156,6 +155,7 @@ final class Tables {
     return sizes;
   }
 
+  /** A table's rows at a version, with all the columns that it has by now. */
   void scan(RelationId id, long version, Arc arc, Consumer<Batch> out) {
     Table table = tables.get(id);
     if (table != null) {
