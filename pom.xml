@@ -281,6 +281,13 @@
   </build>
 
   <profiles>
+    <!-- Flink and Kafka are large, and only `./dunlin peers` needs them. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>bench/peers</module>
+      </modules>
+    </profile>
     <!-- Formatting, Error Prone on all code, and NullAway on the source. Warnings fail the build. -->
     <profile>
       <id>lint</id>

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       BenchCommand.class,
+      NexmarkCommand.class,
       OverloadCommand.class,
       ChaosCommand.class,
       ClusterCommand.class,

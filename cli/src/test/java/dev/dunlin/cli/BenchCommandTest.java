@@ -116,6 +116,18 @@ class BenchCommandTest {
   }
 
   @Test
+  void nexmarkGivesDuckDbsAnswers() throws IOException {
+    Outcome nexmark =
+        run("nexmark --rate 10000 --warm-up 0s --for 500ms --dir " + directory + SMALL_CLUSTER);
+    assertThat(nexmark.exit()).as(nexmark.toString()).isZero();
+    assertThat(nexmark.out().lines().map(JsonMapper.shared()::readTree))
+        .hasSize(9)
+        .allMatch(query -> query.get("problems").isEmpty())
+        .allMatch(query -> query.get("rowsCompared").asLong() > 0);
+    assertNothingIsLeft();
+  }
+
+  @Test
   void badOptionsAreRefusedBeforeAnythingStarts() {
     Map.of(
             "bench --rate 10 --scenario calm",
@@ -132,6 +144,8 @@ class BenchCommandTest {
             "more than 20 cards",
             "bench --rate 0",
             "the rate must be",
+            "nexmark --rate 10 q9",
+            "q0 to q8",
             "bench",
             "give a --rate")
         .forEach((command, message) -> {

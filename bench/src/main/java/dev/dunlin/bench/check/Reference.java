@@ -8,19 +8,14 @@ import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.bench.tollgate.Table;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Column;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
@@ -29,35 +24,10 @@ import org.duckdb.DuckDBConnection;
  * tables are views over those, so the queries run as they are written, at any position.
  */
 final class Reference implements AutoCloseable {
-  /** The nodes may be on this machine too. DuckDB spills what does not fit. */
-  private static final long MEMORY_BYTES =
-      Math.max(512L << 20, Runtime.getRuntime().maxMemory() / 2);
-
-  /**
-   * DuckDB divides decimals as doubles, and then rounds some ties the wrong way. Going through 12
-   * decimal places first gives PostgreSQL's answer for round(a / b, 4) while b is below 100
-   * million.
-   */
-  private static final String DIALECT =
-      """
-      SET GLOBAL integer_division = true;
-      SET GLOBAL default_null_order = 'NULLS_LAST_ON_ASC_FIRST_ON_DESC';
-      CREATE MACRO date_bin(width, moment, origin) AS time_bucket(width, moment, origin);
-      CREATE MACRO round(x) AS system.main.round(x::DECIMAL(38, 12)),
-        (x, places) AS system.main.round(x::DECIMAL(38, 12), places);
-      """;
-
   private final DuckDBConnection database;
 
   Reference(Path folder) throws SQLException {
-    Properties settings = new Properties();
-    settings.setProperty("autoinstall_known_extensions", "false");
-    settings.setProperty("preserve_insertion_order", "false");
-    settings.setProperty("memory_limit", MEMORY_BYTES + "B");
-    database =
-        (DuckDBConnection)
-            DriverManager.getConnection(
-                "jdbc:duckdb:" + folder.resolve("reference.duckdb"), settings);
+    database = DuckDb.open(folder);
   }
 
   /**
@@ -66,7 +36,6 @@ final class Reference implements AutoCloseable {
    */
   long load(InputRecord inputs, List<StandingQuery> queries)
       throws SQLException, InterruptedException {
-    Jdbc.execute(database, DIALECT);
     for (String statement : QuerySet.schema()) {
       Jdbc.execute(database, statement);
     }
@@ -163,33 +132,12 @@ final class Reference implements AutoCloseable {
     Batch rows = write.rows();
     List<Type> types = write.table().types();
     for (int row = 0; row < rows.size(); row++) {
-      out.beginRow();
-      for (int c = 0; c < types.size(); c++) {
-        appendCell(types.get(c), rows.column(c), row, out);
-      }
+      DuckDb.beginRow(types, rows, row, out);
       out.append(rows.weights()[row])
           .append(write.firstOrdinal() + row)
           .append(write.positions().values()[row])
           .append(Long.MAX_VALUE)
           .endRow();
-    }
-  }
-
-  private static void appendCell(Type type, Column column, int row, DuckDBAppender out)
-      throws SQLException {
-    if (column.mark(row) == Marks.NULL) {
-      out.appendNull();
-    } else if (column instanceof LongColumn longs) {
-      long value = longs.values()[row];
-      switch (type.kind()) {
-        case SMALLINT -> out.append((short) value);
-        case INTEGER -> out.append((int) value);
-        case NUMERIC -> out.appendDecimal(value);
-        case TIMESTAMP -> out.appendEpochMicros(value);
-        default -> out.append(value);
-      }
-    } else {
-      out.append((String) column.cell(row));
     }
   }
 }

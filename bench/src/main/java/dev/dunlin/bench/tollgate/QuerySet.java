@@ -1,11 +1,6 @@
 package dev.dunlin.bench.tollgate;
 
-import static java.util.Objects.requireNonNull;
-
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
+import dev.dunlin.bench.support.Scripts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,8 +9,6 @@ import java.util.regex.Pattern;
 
 /** The views that a run keeps up to date. */
 public record QuerySet(String name, List<StandingQuery> queries) {
-  private static final Pattern TOKEN =
-      Pattern.compile("'[^']*'|\"[^\"]*\"|--[^\\n]*|[^'\";-]+|.", Pattern.DOTALL);
   private static final Pattern VIEW =
       Pattern.compile(
           "CREATE\\s+MATERIALIZED\\s+VIEW\\s+(\\w+)\\s+AS\\s+(.*)",
@@ -29,7 +22,7 @@ public record QuerySet(String name, List<StandingQuery> queries) {
 
   /** The statements that make the tables. */
   public static List<String> schema() {
-    return statements(resource("schema"));
+    return Scripts.statements(Scripts.read(QuerySet.class, "schema"));
   }
 
   public static QuerySet named(String name) {
@@ -37,12 +30,12 @@ public record QuerySet(String name, List<StandingQuery> queries) {
       throw new IllegalArgumentException(
           "there is no query set \"" + name + "\": choose core or full");
     }
-    return parse(name, resource(name));
+    return parse(name, Scripts.read(QuerySet.class, name));
   }
 
   public static QuerySet parse(String name, String script) {
     List<StandingQuery> queries = new ArrayList<>();
-    for (String statement : statements(script)) {
+    for (String statement : Scripts.statements(script)) {
       Matcher view = VIEW.matcher(statement);
       if (!view.matches()) {
         throw new IllegalArgumentException(
@@ -69,27 +62,5 @@ public record QuerySet(String name, List<StandingQuery> queries) {
   public List<StandingQuery> subscribed() {
     List<StandingQuery> subscribed = queries.stream().filter(StandingQuery::isSubscribed).toList();
     return subscribed.isEmpty() ? queries.subList(0, 1) : subscribed;
-  }
-
-  private static List<String> statements(String script) {
-    List<String> statements = new ArrayList<>();
-    StringBuilder statement = new StringBuilder();
-    for (Matcher token = TOKEN.matcher(script + "\n;"); token.find(); ) {
-      if (token.group().equals(";")) {
-        statements.add(statement.toString().strip());
-        statement.setLength(0);
-      } else if (!token.group().startsWith("--")) {
-        statement.append(token.group());
-      }
-    }
-    return statements.stream().filter(text -> !text.isEmpty()).toList();
-  }
-
-  private static String resource(String name) {
-    try (InputStream in = requireNonNull(QuerySet.class.getResourceAsStream(name + ".sql"))) {
-      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -1,0 +1,54 @@
+package dev.dunlin.peers;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A child process on this one's JDK and class path. It ends with this one. */
+record Jvm(Process process, Path log) implements AutoCloseable {
+  private static final int LOG_TAIL_CHARS = 8000;
+
+  /** {@code arguments} are the JVM's options, the main class and its own arguments. */
+  static Jvm start(Path folder, String name, List<String> arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+DisplayVMOutputToStderr",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Djava.io.tmpdir=" + folder,
+                "-cp",
+                System.getProperty("java.class.path")));
+    command.addAll(arguments);
+    Path log = folder.resolve(name + ".log");
+    Jvm jvm = new Jvm(new ProcessBuilder(command).redirectError(log.toFile()).start(), log);
+    Runtime.getRuntime().addShutdownHook(new Thread(jvm::close));
+    return jvm;
+  }
+
+  /** Of all its threads, in user and kernel mode. */
+  double cpuSeconds() throws IOException {
+    if (!process.isAlive()) {
+      throw failure();
+    }
+    return (double) process.info().totalCpuDuration().orElseThrow().toMillis() / 1000;
+  }
+
+  IOException failure() throws IOException {
+    String text = Files.readString(log);
+    return new IOException(
+        "a process failed. The end of %s:%n%s"
+            .formatted(
+                log.getFileName(), text.substring(Math.max(0, text.length() - LOG_TAIL_CHARS))));
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}

@@ -1,0 +1,2 @@
+/** What runs inside Flink's process. */
+package dev.dunlin.peers.flink;

@@ -1,0 +1,2 @@
+/** Runs one workload on Flink with Kafka, then on Dunlin, and compares their costs. */
+package dev.dunlin.peers;
