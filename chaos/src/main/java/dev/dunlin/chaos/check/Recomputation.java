@@ -2,6 +2,7 @@ package dev.dunlin.chaos.check;
 
 import dev.dunlin.bench.check.Answer;
 import dev.dunlin.bench.support.Jdbc;
+import dev.dunlin.chaos.history.Event;
 import dev.dunlin.chaos.history.Query;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -37,6 +38,9 @@ final class Recomputation implements AutoCloseable {
     }
   }
 
+  /** What a read asks for: the rows of one key, or of {@link Event#ALL_KEYS}. */
+  record Asked(long version, long key) {}
+
   private static final long PRIME = Integer.MAX_VALUE;
   private static final long SEED = 1_234_567_891;
   private static final int VERSIONS_AT_ONCE = 200;
@@ -56,9 +60,9 @@ final class Recomputation implements AutoCloseable {
     }
   }
 
-  Map<Long, Digest> digests(Query query, long floor, List<Long> versions) throws SQLException {
-    Map<Long, Digest> digests = new HashMap<>();
-    versions.forEach(version -> digests.put(version, new Digest(0, 0)));
+  Map<Asked, Digest> digests(Query query, long floor, List<Asked> asked) throws SQLException {
+    Map<Asked, Digest> digests = new HashMap<>();
+    asked.forEach(one -> digests.put(one, new Digest(0, 0)));
     String hash = SEED + "::BIGINT";
     List<String> steps = new ArrayList<>();
     for (String column : query.columns()) {
@@ -68,16 +72,17 @@ final class Recomputation implements AutoCloseable {
               .formatted(hash, column, Query.NULL, PRIME, PRIME, mixed));
       hash = mixed + " * " + mixed + " % " + PRIME;
     }
-    for (int first = 0; first < versions.size(); first += VERSIONS_AT_ONCE) {
-      List<Long> some =
-          versions.subList(first, Math.min(versions.size(), first + VERSIONS_AT_ONCE));
+    for (int first = 0; first < asked.size(); first += VERSIONS_AT_ONCE) {
+      List<Asked> some = asked.subList(first, Math.min(asked.size(), first + VERSIONS_AT_ONCE));
       try (Statement statement = database.createStatement();
           ResultSet result =
               statement.executeQuery(
-                  "SELECT v, count(*), sum(%s)::BIGINT FROM (SELECT v, %s FROM %s) GROUP BY v"
+                  "SELECT v, k, count(*), sum(%s)::BIGINT FROM (SELECT v, k, %s FROM %s) GROUP BY v, k"
                       .formatted(hash, String.join(", ", steps), answers(query, floor, some)))) {
         while (result.next()) {
-          digests.put(result.getLong(1), new Digest(result.getLong(2), result.getLong(3)));
+          digests.put(
+              new Asked(result.getLong(1), result.getLong(2)),
+              new Digest(result.getLong(3), result.getLong(4)));
         }
       }
     }
@@ -85,11 +90,11 @@ final class Recomputation implements AutoCloseable {
   }
 
   /** How some rows differ from the right answer. */
-  String difference(Query query, long floor, long version, List<? extends List<?>> rows)
+  String difference(Query query, long floor, Asked asked, List<? extends List<?>> rows)
       throws SQLException {
     String sql =
         "SELECT coalesce(COLUMNS(q.*), %d) FROM %s"
-            .formatted(Query.NULL, answers(query, floor, List.of(version)));
+            .formatted(Query.NULL, answers(query, floor, List.of(asked)));
     return Answer.query(database, sql)
         .differenceOf(rows.stream().<List<@Nullable Object>>map(ArrayList::new).toList())
         .orElse("only the digests differ");
@@ -100,8 +105,9 @@ final class Recomputation implements AutoCloseable {
     database.close();
   }
 
-  /** A FROM list that pairs each of some rising versions v with the query's rows q at it. */
-  private static String answers(Query query, long floor, List<Long> versions) {
+  /** Pairs some rising versions v, and their keys k, with the query's rows q there. */
+  private static String answers(Query query, long floor, List<Asked> asked) {
+    List<Long> versions = asked.stream().map(Asked::version).toList();
     List<String> relations = new ArrayList<>();
     for (Query table : Query.all(Query.Kind.TABLE)) {
       relations.add(
@@ -116,8 +122,15 @@ final class Recomputation implements AutoCloseable {
                 .formatted(view.sqlName(), view.columnList(), view.select(floor)));
       }
     }
-    return "unnest(%s::BIGINT[]) versions (v), LATERAL (WITH %s %s) q (%s)"
-        .formatted(versions, String.join(", ", relations), query.select(floor), query.columnList());
+    return "(SELECT unnest(%s::BIGINT[]), unnest(%s::BIGINT[])) asked (v, k), LATERAL (WITH %s %s) q (%s) WHERE k IN (%d, q.%s)"
+        .formatted(
+            versions,
+            asked.stream().map(Asked::key).toList(),
+            String.join(", ", relations),
+            query.select(floor),
+            query.columnList(),
+            Event.ALL_KEYS,
+            query.columns().getFirst());
   }
 
   private void load(Ledger ledger) throws SQLException {

@@ -1,6 +1,7 @@
 package dev.dunlin.chaos.check;
 
 import dev.dunlin.bench.check.HeldRows;
+import dev.dunlin.chaos.check.Recomputation.Asked;
 import dev.dunlin.chaos.check.Recomputation.Digest;
 import dev.dunlin.chaos.history.Event;
 import dev.dunlin.chaos.history.History;
@@ -24,7 +25,11 @@ final class ResultCheck {
   private static final int EXPLAINED_MAX = 5;
 
   private record Result(
-      String what, long at, long version, Digest digest, Supplier<List<? extends List<?>>> rows) {}
+      String what, long at, Asked asked, Digest digest, Supplier<List<? extends List<?>>> rows) {
+    long version() {
+      return asked.version();
+    }
+  }
 
   private final Verdicts verdicts;
   private final QueryVersions queryVersions;
@@ -40,7 +45,7 @@ final class ResultCheck {
           new Result(
               read.client() + " on node " + read.node(),
               read.answered(),
-              read.version(),
+              new Asked(read.version(), read.key()),
               Digest.of(read.rows()),
               read::rows));
     }
@@ -69,8 +74,8 @@ final class ResultCheck {
 
   private void compare(Recomputation reference, Query query, long floor, List<Result> given)
       throws SQLException {
-    Map<Long, Digest> right =
-        reference.digests(query, floor, given.stream().map(Result::version).distinct().toList());
+    Map<Asked, Digest> right =
+        reference.digests(query, floor, given.stream().map(Result::asked).distinct().toList());
     Promise promise =
         query.kind() == Query.Kind.TABLE
             ? Promise.SAVED_IS_KEPT
@@ -78,10 +83,10 @@ final class ResultCheck {
     verdicts.count(Promise.RESULTS_EQUAL_RECOMPUTATION, given.size());
     int wrong = 0;
     for (Result result : given) {
-      if (!result.digest().equals(right.get(result.version()))) {
+      if (!result.digest().equals(right.get(result.asked()))) {
         String how =
             wrong++ < EXPLAINED_MAX
-                ? ": " + reference.difference(query, floor, result.version(), result.rows().get())
+                ? ": " + reference.difference(query, floor, result.asked(), result.rows().get())
                 : "";
         verdicts.breach(
             promise,
@@ -115,7 +120,7 @@ final class ResultCheck {
             new Result(
                 received.client(),
                 received.at(),
-                received.version(),
+                new Asked(received.version(), Event.ALL_KEYS),
                 Digest.of(held.rows()),
                 () -> replay(soFar)));
       }

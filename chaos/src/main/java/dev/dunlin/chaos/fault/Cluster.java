@@ -34,6 +34,9 @@ public final class Cluster implements AutoCloseable {
   private static final int LOG_TAIL_LINES = 12;
   private static final String ADVICE_ON_DAMAGE = "aside and start the node again";
 
+  /** A JVM that SIGTERM ends gives 143. */
+  private static final Set<Integer> STOP_STATUSES = Set.of(0, 143);
+
   final Launcher launcher;
   final Network network;
   private final Recorder recorder;
@@ -100,27 +103,37 @@ public final class Cluster implements AutoCloseable {
 
   /** Sends SIGTERM, and waits until the node has handed its shards over and ended. */
   void stop(int node) throws InterruptedException {
-    end(List.of(node), Process::destroy);
+    for (Process process : end(List.of(node), Process::destroy)) {
+      if (!STOP_STATUSES.contains(process.exitValue())) {
+        reportCrash(node, process);
+      }
+    }
   }
 
-  private void end(List<Integer> nodes, Consumer<Process> signal) throws InterruptedException {
+  /** Gives the processes that were still running. One that hangs is killed outright. */
+  private List<Process> end(List<Integer> nodes, Consumer<Process> signal)
+      throws InterruptedException {
     List<Process> killed = new ArrayList<>();
     synchronized (this) {
       for (int node : nodes) {
         Process process = running.remove(node);
         if (process != null) {
-          if (!process.isAlive() && members.contains(node)) {
+          if (process.isAlive()) {
+            signal.accept(process);
+            killed.add(process);
+          } else if (members.contains(node)) {
             reportCrash(node, process);
           }
-          signal.accept(process);
-          killed.add(process);
         }
       }
     }
     for (Process process : killed) {
-      process.waitFor();
+      if (!process.waitFor(Patience.LIMIT)) {
+        process.destroyForcibly().waitFor();
+      }
     }
     nodes.forEach(network::refuse);
+    return killed;
   }
 
   /** Sends a signal, such as STOP, to those of the nodes that run. */

@@ -11,6 +11,9 @@ public sealed interface Event {
   /** For a write that may have gone through several nodes, or one that its client cannot name. */
   int ANY_NODE = -1;
 
+  /** For a read that is no lookup. */
+  long ALL_KEYS = -1;
+
   /**
    * A write that has ended. Only one client ever writes a key.
    *
@@ -42,6 +45,7 @@ public sealed interface Event {
   /**
    * An answer to a SELECT. A client's reads carry their version from one session to the next.
    *
+   * @param key the value that it asked for in the first column
    * @param waits whether it was read in the mode that waits for every saved write
    * @param queryVersion 0 if the answer had no row to carry it
    * @param warning what came with the answer, or nothing
@@ -50,6 +54,7 @@ public sealed interface Event {
       String client,
       int node,
       Query query,
+      long key,
       boolean waits,
       long sent,
       long answered,

@@ -14,6 +14,7 @@ public enum Query {
   /** A table's first column is its key. Its last is a stamp, which no other row sent has. */
   PAYMENTS(
       Kind.TABLE, 1, "id, merchant, card, amount, stamp", "SELECT * FROM dunlin_chaos_payments"),
+  /** The stamp is its revision column. */
   CARDS(Kind.TABLE, 1, "id, tier, stamp", "SELECT * FROM dunlin_chaos_cards"),
   TOTALS(
       Kind.VIEW,
@@ -48,6 +49,15 @@ public enum Query {
       """
       SELECT * FROM (SELECT merchant, total, row_number() OVER (ORDER BY total DESC, merchant) AS place
       FROM dunlin_chaos_spend) ranked WHERE place <= 5\
+      """),
+  NEIGHBOURS(
+      Kind.VIEW,
+      1,
+      "id, previous, running",
+      """
+      SELECT id, lag(stamp) OVER (PARTITION BY tier ORDER BY id),
+        sum(stamp) OVER (PARTITION BY tier ORDER BY id ROWS BETWEEN 2 PRECEDING AND CURRENT ROW)
+      FROM dunlin_chaos_cards\
       """),
   /** This and the next two get new query versions all through a run. */
   ABOVE(
@@ -152,8 +162,11 @@ public enum Query {
   /** The statement that creates this table or view under a name. It may be repeated. */
   public String create(String name) {
     return kind == Kind.TABLE
-        ? "CREATE TABLE IF NOT EXISTS %s (%s BIGINT, PRIMARY KEY (id))"
-            .formatted(name, columns.replace(",", " BIGINT,"))
+        ? "CREATE TABLE IF NOT EXISTS %s (%s BIGINT, PRIMARY KEY (id))%s"
+            .formatted(
+                name,
+                columns.replace(",", " BIGINT,"),
+                this == CARDS ? " WITH (revision = 'stamp')" : "")
         : "CREATE MATERIALIZED VIEW IF NOT EXISTS %s (%s) AS %s"
             .formatted(name, columns, select(0));
   }

@@ -110,6 +110,9 @@ final class BatchWriter implements Client {
               stage.recorder.now(),
               outcome,
               positions));
+      if (error == null) {
+        values.forEach(row -> stage.rowSaved(table, row));
+      }
       if (error == null && table == Query.PAYMENTS) {
         stage.batchSaved(sent, saved.version());
       }

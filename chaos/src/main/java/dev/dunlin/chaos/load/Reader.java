@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 
-/** Reads views through JDBC, in both modes. */
+/** Reads views and looks keys up through JDBC, in both modes. */
 final class Reader implements Client {
   private static final int PAUSE_MILLIS_MAX = 200;
   private static final int READS_PER_NODE = 10;
@@ -32,11 +32,17 @@ final class Reader implements Client {
   public void run() throws InterruptedException {
     List<Query> queries =
         Arrays.stream(Query.values()).filter(query -> query != Query.PAYMENTS).toList();
+    List<Query> keyed =
+        Arrays.stream(Query.values())
+            .filter(query -> query.kind() != Query.Kind.ONE_OFF && !query.key().isEmpty())
+            .toList();
     try (session) {
       while (!stage.isStopping()) {
         Query query = queries.get(random.nextInt(queries.size()));
         try {
           read(query, query.sqlName(), random.nextInt(3) != 0);
+          lookUp(Query.PAYMENTS);
+          lookUp(keyed.get(random.nextInt(keyed.size())));
         } catch (SQLException e) {
           session.failed("read", e);
         }
@@ -64,11 +70,24 @@ final class Reader implements Client {
   /** Reads and records a relation that has the rows of a query. */
   Event.Read read(Query query, String name, boolean waits)
       throws SQLException, InterruptedException {
+    return read(query, name, Event.ALL_KEYS, waits);
+  }
+
+  /** A lookup goes to one shard. The payment is one that was saved a moment ago. */
+  private void lookUp(Query query) throws SQLException, InterruptedException {
+    long key = query == Query.PAYMENTS ? stage.newestPayment() : random.nextLong(Rows.MERCHANTS);
+    read(query, query.sqlName(), key, random.nextBoolean());
+  }
+
+  private Event.Read read(Query query, String name, long key, boolean waits)
+      throws SQLException, InterruptedException {
+    String where =
+        key == Event.ALL_KEYS ? "" : " WHERE " + query.columns().getFirst() + " = " + key;
     String sql =
         query.kind() == Query.Kind.ONE_OFF
             ? "SELECT q.*, t._version, t._query_version FROM (%s) q (%s), %s t"
                 .formatted(query.select(0), query.columnList(), Query.TOTALS.sqlName())
-            : "SELECT *, _version, _query_version FROM " + name;
+            : "SELECT *, _version, _query_version FROM " + name + where;
     int width = query.columns().size();
     try (Statement statement = session.open().createStatement()) {
       statement.execute("SET read_mode = '" + (waits ? "fresh" : "latest") + "'");
@@ -95,6 +114,7 @@ final class Reader implements Client {
               session.name,
               session.node(),
               query,
+              key,
               waits,
               sent,
               answered,

@@ -11,7 +11,7 @@ import java.util.Random;
  * only if nothing that was sent can still change it. That is what lets a checker place every write.
  */
 final class Rows {
-  private static final int MERCHANTS = 40;
+  static final int MERCHANTS = 40;
   private static final int TIERS = 6;
   private static final int AMOUNT_MAX = 10_000;
 

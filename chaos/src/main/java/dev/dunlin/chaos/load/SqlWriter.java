@@ -52,9 +52,13 @@ abstract class SqlWriter implements Client {
   }
 
   static String insert(List<List<Long>> values) {
+    return insert(Query.PAYMENTS, values);
+  }
+
+  static String insert(Query table, List<List<Long>> values) {
     return values.stream()
         .map(row -> row.stream().map(String::valueOf).collect(Collectors.joining(", ", "(", ")")))
-        .collect(Collectors.joining(", ", "INSERT INTO " + TABLE + " VALUES ", ""));
+        .collect(Collectors.joining(", ", "INSERT INTO " + table.sqlName() + " VALUES ", ""));
   }
 
   /** The statement that leaves this row, whatever was there. */

@@ -1,8 +1,11 @@
 package dev.dunlin.chaos.load;
 
 import dev.dunlin.chaos.history.Event;
+import dev.dunlin.chaos.history.Query;
 import dev.dunlin.chaos.history.Recorder;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +18,9 @@ final class Stage {
   final Recorder recorder;
   private final AtomicLong lastNumber = new AtomicLong();
   private final AtomicLong shownVersion = new AtomicLong();
+  private final Map<Long, List<Long>> savedCards = new ConcurrentHashMap<>();
   private volatile Mark newestBatch = new Mark(-1, 0);
+  private volatile long newestPayment;
   private volatile boolean stopping;
 
   Stage(List<String> addresses, Recorder recorder) {
@@ -40,6 +45,24 @@ final class Stage {
     if (sent > newestBatch.sent()) {
       newestBatch = new Mark(sent, version);
     }
+  }
+
+  void rowSaved(Query table, List<Long> row) {
+    if (table == Query.PAYMENTS) {
+      newestPayment = row.getFirst();
+    } else if (!Rows.isAbsent(row)) {
+      savedCards.put(row.getFirst(), row);
+    }
+  }
+
+  /** The key of the last payment that a batch put or deleted. */
+  long newestPayment() {
+    return newestPayment;
+  }
+
+  /** A recent row of each card, which may have been revised or deleted since. */
+  List<List<Long>> savedCards() {
+    return List.copyOf(savedCards.values());
   }
 
   Mark newestBatch() {

@@ -75,8 +75,33 @@ class CheckerTest {
     events.add(progress("payments", Query.PAYMENTS, 99));
     events.add(
         new Event.Read(
-            "last", 0, Query.PAYMENTS, true, 9 * SECOND, 9 * SECOND, 50, 1, "", List.of(OTHER)));
+            "last",
+            0,
+            Query.PAYMENTS,
+            Event.ALL_KEYS,
+            true,
+            9 * SECOND,
+            9 * SECOND,
+            50,
+            1,
+            "",
+            List.of(OTHER)));
     assertThat(assertBroken(Promise.SAVED_IS_KEPT)).contains("1 such as " + REVISED + " missing");
+  }
+
+  @Test
+  void aLookupGivesItsKeyAlone() throws SQLException {
+    events.addAll(
+        List.of(lookup(1, List.of(REVISED)), lookup(2, List.of(OTHER)), lookup(3, List.of())));
+    assertBroken();
+    events.add(lookup(1, List.of(FIRST)));
+    assertThat(assertBroken(Promise.SAVED_IS_KEPT)).contains("1 such as " + REVISED + " missing");
+  }
+
+  @Test
+  void aLookupThatFindsNothing() throws SQLException {
+    events.add(lookup(2, List.of()));
+    assertBroken(Promise.SAVED_IS_KEPT);
   }
 
   @Test
@@ -241,11 +266,17 @@ class CheckerTest {
     }
   }
 
+  private static Event.Read lookup(long key, List<List<Long>> rows) {
+    return new Event.Read(
+        "reader", 0, Query.PAYMENTS, key, true, 8 * SECOND, 9 * SECOND, 30, 1, "", rows);
+  }
+
   private static Event.Read above(long version, long queryVersion, long... row) {
     return new Event.Read(
         "other",
         0,
         Query.ABOVE,
+        Event.ALL_KEYS,
         false,
         8 * SECOND,
         9 * SECOND,
@@ -301,6 +332,7 @@ class CheckerTest {
         "reader",
         0,
         Query.TOTALS,
+        Event.ALL_KEYS,
         waits,
         8 * SECOND,
         9 * SECOND,
