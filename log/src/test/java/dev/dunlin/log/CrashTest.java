@@ -148,7 +148,6 @@ class CrashTest {
         group.settle();
         model.requireAll(owner);
         for (TestGroup.Node node : group.nodes) {
-
           assertThat(node.log.isLevel(shard.id())).isEqualTo(shard.group().contains(node.id));
         }
       }

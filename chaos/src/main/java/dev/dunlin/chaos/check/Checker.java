@@ -25,6 +25,9 @@ public final class Checker {
 
   private static final int GROUP_SIZE = 3;
 
+  /** Nodes of the default size have room for the outcomes of more writes than this. */
+  private static final int WRITES_REMEMBERED_MIN = 10_000;
+
   private final History history;
   private final Verdicts verdicts = new Verdicts();
   private final QueryVersions queryVersions;
@@ -53,6 +56,7 @@ public final class Checker {
             .toList();
     new ResultCheck(history, checker.queryVersions, verdicts).compare(ledgers);
     checker.checkWrites();
+    checker.checkForgotten();
     checker.checkReads();
     checker.checkFeeds();
     checker.checkAnswers();
@@ -85,6 +89,22 @@ public final class Checker {
           Objects.equals(first, repeat.version()),
           repeat.answered(),
           () -> repeat + " first had version " + first);
+    }
+  }
+
+  private void checkForgotten() {
+    List<Event.Write> saved = history.saved();
+    for (Event.Forgotten one : history.all(Event.Forgotten.class)) {
+      long since =
+          saved.stream()
+              .dropWhile(write -> write.number() != one.number())
+              .takeWhile(write -> write.answered() <= one.answered())
+              .count();
+      verdicts.expect(
+          Promise.COUNTED_ONCE,
+          since > WRITES_REMEMBERED_MIN,
+          one.answered(),
+          () -> one + " after only " + since + " writes");
     }
   }
 

@@ -42,6 +42,9 @@ public sealed interface Event {
   record Repeat(String client, int node, long number, long answered, long version)
       implements Event {}
 
+  /** A saved write was sent again under its name, and was refused as too old to check. */
+  record Forgotten(String client, int node, long number, long answered) implements Event {}
+
   /**
    * An answer to a SELECT. A client's reads carry their version from one session to the next.
    *

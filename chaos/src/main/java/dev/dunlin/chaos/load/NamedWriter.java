@@ -2,6 +2,7 @@ package dev.dunlin.chaos.load;
 
 import dev.dunlin.chaos.history.Event;
 import dev.dunlin.chaos.history.Outcome;
+import dev.dunlin.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -11,7 +12,6 @@ import java.util.UUID;
 final class NamedWriter extends SqlWriter {
   private record Sent(long number, String writeId, String sql) {}
 
-  /** A shard remembers 10,000 writes of a producer, and may refuse to judge an older one. */
   private static final int REPEATABLE_MAX = 5000;
 
   private final List<Sent> saved = new ArrayList<>();
@@ -65,11 +65,14 @@ final class NamedWriter extends SqlWriter {
   }
 
   private void repeat(Sent old) throws InterruptedException {
-    Attempt again = attempt(old.sql(), old.writeId(), "");
+    Attempt again = attempt(old.sql(), old.writeId(), SqlState.VERSION_TOO_OLD);
     if (again.outcome() == Outcome.SAVED) {
       stage.recorder.add(
           new Event.Repeat(
               session.name, again.node(), old.number(), stage.recorder.now(), again.version()));
+    } else if (again.state().equals(SqlState.VERSION_TOO_OLD)) {
+      stage.recorder.add(
+          new Event.Forgotten(session.name, again.node(), old.number(), stage.recorder.now()));
     }
   }
 }

@@ -117,6 +117,12 @@ class CheckerTest {
   }
 
   @Test
+  void aRecentWriteThatIsForgotten() throws SQLException {
+    events.add(new Event.Forgotten("writer", 0, 1, 9 * SECOND));
+    assertBroken(Promise.COUNTED_ONCE);
+  }
+
+  @Test
   void aRefusedWriteThatShows() throws SQLException {
     events.add(write(4, EXTRA, Outcome.REFUSED, 0));
     assertBroken();

@@ -154,19 +154,24 @@ final class Incarnation implements ShardWorker.Hub {
     observations.see(List.of(after, Chains.sum(chunks)), "delta", index, through);
     chain.put(through, chunks);
     for (Chunk chunk : chunks) {
-      if (List.of(Store.TABLE, Store.TOMBSTONES, Store.OPERATOR).contains(Store.of(chunk.store()))
-          && !Intake.isHalt(Store.idOf(chunk.store()))) {
+      if (List.of(Store.TABLE, Store.TOMBSTONES, Store.OPERATOR)
+          .contains(Store.of(chunk.store()))) {
         requireOneHome(chunk, rules(through));
       }
     }
   }
 
-  /** A split could not place a row that another shard would take too, or that its own would not. */
+  /**
+   * A split could not place a row that another shard would take too, or that its own would not. A
+   * halt is for all.
+   */
   private void requireOneHome(Chunk chunk, Rules rules) {
     Batch rows = chunk.rows();
+    boolean isHalt =
+        Store.of(chunk.store()) == Store.OPERATOR && Intake.isHalt(Store.idOf(chunk.store()));
     for (Shard shard : script.ring.roster().shards()) {
       assertThat(new ShardSieve(shard, rules, 0, 0).keep(chunk.store(), rows).size())
-          .isEqualTo(script.ring.indexOf(shard.first()) == index ? rows.size() : 0);
+          .isEqualTo(isHalt || script.ring.indexOf(shard.first()) == index ? rows.size() : 0);
     }
   }
 

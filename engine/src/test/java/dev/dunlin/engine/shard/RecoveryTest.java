@@ -129,9 +129,8 @@ class RecoveryTest {
       script.notice(new Command.Cut());
       script.closeEpoch();
     }
-    script
-        .closeEpoch(); // After the last cut come repeats of the newest write that is forgotten, and
-    // of the next.
+    script.closeEpoch();
+    // After the last cut come repeats of the newest write that is forgotten, and of the next.
     write.accept(perEpoch - 1);
     write.accept(perEpoch);
     script.closeEpoch();

@@ -25,7 +25,7 @@ class RandomHistoriesTest {
   @Test
   void onNineNodesThatRelayForEachOther() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 9, new Layout(3, 3, false))) {
-      check(cluster, 100, 1);
+      check(cluster, 100, 3);
     }
   }
 

@@ -58,12 +58,14 @@ public final class QueryChanges {
   }
 
   /**
-   * Call when the run ends. Returns false if no client ever found a catalog with that query
-   * version.
+   * Call when the run ends. Returns false if the view may have been dropped before any client found
+   * a catalog with that query version.
    */
   public boolean requireLabel(Relation relation, Catalog catalog, long version, int queryVersion) {
     QueryVersions versions = versionsOf(relation, catalog);
-    if (queryVersion > versions.live().number()) {
+    if (queryVersion > versions.live().number()
+        && relation instanceof Relation.View
+        && ViewSpec.named(relation.name()).mayBeDropped()) {
       checker.tally("results of a query version that was dropped unseen");
       return false;
     }
