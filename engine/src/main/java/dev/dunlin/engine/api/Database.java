@@ -81,8 +81,33 @@ public interface Database {
   /**
    * A write. Without an id, the node names it. With {@code returning}, the answer has the rows that
    * were written, or for a delete the rows that were removed.
+   *
+   * @param searched where its keys were looked for, if a repeat could find others. Each shard there
+   *     logs it, even with no rows, and so knows a repeat
    */
-  record Write(Optional<WriteId> id, Relation.Table table, Mutation mutation, boolean returning) {}
+  record Write(
+      Optional<WriteId> id,
+      Relation.Table table,
+      Mutation mutation,
+      boolean returning,
+      Optional<Stretch> searched) {
+    public Write(Optional<WriteId> id, Relation.Table table, Mutation mutation, boolean returning) {
+      this(id, table, mutation, returning, Optional.empty());
+    }
+
+    public boolean hasNothingToLog() {
+      return mutation.rows().isEmpty() && searched.isEmpty();
+    }
+  }
+
+  /** The part of the ring from one hash through another, made of whole shards. */
+  record Stretch(long first, long last) {
+    public static final Stretch WHOLE = new Stretch(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    public boolean holds(long hash) {
+      return first <= hash && hash <= last;
+    }
+  }
 
   /**
    * A saved write. One that was sent before gets the same answer again.

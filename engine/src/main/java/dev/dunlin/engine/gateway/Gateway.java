@@ -123,7 +123,7 @@ public final class Gateway implements Database {
     return request(result -> {
       checkRoomForWrite();
       Batch rows = write.mutation().rows();
-      if (rows.isEmpty()) {
+      if (write.hasNothingToLog()) {
         result.complete(new Saved(finished, 0, new LongColumn(new long[0]), rows));
         return;
       }

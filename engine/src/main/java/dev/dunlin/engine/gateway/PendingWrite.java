@@ -87,7 +87,7 @@ final class PendingWrite {
         rows.length > 1
             && (split.mayBeRejected()
                 || StoredWrites.mayBeTooOld(split.request(), desk.clockMicros));
-    unsettled = split.strands(rows, 0, desk.place().ring());
+    unsettled = split.strands(rows, 0, Database.Stretch.WHOLE, desk.place().ring());
     bytes = unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum();
   }
 
@@ -112,12 +112,13 @@ final class PendingWrite {
 
   /** An outcome from before a split has the rows of other shards too. */
   void applied(Strand strand, Outcome.Applied applied) {
-    hasSavedRows = true;
+    boolean isSearch = split.request().searched().isPresent();
+    hasSavedRows |= !isSearch || applied.touched().filter(hashes -> hashes.size() == 0).isEmpty();
     int[] rows = strand.advance(applied.to());
     for (int row : rows) {
       positions[row] = applied.position();
     }
-    version = rows.length == 0 ? version : Math.max(version, applied.position());
+    version = rows.length == 0 && !isSearch ? version : Math.max(version, applied.position());
     if (applied.touched().isEmpty()) {
       rowCount += rows.length;
       return;

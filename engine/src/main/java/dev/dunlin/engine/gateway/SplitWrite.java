@@ -66,15 +66,22 @@ record SplitWrite(
     return mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete;
   }
 
-  /** Sorts some rows by shard. All those before the place {@code from} are settled. */
-  List<Strand> strands(int[] rows, int from, Ring ring) {
+  /**
+   * Sorts the rows of a stretch by shard. All those before the place {@code from} are settled. A
+   * shard that was searched gets a strand even if it has none.
+   */
+  List<Strand> strands(int[] rows, int from, Database.Stretch stretch, Ring ring) {
     List<Shard> shards = ring.roster().shards();
     int[] shardOfRow = new int[rows.length];
     Arrays.setAll(shardOfRow, row -> ring.indexOf(hashes.values()[rows[row]]));
     Buckets buckets = new Buckets(shardOfRow, shards.size());
     List<Strand> strands = new ArrayList<>();
     for (int s = 0; s < shards.size(); s++) {
-      if (buckets.size(s) > 0) {
+      long first = shards.get(s).first();
+      if (buckets.size(s) > 0
+          || (request.searched().isPresent()
+              && request.searched().get().holds(first)
+              && stretch.holds(first))) {
         int[] places = buckets.rows(s);
         Arrays.setAll(places, row -> rows[places[row]]);
         strands.add(new Strand(this, shards.get(s), places, from));

@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
@@ -58,12 +59,13 @@ final class Strand {
   /** Encodes all its pieces ahead of time, and says how many bytes they take. */
   long encode(Desk desk) {
     long bytes = 0;
-    for (Strand ahead = copy(); !ahead.isDone(); ) {
+    Strand ahead = copy();
+    do {
       Piece piece = ahead.next(desk);
       pieces.put(ahead.from, piece);
       bytes += piece.command().array().length;
       var _ = ahead.advance(piece.to());
-    }
+    } while (!ahead.isDone());
     return bytes;
   }
 
@@ -90,7 +92,11 @@ final class Strand {
   List<Strand> fitTo(Ring ring) {
     return ring.has(shard.id())
         ? List.of(this)
-        : write.strands(Arrays.copyOfRange(rows, doneCount, rows.length), from, ring);
+        : write.strands(
+            Arrays.copyOfRange(rows, doneCount, rows.length),
+            from,
+            new Database.Stretch(shard.first(), shard.last()),
+            ring);
   }
 
   private Piece cut(Desk desk) {

@@ -38,7 +38,8 @@ final class KeyByKey {
     Batch all = write.mutation().rows();
     Batch rows = write.shard().equals(shard.id()) ? all : within(all, shard::holds);
     if (rows.isEmpty()) {
-      return new Outcome.Applied(epoch, write.to(), Optional.empty(), Optional.empty());
+      return new Outcome.Applied(
+          epoch, write.to(), Optional.of(new LongColumn(new long[0])), Optional.empty());
     }
     apply(rows);
     if (error != null) {

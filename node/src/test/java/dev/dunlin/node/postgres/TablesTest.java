@@ -155,6 +155,30 @@ class TablesTest {
   }
 
   @Test
+  void aRepeatLeavesAloneTheRowsThatHaveComeToMatchSince() throws Exception {
+    run(
+        one,
+        "CREATE TABLE jobs (id INT PRIMARY KEY, n INT CHECK (n < 9)); INSERT INTO jobs VALUES (0, 1)");
+    List<String> writes =
+        List.of(
+            "SET write_id = 'jobs:1'; UPDATE jobs SET n = n + 1 WHERE n = 1",
+            "SET write_id = 'jobs:2'; DELETE FROM jobs WHERE n = 3");
+    for (String write : writes) {
+      run(one, write);
+    }
+    run(one, "INSERT INTO jobs SELECT i, 1 + 2 * (i % 2) FROM generate_series(1, 200) i");
+    for (String write : writes) {
+      run(other, write);
+    }
+    assertThat(rows(one, "SELECT n, count(*) FROM jobs GROUP BY n ORDER BY n"))
+        .containsExactly("1|100", "2|1", "3|100");
+
+    // Shards that logged no rows must not make a refusal look like a write in part.
+    run(one, "SET write_id = 'jobs:3'");
+    assertThat(stateOf(one, "UPDATE jobs SET n = 9 WHERE n = 2")).isEqualTo("23514");
+  }
+
+  @Test
   void whatUsesATableCarriesOnWhenItGainsColumns() throws Exception {
     run(
         one,

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
@@ -70,9 +71,11 @@ final class PagedWrite {
     int step = Math.ceilDiv(shards.size(), PAGES_FOR_EACH);
     for (int from = 0; from < shards.size(); from += step) {
       List<Shard> page = shards.subList(from, Math.min(shards.size(), from + step));
+      Database.Stretch stretch =
+          new Database.Stretch(page.getFirst().first(), page.getLast().last());
       Batch rows;
       try {
-        rows = writes.reads().readForWrite(within(page.getFirst().first(), page.getLast().last()));
+        rows = writes.reads().readForWrite(within(stretch));
       } catch (SqlException error) {
         if (page.size() == 1 || !isTooLarge(error)) {
           throw error;
@@ -80,19 +83,22 @@ final class PagedWrite {
         divide(page);
         continue;
       }
-      rowCount += writes.save(id, write.table(), write.mutation().withRows(rows), false).rowCount();
+      rowCount +=
+          writes
+              .save(id, write.table(), write.mutation().withRows(rows), false, Optional.of(stretch))
+              .rowCount();
     }
   }
 
-  private Query within(long firstHash, long lastHash) {
+  private Query within(Database.Stretch stretch) {
     List<Expr> columns = Ops.identity(search.rows().types());
     List<Expr> key = RowIds.stored(write.table()).primaryKey().stream().map(columns::get).toList();
     Expr hash = new Expr.Call(Ops.KEY_HASH, key, Type.BIGINT);
     Expr isWithin =
         Ops.and(
             List.of(
-                compare(Ops.GREATER_OR_EQUAL, hash, firstHash),
-                compare(Ops.LESS_OR_EQUAL, hash, lastHash)));
+                compare(Ops.GREATER_OR_EQUAL, hash, stretch.first()),
+                compare(Ops.LESS_OR_EQUAL, hash, stretch.last())));
     return new Query(
         new Rel.Filter(search.rows(), isWithin), search.fields(), List.of(), 0, Long.MAX_VALUE);
   }

@@ -100,7 +100,13 @@ record Writes(Session session, Reads reads) {
             tag(write.verb(), new PagedWrite(this, write, session.versions().takeWriteId()).run()));
       }
     }
-    Database.Saved saved = save(write.table(), mutation, write.returning().isPresent());
+    boolean hasSearched = write.rows().isPresent() && write.verb() != Statement.Verb.INSERT;
+    Database.Saved saved =
+        save(
+            write.table(),
+            mutation,
+            write.returning().isPresent(),
+            hasSearched ? Optional.of(Database.Stretch.WHOLE) : Optional.empty());
     String tag = tag(write.verb(), saved.rowCount());
     return write
         .returning()
@@ -115,18 +121,32 @@ record Writes(Session session, Reads reads) {
     return verb + (verb == Statement.Verb.INSERT ? " 0 " : " ") + rowCount;
   }
 
+  Database.Saved save(Relation.Table table, Mutation mutation, boolean returning) {
+    return save(table, mutation, returning, Optional.empty());
+  }
+
   /**
    * Once a write is with the engine, it is not canceled: it could then land after the session's
    * next one.
    */
-  Database.Saved save(Relation.Table table, Mutation mutation, boolean returning) {
+  private Database.Saved save(
+      Relation.Table table,
+      Mutation mutation,
+      boolean returning,
+      Optional<Database.Stretch> searched) {
     session.waiter().checkCanceled();
-    return save(session.versions().takeWriteId(), table, mutation, returning);
+    return save(session.versions().takeWriteId(), table, mutation, returning, searched);
   }
 
   Database.Saved save(
-      Optional<WriteId> id, Relation.Table table, Mutation mutation, boolean returning) {
-    if (mutation.rows().isEmpty()) {
+      Optional<WriteId> id,
+      Relation.Table table,
+      Mutation mutation,
+      boolean returning,
+      Optional<Database.Stretch> searched) {
+    // Only a named write can be repeated.
+    Optional<Database.Stretch> toMark = searched.filter(_ -> id.isPresent());
+    if (mutation.rows().isEmpty() && toMark.isEmpty()) {
       return new Database.Saved(0, 0, new LongColumn(new long[0]), mutation.rows());
     }
     Mutation filled = NewRows.prepare(mutation, table, id, session.transaction().start());
@@ -134,7 +154,7 @@ record Writes(Session session, Reads reads) {
     try {
       saved =
           Waiter.outcome(
-              session.database().write(new Database.Write(id, table, filled, returning)));
+              session.database().write(new Database.Write(id, table, filled, returning, toMark)));
     } catch (SqlException error) {
       throw noted(error);
     } catch (CompletionException unexpected) {
