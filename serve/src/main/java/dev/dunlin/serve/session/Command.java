@@ -5,7 +5,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.serve.wire.Formats;
-import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.ParsedStatement;
 import dev.dunlin.sql.Sql;
@@ -29,6 +28,8 @@ public sealed interface Command {
 
   /** SQL. */
   record Parsed(ParsedStatement parsed) implements Command {
+    private record Bound(Statement statement, SessionContext context) {}
+
     @Override
     public Prepared prepare(Session session, List<Type> declared) {
       Binder.Description description =
@@ -43,38 +44,46 @@ public sealed interface Command {
 
     @Override
     public Portal bind(Session session, List<Expr.Literal> values, Formats formats) {
-      Supplier<Statement> binding =
-          () -> checked(session, values, context -> Binder.bind(parsed, context));
-      Statement statement = binding.get();
+      Supplier<Bound> binding =
+          () ->
+              checked(session, values, context -> new Bound(Binder.bind(parsed, context), context));
+      Bound first = binding.get();
+      Statement statement = first.statement();
       return new Portal(
           session,
           session.runner().fields(statement),
           formats.of(statement),
-          () -> run(session, statement, binding));
+          () -> run(session, first, binding));
     }
 
     /**
      * Where PostgreSQL would wait for a lock and then plan again, this binds again until the plan
      * holds.
      */
-    private static Result run(Session session, Statement first, Supplier<Statement> binding)
+    private static Result run(Session session, Bound first, Supplier<Bound> binding)
         throws IOException {
-      Statement statement = first;
+      Bound bound = first;
       for (int attempt = 0; ; attempt++) {
+        Statement statement = bound.statement();
         try {
-          return session.runner().run(statement).withFields(session.runner().fields(statement));
+          Result result = session.runner().run(statement);
+          // A node that was voted out binds with an old catalog, and reads once it is back.
+          if (!(statement instanceof Statement.Select && bound.context().isOutdated())) {
+            return result.withFields(session.runner().fields(statement));
+          }
+          result.rows().close();
         } catch (SqlException error) {
           if (!error.state().equals(SqlState.OUTDATED_PLAN)) {
             throw error;
           }
         }
         Catalogs.awaitChange(session, attempt);
-        statement = binding.get();
+        bound = binding.get();
       }
     }
 
     private static <T> T checked(
-        Session session, List<Expr.Literal> values, Function<BindContext, T> binding) {
+        Session session, List<Expr.Literal> values, Function<SessionContext, T> binding) {
       try {
         return binding.apply(new SessionContext(session, values));
       } catch (SqlException error) {

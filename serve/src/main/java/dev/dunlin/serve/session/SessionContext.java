@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionContext implements BindContext, Catalog {
   private final Session session;
   private final List<Expr.Literal> parameters;
+  private final List<Relation> named = new ArrayList<>();
   private @Nullable Catalog catalog;
   private @Nullable Instant statementStart;
 
@@ -43,7 +45,9 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public Optional<Relation> find(String name) {
-    return fetched().find(name);
+    Optional<Relation> found = fetched().find(name);
+    found.ifPresent(named::add);
+    return found;
   }
 
   @Override
@@ -59,6 +63,17 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public QueryVersions queryVersions(Relation relation) {
     return fetched().queryVersions(relation);
+  }
+
+  /**
+   * Whether a table or plain view that the statement names has changed since it was bound. The
+   * engine sees to materialized views.
+   */
+  boolean isOutdated() {
+    return named.stream()
+        .filter(relation -> !(relation instanceof Relation.View))
+        .anyMatch(relation ->
+            !session.database().catalog().find(relation.name()).equals(Optional.of(relation)));
   }
 
   private Catalog fetched() {

@@ -47,6 +47,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** What a client is told by a cluster whose reads are stale, and whose writes go unanswered. */
 @Timeout(60)
@@ -61,6 +63,8 @@ class TroubledClusterTest {
 
   private final CompletableFuture<Void> subscriptionClosed = new CompletableFuture<>();
   private final List<Integer> writeSizes = Collections.synchronizedList(new ArrayList<>());
+  private volatile Relation.Table table = TABLE;
+  private volatile Relation.Table tableAfterRead = TABLE;
   private Connection connection;
   private Statement statement;
 
@@ -86,6 +90,19 @@ class TroubledClusterTest {
   void aStaleAnswerNamesItsVersion() throws Exception {
     statement.execute("SELECT * FROM t");
     assertThat(statement.getWarnings().getMessage()).isEqualTo("stale answer, from version 41");
+  }
+
+  @Test
+  void aReadThatWasBoundWithAnOldCatalogIsBoundAgain() throws Exception {
+    Expr none = new Expr.Literal(Type.INTEGER, null);
+    List<Field> fields = List.of(TABLE.fields().getFirst(), new Field("added", Type.INTEGER, true));
+    tableAfterRead = new Relation.Table(TABLE.id(), "t", fields, List.of(0), List.of(none, none));
+    connection
+        .unwrap(BaseConnection.class)
+        .getQueryExecutor()
+        .setPreferQueryMode(PreferQueryMode.SIMPLE);
+    assertThat(statement.executeQuery("SELECT * FROM t").getMetaData().getColumnCount())
+        .isEqualTo(2);
   }
 
   @Test
@@ -156,7 +173,7 @@ class TroubledClusterTest {
 
     @Override
     public Optional<Relation> find(String name) {
-      return Optional.of(TABLE);
+      return Optional.of(table);
     }
 
     @Override
@@ -177,7 +194,9 @@ class TroubledClusterTest {
 
     @Override
     public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
-      return CompletableFuture.completedFuture(new Answer(41, true, Batch.empty(TABLE.types())));
+      table = tableAfterRead;
+      return CompletableFuture.completedFuture(
+          new Answer(41, true, Batch.empty(Field.types(query.fields()))));
     }
 
     @Override
