@@ -14,6 +14,8 @@ final class NamedWriter extends SqlWriter {
 
   private static final int REPEATABLE_MAX = 5000;
 
+  private static final int SEARCH_ONE_IN = 8;
+
   private final List<Sent> saved = new ArrayList<>();
   private final String producer;
   private long sequence;
@@ -29,11 +31,16 @@ final class NamedWriter extends SqlWriter {
     List<Long> row = rows.next(before);
     String sql = overwrite(row);
     if (!Rows.isAbsent(before) && !Rows.isAbsent(row)) {
+      // A search by the stamp finds nothing when it is repeated, but must get its first answer.
+      String where =
+          random.nextInt(SEARCH_ONE_IN) == 0
+              ? "stamp = " + before.getLast()
+              : "id = " + before.getFirst();
       // Applied twice, this leaves a row that nobody sent.
       row = List.of(before.get(0), before.get(1), before.get(2), before.get(3) + 1, row.getLast());
       sql =
-          "UPDATE %s SET amount = amount + 1, stamp = %d WHERE id = %d"
-              .formatted(TABLE, row.getLast(), row.getFirst());
+          "UPDATE %s SET amount = amount + 1, stamp = %d WHERE %s"
+              .formatted(TABLE, row.getLast(), where);
     }
     String writeId = producer + ":" + ++sequence;
     session.open();

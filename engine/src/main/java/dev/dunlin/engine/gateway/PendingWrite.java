@@ -75,6 +75,9 @@ final class PendingWrite {
   private long rowCount;
   private long version;
 
+  /** The last position at which a searched shard logged it, and changed no row. */
+  private long idleVersion;
+
   /** This is the costly part of a write, so it runs on the client's thread. */
   PendingWrite(
       SplitWrite split, boolean onlyDeletes, Desk desk, CompletableFuture<Database.Saved> result) {
@@ -112,12 +115,16 @@ final class PendingWrite {
 
   /** An outcome from before a split has the rows of other shards too. */
   void applied(Strand strand, Outcome.Applied applied) {
-    boolean isSearch = split.request().searched().isPresent();
-    hasSavedRows |= !isSearch || applied.touched().filter(hashes -> hashes.size() == 0).isEmpty();
     int[] rows = strand.advance(applied.to());
     for (int row : rows) {
       positions[row] = applied.position();
     }
+    boolean isSearch = split.request().searched().isPresent();
+    if (isSearch && applied.touched().filter(hashes -> hashes.size() == 0).isPresent()) {
+      idleVersion = Math.max(idleVersion, applied.position());
+      return;
+    }
+    hasSavedRows = true;
     version = rows.length == 0 && !isSearch ? version : Math.max(version, applied.position());
     if (applied.touched().isEmpty()) {
       rowCount += rows.length;
@@ -161,7 +168,7 @@ final class PendingWrite {
         .firstRows()
         .ifPresent(first -> Arrays.setAll(positions, row -> positions[(int) first.values()[row]]));
     return new Database.Saved(
-        version,
+        hasSavedRows ? version : idleVersion,
         rowCount,
         new LongColumn(positions),
         returned.isEmpty()
