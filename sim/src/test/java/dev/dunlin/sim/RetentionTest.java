@@ -54,7 +54,7 @@ class RetentionTest {
 
     // Only the outcomes of the two writes a second stay. Rows or tombstones would add a megabyte.
     int shardCount = database.status().roster().shards().size();
-    assertThat(late - early).isLessThan(200 * 2 * shardCount * OUTCOME_BYTES_MAX);
+    assertThat(late - early).isLessThan(200L * 2 * shardCount * OUTCOME_BYTES_MAX);
     assertThat(console.countRows(database, "SELECT * FROM c")).isBetween(1000, 1500);
   }
 
