@@ -65,6 +65,7 @@ public record Report(
     lines.add(line("waits, in ms", "%9s %9s %9s %9s", "p50", "p99", "p99.9", "max"));
     lines.add(waits("  revision to result", figures.revisions()));
     lines.add(waits("  new event to result", figures.newEvents()));
+    figures.byStorms().forEach((kind, waits) -> lines.add(waits("  " + kind, waits)));
     lines.add(waits("  acknowledgment", figures.acknowledgments()));
     statements.forEach((kind, waits) -> lines.add(waits("  " + kind, waits)));
     churn.ifPresent(changes -> lines.addAll(describe(changes)));
@@ -85,6 +86,9 @@ public record Report(
                 "efficiency",
                 "%,.0f events/s per core. CPU time is unknown, as nodes came or went",
                 eventsPerCore()));
+    if (figures.busiestOverMedian() > 0) {
+      lines.add(line("busiest node", "%.2f times the median CPU", figures.busiestOverMedian()));
+    }
     String label = "answers";
     for (String detail : check.describe()) {
       lines.add(line(label, "%s", detail));
@@ -133,12 +137,15 @@ public record Report(
             .put("cpu_seconds", figures.cpuSeconds())
             .put("events_per_cpu_second", figures.eventsPerCpuSecond())
             .put("events_per_second_per_core", eventsPerCore())
+            .put("busiest_over_median_cpu", figures.busiestOverMedian())
             .put("heap_used_bytes", figures.heapUsedBytes());
     putWaits(root.putObject("revision_freshness_ms"), figures.revisions());
     putWaits(root.putObject("new_event_freshness_ms"), figures.newEvents());
     putWaits(root.putObject("acknowledgment_ms"), figures.acknowledgments());
-    statements.forEach(
+    for (Map<String, Waits> named : List.of(figures.byStorms(), statements)) {
+    named.forEach(
         (kind, waits) -> putWaits(root.putObject(kind.replace(' ', '_') + "_ms"), waits));
+    }
     churn.ifPresent(changes -> putChurn(root.putObject("churn"), changes));
     ObjectNode checked =
         root.putObject("check")

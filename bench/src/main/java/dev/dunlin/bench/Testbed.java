@@ -1,5 +1,6 @@
 package dev.dunlin.bench;
 
+import dev.dunlin.bench.tollgate.Storms;
 import dev.dunlin.bench.check.AnswerCheck;
 import dev.dunlin.bench.check.ChangeRecord;
 import dev.dunlin.bench.check.CheckResult;
@@ -100,7 +101,7 @@ public final class Testbed implements AutoCloseable {
               ? Optional.of(new ChangeRecord(subscriber.relation(), scratch))
               : Optional.empty();
       record.ifPresent(changes::add);
-      audience.add(subscriber, record);
+      audience.add(subscriber, record, Storms.touch(query));
     }
     Optional<String> failure = audience.await(sender.lastVersion());
     if (failure.isPresent()) {

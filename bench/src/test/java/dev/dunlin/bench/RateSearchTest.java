@@ -1,5 +1,6 @@
 package dev.dunlin.bench;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.bench.load.Figures;
@@ -44,6 +45,8 @@ class RateSearchTest {
                 none,
                 none,
                 none,
+                Map.of(),
+                0,
                 0,
                 0,
                 0,

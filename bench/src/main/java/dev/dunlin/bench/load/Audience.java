@@ -18,11 +18,14 @@ public final class Audience {
   private static final Duration POLL = Duration.ofMillis(10);
 
   private final List<Arrivals> arrivals = new ArrayList<>();
+  private final List<Arrivals> touched = new ArrayList<>();
+  private final List<Arrivals> untouched = new ArrayList<>();
   private volatile @Nullable String failure;
 
   /** Follows until the subscription ends. */
-  public void add(Subscriber subscriber, Optional<ChangeRecord> record) {
+  public void add(Subscriber subscriber, Optional<ChangeRecord> record, boolean stormsTouch) {
     Arrivals times = new Arrivals();
+    (stormsTouch ? touched : untouched).add(times);
     arrivals.add(times);
     Thread.ofVirtual().name("subscriber").start(() -> follow(subscriber, record, times));
   }
@@ -54,6 +57,11 @@ public final class Audience {
 
   List<Arrivals> arrivals() {
     return arrivals;
+  }
+
+  /** Of the views that storms touch, or of the others. */
+  List<Arrivals> arrivals(boolean stormsTouch) {
+    return stormsTouch ? touched : untouched;
   }
 
   Optional<String> failure() {

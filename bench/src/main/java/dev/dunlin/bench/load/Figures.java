@@ -1,5 +1,6 @@
 package dev.dunlin.bench.load;
 
+import java.util.Map;
 import java.util.List;
 
 /**
@@ -8,9 +9,12 @@ import java.util.List;
  * @param seconds how long it was measured, which is less than planned if it was hopeless
  * @param events the inputs planned in that time that were saved
  * @param revisions the freshness of revisions, over all subscribers
+ * @param byStorms by name: the freshness of new events in the views that storms touch and in the
+ *     others, and the time from each kind of storm to its last result
  * @param refusedShare the share of the inputs that were refused at least once
  * @param lagGrowthMillis how much higher mean freshness was in the last quarter than in the first
  * @param cpuSeconds the CPU time that all nodes used meanwhile
+ * @param busiestOverMedian the ratio of two nodes' CPU times, or zero if it is not known
  * @param misses why the rate was not sustained, or nothing if it was
  */
 public record Figures(
@@ -20,10 +24,12 @@ public record Figures(
     Waits revisions,
     Waits newEvents,
     Waits acknowledgments,
+    Map<String, Waits> byStorms,
     double refusedShare,
     double lagGrowthMillis,
     double cpuSeconds,
     double eventsPerCpuSecond,
+    double busiestOverMedian,
     long heapUsedBytes,
     List<String> misses) {
   public boolean isSustained() {

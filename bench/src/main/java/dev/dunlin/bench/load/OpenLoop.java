@@ -1,5 +1,7 @@
 package dev.dunlin.bench.load;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.Inputs;
 import dev.dunlin.bench.tollgate.Storms;
@@ -42,6 +44,7 @@ final class OpenLoop {
   private final long startNanos = System.nanoTime();
   private final long rowsSavedBefore;
   private final Timeline timeline;
+  private final StormWatch stormWatch = new StormWatch();
   private final Deque<Unseen> unseen = new ArrayDeque<>();
   private final List<String> misses = new ArrayList<>();
   private @Nullable CompletableFuture<Usage> usageAtStart;
@@ -94,7 +97,11 @@ final class OpenLoop {
         }
         batch.forEach(this::send);
         if (storms != null && elapsedNanos() >= stormAtNanos) {
-          storms.next(stormAtNanos).forEach(this::send);
+          List<AtomicLong> versions = new ArrayList<>();
+          storms.next(stormAtNanos).forEach(inputs -> versions.add(send(inputs)));
+          if (stormAtNanos >= trial.warmUp().toNanos()) {
+            stormWatch.add(startNanos + stormAtNanos, storms.wasGreat(), versions);
+          }
           stormAtNanos += Storms.GAP.toNanos();
         }
         watch();
@@ -127,12 +134,24 @@ final class OpenLoop {
         freshness.revisions(),
         freshness.newEvents(),
         acknowledgments,
+        byStorms(System.nanoTime()),
         (double) timeline.refused() / (double) Math.max(1, acknowledgments.count()),
         freshness.growthMillis(),
         cpuSeconds,
         eventsPerCpuSecond,
+        last.busiestOverMedianSince(first),
         last.heapUsedBytes(),
         List.copyOf(misses));
+  }
+
+  private Map<String, Waits> byStorms(long nowNanos) {
+    Map<String, Waits> waits = new LinkedHashMap<>();
+    waits.put("untouched views", timeline.freshness(audience.arrivals(false), nowNanos).newEvents());
+    waits.put("touched views", timeline.freshness(audience.arrivals(true), nowNanos).newEvents());
+    waits.put("storm of one card", stormWatch.waits(false, audience.arrivals(true), nowNanos));
+    waits.put("great storm", stormWatch.waits(true, audience.arrivals(true), nowNanos));
+    waits.values().removeIf(each -> each.count() == 0);
+    return waits;
   }
 
   private void judge(Timeline.Freshness freshness) {
@@ -154,7 +173,8 @@ final class OpenLoop {
     }
   }
 
-  private void send(Inputs inputs) {
+  /** Gives what will hold the write's version. */
+  private AtomicLong send(Inputs inputs) {
     AtomicLong version = new AtomicLong(Long.MAX_VALUE);
     long plannedNanos = inputs.plannedNanos().values()[0];
     unseen.add(new Unseen(plannedNanos, version));
@@ -167,6 +187,7 @@ final class OpenLoop {
           trace.add(startNanos + plannedNanos, savedNanos, inputs.rows().size(), saved);
           version.set(saved.version());
         });
+    return version;
   }
 
   /** Reports progress, and notes a miss if going on is hopeless. */

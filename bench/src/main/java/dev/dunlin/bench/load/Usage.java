@@ -1,5 +1,6 @@
 package dev.dunlin.bench.load;
 
+import java.util.ArrayList;
 import dev.dunlin.bench.support.Census;
 import dev.dunlin.client.NodeInfo;
 import java.util.List;
@@ -22,14 +23,25 @@ record Usage(Map<String, NodeInfo> nodes, long rowsSaved) {
    * Zero if the nodes changed in between, since the time of a process that has ended is not known.
    */
   long cpuNanosSince(Usage earlier) {
-    long total = 0;
+    return cpuNanosByNode(earlier).stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** The busiest node's CPU time over the median node's, or zero if that is not known. */
+  double busiestOverMedianSince(Usage earlier) {
+    List<Long> used = cpuNanosByNode(earlier).stream().sorted().toList();
+    double median = used.isEmpty() ? 0 : (double) (used.get((used.size() - 1) / 2) + used.get(used.size() / 2)) / 2;
+    return median > 0 ? (double) used.getLast() / median : 0;
+  }
+
+  private List<Long> cpuNanosByNode(Usage earlier) {
+    List<Long> used = new ArrayList<>();
     for (Map.Entry<String, NodeInfo> before : earlier.nodes.entrySet()) {
       NodeInfo now = nodes.get(before.getKey());
       if (now == null || now.processId() != before.getValue().processId()) {
-        return 0;
+        return List.of();
       }
-      total += now.cpuNanos() - before.getValue().cpuNanos();
+      used.add(now.cpuNanos() - before.getValue().cpuNanos());
     }
-    return nodes.size() == earlier.nodes.size() ? total : 0;
+    return nodes.size() == earlier.nodes.size() ? used : List.of();
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.bench.tollgate;
 
+import java.util.regex.Pattern;
 import java.time.Duration;
 import java.util.List;
 
@@ -9,12 +10,24 @@ public final class Storms {
   private static final int GREAT_EVERY = 12;
   private static final int BUSIEST_MERCHANT = 1;
 
+  private static final Pattern TABLES = Pattern.compile("(?i)\\b(?:cards|merchants)\\b");
+
   private final Parties parties;
   private final int[] flips = new int[Scale.FLEET_CARDS];
   private int count;
 
   public Storms(long seed) {
     parties = new Parties(seed);
+  }
+
+  /** Whether a query names a table that storms revise. */
+  public static boolean touch(StandingQuery query) {
+    return TABLES.matcher(query.select()).find();
+  }
+
+  /** Whether the last storm was of all the fleet cards and a merchant. */
+  public boolean wasGreat() {
+    return count % GREAT_EVERY == 0;
   }
 
   /**
@@ -24,7 +37,8 @@ public final class Storms {
   public List<Inputs> next(long plannedNanos) {
     InputsBuilder cards = new InputsBuilder(Table.CARDS, 0);
     InputsBuilder merchants = new InputsBuilder(Table.MERCHANTS, 0);
-    boolean isGreat = ++count % GREAT_EVERY == 0;
+    count++;
+    boolean isGreat = wasGreat();
     for (int card = 0; card < flips.length; card++) {
       if (isGreat || card == count % flips.length) {
         flips[card]++;

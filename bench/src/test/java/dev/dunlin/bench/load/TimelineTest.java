@@ -1,5 +1,6 @@
 package dev.dunlin.bench.load;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -85,6 +86,20 @@ class TimelineTest {
     Timeline.Freshness freshness = timeline.freshness(List.of(subscriber), 159_000 * MILLI);
     assertThat(freshness.growthMillis()).isCloseTo(750, within(50.0));
     assertThat(freshness.newEvents().max()).isCloseTo(60_000, within(100.0));
+  }
+
+  @Test
+  void aStormLastsUntilTheLastSubscriberHasItsLastWrite() {
+    Arrivals quick = new Arrivals();
+    Arrivals slow = new Arrivals();
+    quick.add(9, 110 * MILLI);
+    slow.add(7, 120 * MILLI);
+    slow.add(8, 400 * MILLI);
+    StormWatch storms = new StormWatch();
+    storms.add(100 * MILLI, true, List.of(new AtomicLong(8), new AtomicLong(7)));
+    storms.add(105 * MILLI, false, List.of(new AtomicLong(9)));
+    assertThat(storms.waits(true, List.of(quick, slow), 505 * MILLI).max()).isEqualTo(300);
+    assertThat(storms.waits(false, List.of(quick, slow), 505 * MILLI).max()).isEqualTo(400);
   }
 
   private static Inputs inputs(long[] planned, BitSet revisions) {
