@@ -143,8 +143,8 @@ public record Report(
     putWaits(root.putObject("new_event_freshness_ms"), figures.newEvents());
     putWaits(root.putObject("acknowledgment_ms"), figures.acknowledgments());
     for (Map<String, Waits> named : List.of(figures.byStorms(), statements)) {
-    named.forEach(
-        (kind, waits) -> putWaits(root.putObject(kind.replace(' ', '_') + "_ms"), waits));
+      named.forEach(
+          (kind, waits) -> putWaits(root.putObject(kind.replace(' ', '_') + "_ms"), waits));
     }
     churn.ifPresent(changes -> putChurn(root.putObject("churn"), changes));
     ObjectNode checked =

@@ -1,6 +1,5 @@
 package dev.dunlin.bench;
 
-import dev.dunlin.bench.tollgate.Storms;
 import dev.dunlin.bench.check.AnswerCheck;
 import dev.dunlin.bench.check.ChangeRecord;
 import dev.dunlin.bench.check.CheckResult;
@@ -19,6 +18,7 @@ import dev.dunlin.bench.support.Census;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.StandingQuery;
+import dev.dunlin.bench.tollgate.Storms;
 import dev.dunlin.bench.tollgate.Table;
 import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.client.DunlinClient;

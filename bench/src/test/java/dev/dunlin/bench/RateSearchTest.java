@@ -1,6 +1,5 @@
 package dev.dunlin.bench;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.bench.load.Figures;
@@ -8,6 +7,7 @@ import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.load.Waits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RateSearchTest {

@@ -68,6 +68,10 @@ final class Explanation {
       text.add("route " + Stage.routeInto(operator.stage()));
       text.add("lane " + operator.inlets().getFirst().firstLane());
     }
+    if (operator.inlets().size() > JoinLayout.SIDES
+        && JoinLayout.of(operator) != JoinLayout.BY_KEY) {
+      text.add(lowerCase(JoinLayout.of(operator)));
+    }
     int readers = node.viewCount() + node.allFeeds().size();
     return (readers > 1 ? text.add("shared by " + readers) : text).toString();
   }

@@ -167,10 +167,34 @@ final class Graph implements Normaliser.Operators {
     for (Tap tap : node == null ? List.<Tap>of() : cursors.move(node, to)) {
       if (tap.retiring()) {
         disconnect(List.of(tap.feed()));
+        forget(tap.feed());
       } else {
         update(nodes.get(source).with(tap.feed()));
       }
     }
+  }
+
+  private void forget(Feed retired) {
+    Node target = nodes.get(retired.target());
+    List<Feed> rest =
+        target.operator().feeds().stream()
+            .filter(feed -> feed.number() != retired.number())
+            .toList();
+    update(target.withOperator(target.operator().withInput(target.operator().step(), rest)));
+  }
+
+  /** Takes a join a step onwards or back, by sending one side through another inlet. */
+  void move(Spreading spreading, boolean onwards) {
+    Operator join = spreading.join().withInlets(placer.allInlets(spreading));
+    int side = spreading.movingSide(onwards);
+    Inlet from = join.inlets().get(onwards ? side : side + JoinLayout.SIDES);
+    Inlet to = join.inlets().get(onwards ? side + JoinLayout.SIDES : side);
+    List<Feed> old = join.feeds().stream().filter(feed -> feed.inlet().equals(from)).toList();
+    List<Feed> kept = join.feeds().stream().filter(feed -> !old.contains(feed)).toList();
+    replaceFeeds(
+        join.withInput(join.step(), kept),
+        old,
+        placer.feeds(join.step().inputs().get(side), join.number(), to));
   }
 
   /** Cuts an operator off from its sources and from sharing. It feeds no other. */
@@ -211,16 +235,22 @@ final class Graph implements Normaliser.Operators {
   private Operator extend(Operator old, Step.Aggregate step) {
     List<Feed> feeds =
         placer.taggedFeeds(family(old).input(step), old.number(), old.inlets().getFirst());
-    Operator operator = old.withInput(step, Step.concat(feeds, retire(old.feeds())));
-    nodes = nodes.with(old.number(), nodes.get(old.number()).withOperator(operator));
+    return replaceFeeds(old.withInput(step, List.of()), old.feeds(), feeds);
+  }
+
+  /** Puts new feeds in place of old ones, beside those that the operator is to keep. */
+  private Operator replaceFeeds(Operator kept, List<Feed> old, List<Feed> feeds) {
+    Operator operator =
+        kept.withInput(kept.step(), Step.concat(kept.feeds(), Step.concat(feeds, retire(old))));
+    nodes = nodes.with(kept.number(), nodes.get(kept.number()).withOperator(operator));
     connect(feeds);
-    disconnect(old.feeds().stream().filter(feed -> !isTap(feed)).toList());
+    disconnect(old.stream().filter(feed -> !isTap(feed)).toList());
     return operator;
   }
 
   /** Turns into taps, and gives, those of these feeds that cannot take their rows back at once. */
   private List<Feed> retire(List<Feed> feeds) {
-    List<Feed> slow = feeds.stream().filter(feed -> isConnected(feed) && needsTap(feed)).toList();
+    List<Feed> slow = feeds.stream().filter(this::needsTap).toList();
     slow.forEach(feed -> update(nodes.get(feed.source()).with(cursors.newTap(feed, true))));
     return slow;
   }
@@ -231,12 +261,6 @@ final class Graph implements Normaliser.Operators {
 
   private boolean isTap(Feed feed) {
     return nodes.get(feed.source()).taps().find(feed.number()) != null;
-  }
-
-  /** A feed that has retired stays in its target's list. */
-  private boolean isConnected(Feed feed) {
-    Node source = nodes.find(feed.source());
-    return source != null && (isTap(feed) || source.feeds().find(feed.number()) != null);
   }
 
   private boolean needsTap(Feed feed) {
@@ -308,10 +332,8 @@ final class Graph implements Normaliser.Operators {
 
   private void disconnect(List<Feed> feeds) {
     for (Feed feed : feeds) {
-      if (isConnected(feed)) {
-        placer.release(feed);
-        update(nodes.get(feed.source()).without(feed));
-      }
+      placer.release(feed);
+      update(nodes.get(feed.source()).without(feed));
     }
   }
 

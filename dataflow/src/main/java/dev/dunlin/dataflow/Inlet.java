@@ -35,7 +35,7 @@ sealed interface Inlet {
     };
   }
 
-  /** One input of one join: side 0 is the left. */
+  /** One input of one join: side 0 is the left. 2 and 3 are those of a {@link JoinLayout} too. */
   record JoinSide(int stage, int firstLane, Section.Target target, int join, int side)
       implements Inlet {}
 

@@ -70,8 +70,8 @@ final class Inlets {
     return use(byFamily.computeIfAbsent(family, this::create));
   }
 
-  Inlet acquireJoinSide(int stage, int join, int side, List<Integer> key) {
-    return use(new Inlet.JoinSide(stage, nextLane, new Section.ByKey(key), join, side));
+  Inlet acquireJoinSide(int stage, int join, int side, Section.Target target) {
+    return use(new Inlet.JoinSide(stage, nextLane, target, join, side));
   }
 
   void release(Inlet inlet) {

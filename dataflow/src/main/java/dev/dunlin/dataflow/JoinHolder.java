@@ -1,28 +1,32 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.JoinState;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.RowMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A join, whose parts are its sides. */
+/** A join, whose even parts are its left side. */
 final class JoinHolder implements Multiplier {
+  /** A row that takes several times this much counts as several. */
+  private static final int ROW_BYTES = 1024;
+
   private final JoinState state;
+  private final Majority manySideKeys;
   private final boolean arcsByLeft;
   private List<List<Batch>> sides = noInput();
   private boolean begun;
 
   JoinHolder(Step.Join join, Lineage lineage) {
-    List<Type> left = Arm.types(join.left());
-    arcsByLeft = lineage.arcColumns().stream().allMatch(column -> column < left.size());
+    arcsByLeft = lineage.arcsByLeft(join);
+    manySideKeys = new Majority(arcsByLeft ? join.leftKey() : join.rightKey());
     state =
         new JoinState(
-            left,
+            Arm.types(join.left()),
             Arm.types(join.right()),
             join.kind(),
             join.leftKey(),
@@ -33,12 +37,15 @@ final class JoinHolder implements Multiplier {
 
   @Override
   public void add(int part, Batch rows) {
-    sides.get(part).add(rows);
+    sides.get(part % JoinLayout.SIDES).add(rows);
+    if (part == (arcsByLeft ? 0 : 1)) {
+      manySideKeys.add(rows);
+    }
   }
 
   @Override
   public void load(int part, Batch rows) {
-    state.load(part == 0, rows);
+    state.load(part % JoinLayout.SIDES == 0, rows);
   }
 
   @Override
@@ -87,6 +94,19 @@ final class JoinHolder implements Multiplier {
 
   long pairsGained() {
     return state.pairsGained();
+  }
+
+  boolean hasLeadingKey() {
+    return manySideKeys.lead() > 1;
+  }
+
+  Survey.Join survey(int operator, JoinLayout layout) {
+    RowMultimap oneSide = state.rows(!arcsByLeft);
+    return new Survey.Join(
+        operator,
+        layout,
+        manySideKeys.lead(),
+        Math.max(oneSide.size(), oneSide.bytes() / ROW_BYTES));
   }
 
   private void begin() {

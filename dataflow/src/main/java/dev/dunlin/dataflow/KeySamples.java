@@ -43,7 +43,9 @@ public final class KeySamples {
       List<Type> types =
           inlet instanceof Inlet.JoinSide side
                   && side.target() instanceof Section.ByKey(List<Integer> columns)
-              ? columns.stream().map(Arm.types(step.inputs().get(side.side()))::get).toList()
+              ? columns.stream()
+                  .map(Arm.types(step.inputs().get(side.side() % JoinLayout.SIDES))::get)
+                  .toList()
               : step.keyTypes();
       StringJoiner text = new StringJoiner(", ", "(", ")");
       for (int c = 0; c < types.size(); c++) {

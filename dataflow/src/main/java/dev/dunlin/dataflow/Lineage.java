@@ -104,16 +104,20 @@ record Lineage(
         amplified || multiplies);
   }
 
-  private static boolean hasKeyIn(
-      List<Arm> input, IntFunction<Lineage> sources, List<Integer> columns) {
+  /** Whether the left cells put the rows of a join that has this lineage on their arcs. */
+  boolean arcsByLeft(Step.Join join) {
+    int leftWidth = Arm.types(join.left()).size();
+    return arcColumns.stream().allMatch(column -> column < leftWidth);
+  }
+
+  static boolean hasKeyIn(List<Arm> input, IntFunction<Lineage> sources, List<Integer> columns) {
     List<Expr> picked = columns.stream().map(input.getFirst().columns()::get).toList();
     return input.size() == 1
         && !keysOf(List.of(Arm.of(input.getFirst().source(), picked)), sources, 0).isEmpty();
   }
 
   /** The keys that an input still has among its columns, which are numbered from {@code first}. */
-  private static List<Set<Integer>> keysOf(
-      List<Arm> input, IntFunction<Lineage> sources, int first) {
+  static List<Set<Integer>> keysOf(List<Arm> input, IntFunction<Lineage> sources, int first) {
     if (input.size() > 1) {
       return List.of();
     }
@@ -138,7 +142,7 @@ record Lineage(
     };
   }
 
-  private static List<Integer> places(int from, int to) {
+  static List<Integer> places(int from, int to) {
     return IntStream.range(from, to).boxed().toList();
   }
 }

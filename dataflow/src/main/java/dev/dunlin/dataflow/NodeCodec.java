@@ -67,11 +67,6 @@ final class NodeCodec {
       }
       nodes = nodes.with(operator.number(), node);
     }
-    // The rest have retired, and hold no terms.
-    for (Feed feed : feedsByNumber.values()) {
-      terms.release(feed.conditions());
-      terms.release(feed.columns());
-    }
     return nodes;
   }
 
@@ -127,7 +122,10 @@ final class NodeCodec {
   private static void writeInlet(Inlet inlet, WireWriter out) {
     out.writeInt(inlet.stage())
         .writeInt(inlet.firstLane())
-        .writeInts(((Section.ByKey) inlet.target()).columns());
+        .writeBoolean(inlet.target() instanceof Section.ByKey);
+    if (inlet.target() instanceof Section.ByKey(List<Integer> key)) {
+      out.writeInts(key);
+    }
     switch (inlet) {
       case Inlet.JoinSide side ->
           out.writeByte(JOIN_SIDE).writeInt(side.join()).writeInt(side.side());
@@ -139,7 +137,8 @@ final class NodeCodec {
   private Inlet readInlet(WireReader in) {
     int stage = in.readInt();
     int lane = in.readInt();
-    Section.Target target = new Section.ByKey(in.readInts());
+    Section.Target target =
+        in.readBoolean() ? new Section.ByKey(in.readInts()) : new Section.EveryShard();
     byte tag = in.readByte();
     Inlet inlet =
         switch (tag) {

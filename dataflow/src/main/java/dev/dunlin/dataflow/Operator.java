@@ -6,12 +6,16 @@ import java.util.List;
 /**
  * A step with its place in the plan. A number is never used twice.
  *
- * @param inlets one for each of the step's inputs
+ * @param inlets one for each of the step's inputs, and again for a join that has been spread
  */
 record Operator(
     int number, Step step, Lineage lineage, int stage, List<Inlet> inlets, List<Feed> feeds) {
   Operator withInput(Step extended, List<Feed> others) {
     return new Operator(number, extended, lineage, stage, inlets, others);
+  }
+
+  Operator withInlets(List<Inlet> others) {
+    return new Operator(number, step, lineage, stage, others, feeds);
   }
 
   /** The operator with the state that it has, and no more input. */

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -67,8 +68,8 @@ final class Placer {
           new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());
       case Step.Join join -> {
         int stage = stages.acquire(upstream, number);
-        Inlet left = inlets.acquireJoinSide(stage, number, 0, join.leftKey());
-        Inlet right = inlets.acquireJoinSide(stage, number, 1, join.rightKey());
+        Inlet left = inlets.acquireJoinSide(stage, number, 0, new Section.ByKey(join.leftKey()));
+        Inlet right = inlets.acquireJoinSide(stage, number, 1, new Section.ByKey(join.rightKey()));
         List<Feed> feeds =
             Step.concat(feeds(join.left(), number, left), feeds(join.right(), number, right));
         yield new Operator(number, step, lineage, stage, List.of(left, right), feeds);
@@ -91,6 +92,17 @@ final class Placer {
     };
   }
 
+  /** A join's inlets, with those of its other layouts. */
+  List<Inlet> allInlets(Spreading spreading) {
+    Operator join = spreading.join();
+    List<Inlet> all = new ArrayList<>(join.inlets());
+    while (all.size() < 2 * JoinLayout.SIDES) {
+      Section.Target target = spreading.target(all.size() - JoinLayout.SIDES);
+      all.add(inlets.acquireJoinSide(join.stage(), join.number(), all.size(), target));
+    }
+    return List.copyOf(all);
+  }
+
   private Operator member(int number, Step step, Lineage lineage, Family family, List<Arm> input) {
     Inlet inlet = inlets.acquire(family);
     return new Operator(
@@ -104,7 +116,7 @@ final class Placer {
     return feeds(tagged, number, inlet);
   }
 
-  private List<Feed> feeds(List<Arm> arms, int target, Inlet inlet) {
+  List<Feed> feeds(List<Arm> arms, int target, Inlet inlet) {
     List<Feed> feeds = new ArrayList<>();
     for (Arm arm : arms) {
       feeds.add(

@@ -45,6 +45,12 @@ public interface Planner {
    */
   void moveCursor(int operator, long to);
 
+  /** Takes a join on to its next {@link JoinLayout}, if it is at rest and has one. */
+  void spread(int join);
+
+  /** Takes a join back to the layout before, if it is at rest and has one. */
+  void gather(int join);
+
   /** Ends the trial of a view that a {@link Survey} found to have passed. */
   void pass(RelationId view);
 

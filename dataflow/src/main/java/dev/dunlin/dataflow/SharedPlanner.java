@@ -127,6 +127,23 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public void spread(int join) {
+    Spreading.of(join, graph.nodes()).filter(Spreading::canSpread).ifPresent(it -> move(it, true));
+  }
+
+  @Override
+  public void gather(int join) {
+    Spreading.of(join, graph.nodes())
+        .filter(it -> it.layout() != JoinLayout.BY_KEY)
+        .ifPresent(it -> move(it, false));
+  }
+
+  private void move(Spreading join, boolean onwards) {
+    graph.move(join, onwards);
+    plan = null;
+  }
+
+  @Override
   public void pass(RelationId view) {
     if (graph.endTrial(view)) {
       plan = null;

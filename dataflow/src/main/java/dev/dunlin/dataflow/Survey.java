@@ -18,6 +18,7 @@ import java.util.TreeMap;
  * @param swelling the joins whose result here has grown well past their input
  * @param exploding those of them whose result has grown past all reason
  * @param bytes the state of each operator that comes after a join that multiplies
+ * @param joins the many-to-one joins that may have to go to another layout
  */
 public record Survey(
     boolean preparing,
@@ -25,7 +26,16 @@ public record Survey(
     SortedMap<Integer, Long> halts,
     List<Integer> swelling,
     List<Integer> exploding,
-    Map<Integer, Long> bytes) {
+    Map<Integer, Long> bytes,
+    List<Join> joins) {
+  /**
+   * A join on this shard.
+   *
+   * @param leadRows how far one key is ahead of all the others together, on the many side
+   * @param oneSideRows the size of the other side, in which a very wide row counts as several
+   */
+  public record Join(int operator, JoinLayout layout, long leadRows, long oneSideRows) {}
+
   /** The pairs for each stored row past which a join explodes, if it has many pairs in all. */
   private static final int EXPLODING_PAIRS_PER_ROW = 1_000;
 
@@ -52,7 +62,8 @@ public record Survey(
             new TreeMap<>(),
             new ArrayList<>(),
             new ArrayList<>(),
-            new TreeMap<>());
+            new TreeMap<>(),
+            joins(plan, operators));
     // This runs in every epoch, so it walks the plan only when there is something to find.
     boolean walks = measure || !halted.operators().isEmpty();
     for (int number : walks ? plan.downstream(plan.multiplying()) : plan.multiplying()) {
@@ -76,5 +87,22 @@ public record Survey(
       }
     }
     return survey;
+  }
+
+  private static List<Join> joins(SharedPlan plan, IntObjectHashMap<Running> operators) {
+    List<Join> joins = new ArrayList<>();
+    for (Inlet inlet : plan.inletsByLane().values()) {
+      if (inlet instanceof Inlet.JoinSide side
+          && side.side() == 0
+          && operators.get(side.join()) instanceof Running running
+          && running.holder instanceof JoinHolder holder
+          && (holder.hasLeadingKey()
+              || running.node.operator().inlets().size() > JoinLayout.SIDES)) {
+        Spreading.of(side.join(), plan.nodes())
+            .filter(join -> join.canSpread() || join.layout() == JoinLayout.SPREAD)
+            .ifPresent(join -> joins.add(holder.survey(side.join(), join.layout())));
+      }
+    }
+    return joins;
   }
 }

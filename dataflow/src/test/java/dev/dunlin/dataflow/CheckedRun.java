@@ -10,6 +10,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.OneOff;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
@@ -94,6 +95,23 @@ final class CheckedRun implements FakeCluster.Observer {
   void remove(RelationId view) {
     views.remove(view);
     tell(each -> each.remove(view));
+  }
+
+  /** The numbers of the plan's joins. */
+  List<Integer> joins() {
+    return plan().nodes().values().stream()
+        .map(Node::operator)
+        .filter(operator -> operator.step() instanceof Step.Join)
+        .map(Operator::number)
+        .toList();
+  }
+
+  void spread(int join) {
+    tell(each -> each.spread(join));
+  }
+
+  void gather(int join) {
+    tell(each -> each.gather(join));
   }
 
   /** Gives the next epoch weighted rows of a table whose first column places them. */

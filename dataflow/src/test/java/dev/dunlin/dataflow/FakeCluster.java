@@ -133,6 +133,11 @@ final class FakeCluster {
     return sentRows;
   }
 
+  /** The rows that each shard has been sent. */
+  long[] rowsTaken() {
+    return shards.stream().mapToLong(shard -> shard.rowsTaken).toArray();
+  }
+
   long scannedRows() {
     return scannedRows;
   }
@@ -181,6 +186,7 @@ final class FakeCluster {
     }
     for (FakeShard shard : shards) {
       inFlight.add(() -> {
+        byShard.get(shard.index).forEach(section -> shard.rowsTaken += section.rows().size());
         shard.flow.deliver(slot.number(), slot.epoch(), byShard.get(shard.index));
         shard.busy = true;
       });
@@ -194,6 +200,7 @@ final class FakeCluster {
     private final Deque<Runnable> unopened = new ArrayDeque<>();
     private boolean busy;
     private long finished;
+    private long rowsTaken;
 
     FakeShard(int index) {
       this.index = index;

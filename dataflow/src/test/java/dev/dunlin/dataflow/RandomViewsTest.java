@@ -51,10 +51,18 @@ class RandomViewsTest {
     Random random = new Random(seed);
     RandomPlans plans = new RandomPlans(random);
     CheckedRun run = new CheckedRun(seed, 1 + random.nextInt(4));
+    Random layouts = new Random(-seed);
     int nextView = 10;
     for (int epoch = 0; epoch < Sweeper.ROUND_EPOCHS + 10; epoch++) {
       if (seed % 3 > 0 && random.nextInt(5) == 0) {
         run.buildSlowly(RandomPlans.TABLES.get(random.nextInt(RandomPlans.TABLES.size())));
+      }
+      for (int join : seed % 2 == 0 ? run.joins() : List.<Integer>of()) {
+        switch (layouts.nextInt(6)) {
+          case 0, 1 -> run.spread(join);
+          case 2 -> run.gather(join);
+          default -> {}
+        }
       }
       for (int changes = random.nextInt(4) == 0 ? random.nextInt(8) : 0; changes > 0; changes--) {
         if (run.views().isEmpty() || random.nextInt(4) > 0) {

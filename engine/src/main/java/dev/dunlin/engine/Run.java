@@ -93,7 +93,14 @@ final class Run implements Cluster, Residents.Listener {
             headroom);
     boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     foreman =
-        new Foreman(residents, settings.builds(), environment, headroom, ownsFirstShard, this::log);
+        new Foreman(
+            residents,
+            settings.builds(),
+            environment,
+            headroom,
+            ownsFirstShard,
+            seat.roster.shards().size(),
+            this::log);
   }
 
   Epochs epochs() {

@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Builds and runaways, with a fault in the middle of each. */
@@ -48,6 +49,32 @@ class BuildCasesTest {
       upset();
       console.awaitUntil(() -> any().catalog().find("v").isPresent());
       assertThat(rows("SELECT * FROM v", false)).hasSize(3).isEqualTo(rows(SPEND, false));
+    });
+  }
+
+  @Test
+  void aHotJoinSpreadsAndComesBackThroughAnyFault() {
+    forEachSeed(() -> {
+      fill("u", 0, 20, 3);
+      console.define(any(), "CREATE MATERIALIZED VIEW v AS " + SPEND);
+      fill("t", 0, 200, 2);
+      fill("t", 200, 200, 1);
+      int nextId = 400;
+      for (String goal : List.of("spread", "by key")) {
+        while (!layout().equals(goal)) {
+          assertThat(nextId).as("the join is %s, not %s", layout(), goal).isLessThan(20_000);
+          fill("t", nextId, 20, 2);
+          nextId += 20;
+          if (random.nextInt(15) == 0) {
+            upset();
+            assertThat(rows("SELECT * FROM v", false)).isEqualTo(rows(SPEND, false));
+          }
+        }
+        upset();
+        fill("u", nextId, 1_000, 7);
+        nextId += 1_000;
+        assertThat(rows("SELECT * FROM v", false)).hasSize(2).isEqualTo(rows(SPEND, false));
+      }
     });
   }
 
@@ -152,6 +179,13 @@ class BuildCasesTest {
       hit.forEach(console.cluster::start);
     }
     console.awaitUntil(console.cluster::isHealthy);
+  }
+
+  private String layout() {
+    Database database = any();
+    String plan =
+        String.join("\n", database.explain(database.catalog().find("v").orElseThrow().id()));
+    return Stream.of("spread", "copied").filter(plan::contains).findFirst().orElse("by key");
   }
 
   private static boolean hasBuilt(Database database, double progress) {

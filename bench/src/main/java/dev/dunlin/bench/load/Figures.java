@@ -1,7 +1,7 @@
 package dev.dunlin.bench.load;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What one trial measured.

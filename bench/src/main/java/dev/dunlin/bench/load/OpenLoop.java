@@ -1,7 +1,5 @@
 package dev.dunlin.bench.load;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.Inputs;
 import dev.dunlin.bench.tollgate.Storms;
@@ -11,8 +9,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -146,7 +146,8 @@ final class OpenLoop {
 
   private Map<String, Waits> byStorms(long nowNanos) {
     Map<String, Waits> waits = new LinkedHashMap<>();
-    waits.put("untouched views", timeline.freshness(audience.arrivals(false), nowNanos).newEvents());
+    waits.put(
+        "untouched views", timeline.freshness(audience.arrivals(false), nowNanos).newEvents());
     waits.put("touched views", timeline.freshness(audience.arrivals(true), nowNanos).newEvents());
     waits.put("storm of one card", stormWatch.waits(false, audience.arrivals(true), nowNanos));
     waits.put("great storm", stormWatch.waits(true, audience.arrivals(true), nowNanos));

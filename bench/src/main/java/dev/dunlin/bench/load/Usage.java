@@ -1,8 +1,8 @@
 package dev.dunlin.bench.load;
 
-import java.util.ArrayList;
 import dev.dunlin.bench.support.Census;
 import dev.dunlin.client.NodeInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,10 @@ record Usage(Map<String, NodeInfo> nodes, long rowsSaved) {
   /** The busiest node's CPU time over the median node's, or zero if that is not known. */
   double busiestOverMedianSince(Usage earlier) {
     List<Long> used = cpuNanosByNode(earlier).stream().sorted().toList();
-    double median = used.isEmpty() ? 0 : (double) (used.get((used.size() - 1) / 2) + used.get(used.size() / 2)) / 2;
+    double median =
+        used.isEmpty()
+            ? 0
+            : (double) (used.get((used.size() - 1) / 2) + used.get(used.size() / 2)) / 2;
     return median > 0 ? (double) used.getLast() / median : 0;
   }
 

@@ -1,8 +1,8 @@
 package dev.dunlin.bench.tollgate;
 
-import java.util.regex.Pattern;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The extra inputs of the storm scenario. It remembers them, so that each is a real change. */
 public final class Storms {

@@ -7,12 +7,15 @@ package dev.dunlin.engine.build;
  *     shard is taken whole
  * @param slices if above 1, the steps that every scan is cut into. Tests use it to catch builds
  *     half done
+ * @param hotLeadRows a join key is hot once it has brought its shard this many rows more than all
+ *     other keys together
+ * @param copyRowsMax the largest side of a join that is copied to every shard
  */
-public record BuildSettings(long sliceRows, int slices) {
-  public static final BuildSettings DEFAULT = new BuildSettings(16_384, 1);
+public record BuildSettings(long sliceRows, int slices, long hotLeadRows, long copyRowsMax) {
+  public static final BuildSettings DEFAULT = new BuildSettings(16_384, 1, 16_384, 100_000);
 
-  /** Even a table of a few rows takes this many steps. */
+  /** Even a table of a few rows takes this many steps, and a join of a few rows is spread. */
   public static BuildSettings slow(int slices) {
-    return new BuildSettings(0, Math.max(2, slices));
+    return new BuildSettings(0, Math.max(2, slices), 3, 4L * slices);
   }
 }

@@ -19,11 +19,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Surveys a node's shards under one roster, and logs what follows for builds and runaways. The
- * owner of the ring's first shard moves the scans, with that shard as its sample of the tables. All
- * that a build has done is in the rules, so under the next roster whoever has that shard goes on.
+ * Surveys a node's shards under one roster, and logs what follows for builds, runaways and hot
+ * joins. The owner of the ring's first shard moves the scans, with that shard as its sample of the
+ * tables. All that a build has done is in the rules, so under the next roster whoever has that
+ * shard goes on.
  */
 public final class Foreman {
+  /** Any shard may have a hot key, so all are surveyed once in this many epochs. */
+  private static final int ROUND_EPOCHS = 16;
+
   private final Residents residents;
   private final BuildSettings settings;
   private final Memory memory;
@@ -32,6 +36,7 @@ public final class Foreman {
   private final boolean movesScans;
   private final Consumer<BuildOrder> log;
   private final Stride stride;
+  private final HotJoins hotJoins;
 
   /** Orders that would otherwise be logged again with each survey, until they govern. */
   private final Set<BuildOrder> logged = new HashSet<>();
@@ -40,6 +45,7 @@ public final class Foreman {
 
   private int surveysOut;
   private long surveyed;
+  private long surveyedAll;
   private boolean swelling;
   private boolean abandoned;
 
@@ -49,6 +55,7 @@ public final class Foreman {
       Environment environment,
       Headroom headroom,
       boolean movesScans,
+      int shardCount,
       Consumer<BuildOrder> log) {
     this.residents = residents;
     this.settings = settings;
@@ -58,6 +65,7 @@ public final class Foreman {
 
     memory = environment.memory();
     stride = new Stride(settings, environment.hub());
+    hotJoins = new HotJoins(settings, shardCount);
   }
 
   public void abandon() {
@@ -72,10 +80,12 @@ public final class Foreman {
     }
     if (surveysOut == 0 && surveyed < residents.finished()) {
       surveyed = residents.finished();
-      survey(
-          plan.hasAmplified()
-              ? residents.ownedWorkers().size()
-              : movesScans || isStarving() ? 1 : 0);
+      if (plan.hasAmplified() || surveyed >= surveyedAll + ROUND_EPOCHS) {
+        surveyedAll = surveyed;
+        survey(residents.ownedWorkers().size());
+      } else {
+        survey(movesScans || isStarving() ? 1 : 0);
+      }
     }
   }
 
@@ -118,6 +128,7 @@ public final class Foreman {
     List<BuildOrder> orders =
         new ArrayList<>(
             Runaways.find(surveys, plan, memory.swollenBytesMax(), !headroom.hasRoomForBuilds()));
+    orders.addAll(hotJoins.orders(surveys));
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));

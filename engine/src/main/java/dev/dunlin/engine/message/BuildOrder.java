@@ -7,7 +7,7 @@ import dev.dunlin.core.WireWriter;
 
 /**
  * What steers builds and runaways. Each is logged because of what some node happened to see, and
- * from then on counts the same everywhere. One that is late, or comes twice, does nothing.
+ * from then on counts the same everywhere. One that is late, or comes twice, does no harm.
  */
 public sealed interface BuildOrder {
   byte LARGE = 1;
@@ -16,12 +16,20 @@ public sealed interface BuildOrder {
   byte CANCEL = 4;
   byte SUSPEND = 5;
   byte STARVE = 6;
+  byte SPREAD = 7;
+  byte GATHER = 8;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
 
   /** Moves the cursor of an operator's scan. */
   record Move(int operator, long cursor) implements BuildOrder {}
+
+  /** A join has a hot key and a small side, and is to go on to its next layout. */
+  record Spread(int join) implements BuildOrder {}
+
+  /** The side of a join that was copied has grown, and the join is to go back one layout. */
+  record Gather(int join) implements BuildOrder {}
 
   /** A view on trial has had all its input, and has not run away. */
   record Pass(RelationId view) implements BuildOrder {}
@@ -60,6 +68,8 @@ public sealed interface BuildOrder {
     switch (this) {
       case Large large -> out.writeByte(LARGE).writeInt(large.table().number());
       case Move move -> out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
+      case Spread spread -> out.writeByte(SPREAD).writeInt(spread.join());
+      case Gather gather -> out.writeByte(GATHER).writeInt(gather.join());
       case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());
       case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());
       case Starve _ -> out.writeByte(STARVE);
@@ -76,6 +86,8 @@ public sealed interface BuildOrder {
     return switch (tag) {
       case LARGE -> new Large(new RelationId(in.readInt()));
       case MOVE -> new Move(in.readInt(), in.readLong());
+      case SPREAD -> new Spread(in.readInt());
+      case GATHER -> new Gather(in.readInt());
       case PASS -> new Pass(new RelationId(in.readInt()));
       case CANCEL -> new Cancel(in.readLong());
       case STARVE -> new Starve();

@@ -104,6 +104,8 @@ final class ViewChanges {
     switch (order) {
       case BuildOrder.Large large -> planner.markLarge(large.table());
       case BuildOrder.Move move -> moves.add(move);
+      case BuildOrder.Spread spread -> planner.spread(spread.join());
+      case BuildOrder.Gather gather -> planner.gather(gather.join());
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
         if (isWaiting(cancel.ticket())) {

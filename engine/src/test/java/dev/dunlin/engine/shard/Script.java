@@ -187,6 +187,13 @@ final class Script {
       order(
           new BuildOrder.Large(RandomPlans.TABLES.get(random.nextInt(RandomPlans.TABLES.size()))));
     }
+    // Most of these operators are no join that can move.
+    for (int operator = writes.size() % 2; operator < 40; operator += 2) {
+      order(
+          (writes.size() + operator) % 8 == 0
+              ? new BuildOrder.Gather(operator)
+              : new BuildOrder.Spread(operator));
+    }
     for (Scan scan : rules.plan().scans()) {
       order(new BuildOrder.Move(scan.operator(), scan.cursor() + random.nextLong(Scan.TURN)));
     }

@@ -1,0 +1,147 @@
+package dev.dunlin.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.Relation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Joins of a large table {@code t} with a small one {@code u}, in each of their layouts. */
+class HotJoinTest {
+  private static final int SHARDS = 8;
+  private static final int KEYS = 500;
+  private static final int EPOCH_ROWS = 3_000;
+  private static final RelationId T = RandomPlans.TABLES.get(0);
+  private static final RelationId U = RandomPlans.TABLES.get(1);
+  private static final String TOTALS =
+      "SELECT u.b, count(*), sum(t.b) FROM t JOIN u ON u.id = t.a GROUP BY 1";
+
+  private final SqlViews sql = new SqlViews();
+  private final Random random = new Random(1);
+  private final CheckedRun run = new CheckedRun(1, SHARDS);
+  private long nextId;
+
+  HotJoinTest() {
+    for (String name : List.of("t", "u", "w")) {
+      sql.table("CREATE TABLE " + name + " (id BIGINT PRIMARY KEY, a BIGINT, b BIGINT, s TEXT)");
+    }
+  }
+
+  @Test
+  void aKeyThatDriftsToAThirdOfAllRowsIsFoundAndItsLoadSpreads() {
+    RelationId view = add(TOTALS);
+    fillKeys();
+    for (int percent = 1; percent < 10; percent += 4) {
+      append(percent);
+    }
+    assertThat(surveyed()).allMatch(join -> join.leadRows() < 50);
+    append(20);
+    assertThat(append(35)).isGreaterThan(4);
+    assertThat(surveyed()).filteredOn(join -> join.leadRows() > 1_000).hasSize(1);
+
+    run.spread(join());
+    run.spread(join());
+    run.finish();
+    assertThat(append(35)).isLessThan(1.25);
+    assertThat(surveyed()).hasSize(SHARDS).allMatch(join -> join.oneSideRows() == KEYS);
+    assertThat(run.plan().explain(view, RelationId::toString))
+        .anyMatch(it -> it.contains("spread"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TOTALS,
+        "SELECT t.id, u.s FROM u JOIN t ON u.id = t.a WHERE u.b < t.b",
+        "SELECT t.id, u.s FROM t LEFT JOIN u ON u.id = t.a AND u.b < t.b",
+        "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.a AND u.b > 0)",
+        "SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.id = t.a AND u.b > 0)",
+        "SELECT x.b, u.s FROM (SELECT a, b FROM t UNION ALL SELECT b, a FROM w) x, u WHERE u.id = x.a",
+        "SELECT t.id, u.s, w.b FROM t JOIN u ON u.id = t.a JOIN w ON w.id = u.a"
+      })
+  void everyVersionIsRightWhileAJoinMovesThereAndBack(String query) {
+    RandomPlans data = new RandomPlans(random);
+    RandomPlans.TABLES.forEach(run::buildSlowly);
+    RelationId view = add(query);
+    run.finish();
+    for (JoinLayout goal : List.of(JoinLayout.SPREAD, JoinLayout.BY_KEY)) {
+      do {
+        if (goal == JoinLayout.SPREAD) {
+          run.spread(join());
+        } else {
+          run.gather(join());
+        }
+        RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 20, 30)));
+        run.epoch();
+      } while (!run.plan().scans().isEmpty() || layout() != goal);
+      add("SELECT count(*) FROM v" + view.number());
+    }
+    assertThat(run.finish()).isPositive();
+    run.spread(join());
+    assertThat(layout()).as("it has been there").isEqualTo(JoinLayout.BY_KEY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t FULL JOIN u ON u.id = t.a", "t JOIN u ON u.a = t.a"})
+  void aJoinWhoseRowsCannotBeCopiedStaysByItsKey(String from) {
+    add("SELECT t.id, u.s FROM " + from);
+    run.finish();
+    run.spread(join());
+    assertThat(layout()).isEqualTo(JoinLayout.BY_KEY);
+  }
+
+  private RelationId add(String select) {
+    Relation.View view = sql.view(select);
+    run.add(view);
+    return view.id();
+  }
+
+  private void fillKeys() {
+    BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, KEYS);
+    for (long id = 0; id < KEYS; id++) {
+      rows.add(1, id, 0L, id % 5, "old");
+    }
+    run.change(U, rows.build());
+  }
+
+  /**
+   * An epoch in which key 1 has this share. Gives the most rows that a shard took, over the median.
+   */
+  private double append(int hotPercent) {
+    long[] taken = run.cluster().rowsTaken();
+    run.change(T, rows(EPOCH_ROWS, hotPercent));
+    run.finish();
+    long[] after = run.cluster().rowsTaken();
+    Arrays.setAll(taken, shard -> after[shard] - taken[shard]);
+    Arrays.sort(taken);
+    return (double) taken[SHARDS - 1] / (double) taken[SHARDS / 2];
+  }
+
+  private Batch rows(int count, int hotPercent) {
+    BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, count);
+    for (int row = 0; row < count; row++) {
+      long key = random.nextInt(100) < hotPercent ? 1 : random.nextInt(KEYS);
+      rows.add(1, nextId++, key, random.nextLong(100), "");
+    }
+    return rows.build();
+  }
+
+  private List<Survey.Join> surveyed() {
+    return run.cluster().surveys().stream().flatMap(survey -> survey.joins().stream()).toList();
+  }
+
+  private int join() {
+    return run.joins().getFirst();
+  }
+
+  private JoinLayout layout() {
+    return JoinLayout.of(run.plan().nodes().get(join()).operator());
+  }
+}
