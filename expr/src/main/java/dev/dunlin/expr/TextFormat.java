@@ -20,14 +20,12 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /**
  * PostgreSQL's text form of each type, with ISO dates. The time zone is UTC unless one is given.
  */
 public final class TextFormat {
-  private static final Pattern UUID_DIGITS =
-      Pattern.compile("\\p{XDigit}{4}(?:-?\\p{XDigit}{4}){7}");
+  private static final int UUID_DIGITS = 32;
 
   private TextFormat() {}
 
@@ -81,15 +79,26 @@ public final class TextFormat {
     return Texts.fit(type, text);
   }
 
+  /** A hyphen may come between any two groups of four digits. */
   private static UUID parseUuid(String text) {
     String inner =
         text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
-    if (!UUID_DIGITS.matcher(inner).matches()) {
+    long high = 0;
+    long low = 0;
+    int at = 0;
+    for (int digit = 0; digit < UUID_DIGITS; digit++, at++) {
+      if (digit > 0 && digit % 4 == 0 && inner.startsWith("-", at)) {
+        at++;
+      }
+      if (at == inner.length() || !HexFormat.isHexDigit(inner.charAt(at))) {
+        throw Errors.invalidText(Type.UUID, text);
+      }
+      high = (high << 4) | (low >>> 60);
+      low = (low << 4) | HexFormat.fromHexDigit(inner.charAt(at));
+    }
+    if (at < inner.length()) {
       throw Errors.invalidText(Type.UUID, text);
     }
-    String digits = inner.replace("-", "");
-    return new UUID(
-        HexFormat.fromHexDigitsToLong(digits, 0, 16),
-        HexFormat.fromHexDigitsToLong(digits, 16, 32));
+    return new UUID(high, low);
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DateTimeParser {
   private static final int DIGITS_MAX = 9;
-  private static final int OFFSET_HOURS_MAX = 15;
+  static final int OFFSET_HOURS_MAX = 15;
 
   private final Type type;
   private final String text;

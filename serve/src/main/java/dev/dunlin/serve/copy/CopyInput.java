@@ -36,6 +36,31 @@ public final class CopyInput {
     return at < bytes.length || fill(1) ? bytes[at++] & 0xFF : END;
   }
 
+  /** Moves bytes to the row's open field, up to the first that {@code stops} marks, or the end. */
+  void moveUntil(boolean[] stops, RawRow row) throws IOException {
+    do {
+      byte[] piece = bytes;
+      int end = at;
+      while (end < piece.length && !stops[piece[end] & 0xFF]) {
+        end++;
+      }
+      row.add(piece, at, end - at);
+      at = end;
+    } while (at == bytes.length && fill(1));
+  }
+
+  /** Moves so many bytes to the row's open field, and says whether there were enough. */
+  boolean move(int count, RawRow row) throws IOException {
+    int left = count;
+    while (left > 0 && fill(1)) {
+      int length = Math.min(left, bytes.length - at);
+      row.add(bytes, at, length);
+      at += length;
+      left -= length;
+    }
+    return left == 0;
+  }
+
   /** Reads past these bytes, if they come next. */
   boolean skip(int... expected) throws IOException {
     for (int i = 0; i < expected.length; i++) {

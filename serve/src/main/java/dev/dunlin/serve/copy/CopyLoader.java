@@ -4,13 +4,16 @@ import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.PlainText;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
@@ -77,7 +80,8 @@ public final class CopyLoader {
       List<Batch> chunks = new ArrayList<>();
       boolean more = true;
       while (more) {
-        BatchBuilder chunk = new BatchBuilder(Field.types(columns), 0);
+        BatchBuilder chunk =
+            new BatchBuilder(Field.types(columns), chunks.isEmpty() ? 0 : chunks.getLast().size());
         while (more && chunk.size() < CHUNK_ROWS && objectBytes < CHUNK_BYTES) {
           more = reader.next(row);
           if (more) {
@@ -133,7 +137,7 @@ public final class CopyLoader {
         if (c == row.count()) {
           throw badFormat("missing data for column \"" + columns.get(c).name() + "\"");
         }
-        chunk.column(c).add(row.isNull(c) ? null : cell(c, line));
+        addCell(chunk.column(c), c, line);
       }
       checkNotNull(line);
       chunk.endRow(1);
@@ -148,6 +152,20 @@ public final class CopyLoader {
       if (row.isNull(c) && !columns.get(c).nullable()) {
         throw Violations.notNull(table, columns.get(c)).withContext(place(line, c));
       }
+    }
+  }
+
+  private void addCell(ColumnBuilder cells, int column, long line) {
+    if (row.isNull(column)) {
+      cells.addMark(Marks.NULL);
+      return;
+    }
+    long plain =
+        isBinary() ? PlainText.NOT_PLAIN : row.plainCell(column, columns.get(column).type(), zone);
+    if (plain == PlainText.NOT_PLAIN) {
+      cells.add(cell(column, line));
+    } else {
+      cells.addLong(plain);
     }
   }
 

@@ -26,6 +26,11 @@ final class LineReader implements RowReader {
   /** The open field of the text format as it was written, as far as it could still be NULL. */
   private final ByteBuffer written;
 
+  /** The bytes that are more than data, outside quotes and inside them. */
+  private final boolean[] stops;
+
+  private final boolean[] quotedStops;
+
   private long line;
   private long nextLine = 1;
   private boolean carriageReturnsEndLines;
@@ -38,6 +43,16 @@ final class LineReader implements RowReader {
     delimiter = options.delimiter();
     nullText = options.encoding().encode(options.nullText());
     written = ByteBuffer.allocate(nullText.length + 1);
+    stops = marking(delimiter, '\n', '\r', csv ? options.quote() : '\\');
+    quotedStops = marking(options.quote(), options.escape(), '\n');
+  }
+
+  private static boolean[] marking(int... bytes) {
+    boolean[] marked = new boolean[256];
+    for (int one : bytes) {
+      marked[one] = true;
+    }
+    return marked;
   }
 
   @Override
@@ -52,7 +67,9 @@ final class LineReader implements RowReader {
     if (first) {
       skipByteOrderMark();
     }
-    while (skipsEmptyLines && (input.skip('\n') || input.skip('\r', '\n'))) {
+    while (skipsEmptyLines
+        && endsLine(input.peek())
+        && (input.skip('\n') || input.skip('\r', '\n'))) {
       line = ++nextLine;
     }
     row.clear();
@@ -117,14 +134,10 @@ final class LineReader implements RowReader {
   /** Returns the byte that ended the field. */
   private int readCsvField(RawRow row) throws IOException {
     boolean quoted = false;
-    int next = input.read();
-    for (; next != delimiter && !endsLine(next); next = input.read()) {
-      if (next == options.quote()) {
-        quoted = true;
-        readQuoted(row);
-      } else {
-        row.add(next);
-      }
+    int next = readUntil(stops, row);
+    for (; next != delimiter && !endsLine(next); next = readUntil(stops, row)) {
+      quoted = true;
+      readQuoted(row);
     }
     int field = row.count();
     row.endField(
@@ -133,11 +146,17 @@ final class LineReader implements RowReader {
     return next;
   }
 
+  /** Adds what is only data to the open field, and reads the byte after it. */
+  private int readUntil(boolean[] marked, RawRow row) throws IOException {
+    input.moveUntil(marked, row);
+    return input.read();
+  }
+
   private void readQuoted(RawRow row) throws IOException {
     int quote = options.quote();
     int escape = options.escape();
     while (true) {
-      int next = input.read();
+      int next = readUntil(quotedStops, row);
       if (next == END) {
         throw badFormat("unterminated CSV quoted field");
       } else if (next == escape && (input.peek() == quote || input.peek() == escape)) {
@@ -153,8 +172,12 @@ final class LineReader implements RowReader {
 
   /** Returns the byte that ended the field. */
   private int readTextField(RawRow row) throws IOException {
-    written.clear();
-    int next = input.read();
+    int next = readUntil(stops, row);
+    if (next == delimiter || endsLine(next)) {
+      row.endField(row.openFieldIs(nullText));
+      return next;
+    }
+    row.copyOpenField(written.clear());
     for (; next != delimiter && !endsLine(next); next = input.read()) {
       note(next);
       row.add(next == '\\' && input.peek() != END ? readEscape() : next);

@@ -2,8 +2,11 @@ package dev.dunlin.serve.copy;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.PlainText;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /** The fields of one row, with quotes and escapes undone. It is filled again for each row. */
@@ -14,39 +17,55 @@ final class RawRow {
   private byte[] bytes = new byte[256];
   private int size;
   private int[] starts = new int[16];
-  private final BitSet nulls = new BitSet();
+  private boolean[] nulls = new boolean[16];
   private int count;
 
   void clear() {
     size = 0;
     count = 0;
-    nulls.clear();
   }
 
   /** Adds a byte to the open field. */
   void add(int value) {
-    if (size == bytes.length) {
-      if (size == BYTES_MAX) {
+    makeRoom(1);
+    bytes[size++] = (byte) value;
+  }
+
+  void add(byte[] source, int from, int length) {
+    makeRoom(length);
+    System.arraycopy(source, from, bytes, size, length);
+    size += length;
+  }
+
+  private void makeRoom(int length) {
+    while (length > bytes.length - size) {
+      if (bytes.length == BYTES_MAX) {
         throw new SqlException(
                 SqlState.LIMIT_EXCEEDED, "a row is over the limit of " + BYTES_MAX + " bytes")
             .withDetail("If no row is that long, look for a quote that is never closed.");
       }
-      bytes = Arrays.copyOf(bytes, 2 * size);
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
     }
-    bytes[size++] = (byte) value;
   }
 
   boolean openFieldIs(byte[] text) {
-    return Arrays.equals(bytes, starts[count], size, text, 0, text.length);
+    return size - starts[count] == text.length
+        && Arrays.equals(bytes, starts[count], size, text, 0, text.length);
+  }
+
+  /** Copies as much of the open field as fits. */
+  void copyOpenField(ByteBuffer target) {
+    target.put(bytes, starts[count], Math.min(target.remaining(), size - starts[count]));
   }
 
   void endField(boolean isNull) {
     if (count == FIELDS_MAX) {
       throw CopyInput.badFormat("extra data after last expected column");
     }
-    nulls.set(count++, isNull);
+    nulls[count++] = isNull;
     if (count == starts.length) {
       starts = Arrays.copyOf(starts, 2 * count);
+      nulls = Arrays.copyOf(nulls, 2 * count);
     }
     starts[count] = size;
   }
@@ -57,7 +76,7 @@ final class RawRow {
   }
 
   boolean isNull(int field) {
-    return nulls.get(field);
+    return nulls[field];
   }
 
   int length(int field) {
@@ -66,6 +85,11 @@ final class RawRow {
 
   byte[] bytes(int field) {
     return Arrays.copyOfRange(bytes, starts[field], starts[field + 1]);
+  }
+
+  /** See {@link PlainText#parse}. */
+  long plainCell(int field, Type type, ZoneId zone) {
+    return PlainText.parse(type, bytes, starts[field], starts[field + 1], zone);
   }
 
   String text(int field, Encoding encoding) {

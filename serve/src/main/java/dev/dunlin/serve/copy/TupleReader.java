@@ -3,6 +3,7 @@ package dev.dunlin.serve.copy;
 import static dev.dunlin.serve.copy.CopyInput.END;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
+import dev.dunlin.core.SqlException;
 import java.io.IOException;
 
 /** Reads the binary format. */
@@ -43,8 +44,8 @@ final class TupleReader implements RowReader {
       if (length < -1) {
         throw badFormat("invalid field size");
       }
-      for (int i = 0; i < length; i++) {
-        row.add(readNumber(1));
+      if (length > 0 && !input.move(length, row)) {
+        throw cutShort();
       }
       row.endField(length == -1);
     }
@@ -72,10 +73,14 @@ final class TupleReader implements RowReader {
     for (int i = 0; i < bytes; i++) {
       int next = input.read();
       if (next == END) {
-        throw badFormat("unexpected EOF in COPY data");
+        throw cutShort();
       }
       value = (value << Byte.SIZE) | next;
     }
     return value;
+  }
+
+  private static SqlException cutShort() {
+    return badFormat("unexpected EOF in COPY data");
   }
 }
