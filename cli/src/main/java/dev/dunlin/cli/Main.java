@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       NexmarkCommand.class,
       OverloadCommand.class,
+      InterfacesCommand.class,
       ChaosCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
