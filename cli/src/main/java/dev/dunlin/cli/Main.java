@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       BenchCommand.class,
       NexmarkCommand.class,
+      OperatorsCommand.class,
       OverloadCommand.class,
       InterfacesCommand.class,
       ChaosCommand.class,

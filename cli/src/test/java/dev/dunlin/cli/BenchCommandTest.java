@@ -3,6 +3,7 @@ package dev.dunlin.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.bench.Testbed;
+import dev.dunlin.bench.interfaces.Way;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -128,6 +129,32 @@ class BenchCommandTest {
   }
 
   @Test
+  void everyOperatorGivesDuckDbsAnswers() throws IOException {
+    Outcome operators =
+        run(
+            "operators --rate 30000 --keys 500 --warm-up 0s --for 100ms --dir "
+                + directory
+                + SMALL_CLUSTER);
+    assertThat(operators.exit()).as(operators.toString()).isZero();
+    assertThat(operators.out().lines().map(JsonMapper.shared()::readTree))
+        .hasSize(26)
+        .allMatch(query -> query.get("rowsCompared").asLong() > 0);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void everyWayMovesTheRowsThatWereSent() throws IOException {
+    Outcome ways =
+        run(
+            "interfaces --shape parcels --rows 60 --calls 2 --rounds 1 --dir "
+                + directory
+                + SMALL_CLUSTER);
+    assertThat(ways.exit()).as(ways.toString()).isZero();
+    assertThat(ways.out().lines()).hasSize(1 + Way.values().length);
+    assertNothingIsLeft();
+  }
+
+  @Test
   void badOptionsAreRefusedBeforeAnythingStarts() {
     Map.of(
             "bench --rate 10 --scenario calm",
@@ -145,7 +172,7 @@ class BenchCommandTest {
             "bench --rate 0",
             "the rate must be",
             "nexmark --rate 10 q9",
-            "q0 to q8",
+            "the queries are q0, q1",
             "bench",
             "give a --rate")
         .forEach((command, message) -> {

@@ -46,7 +46,7 @@ record DunlinRun(double eventsPerCpuSecond, boolean isRight, String remark) {
   private static DunlinRun ofNexmark(JsonNode outcome) {
     double events = outcome.required("events").asDouble();
     return new DunlinRun(
-        events / outcome.required("cpuSeconds").asDouble(),
+        outcome.required("eventsPerCpuSecond").asDouble(),
         outcome.required("problems").isEmpty(),
         "%,.0f events/s, %,d rows checked. Problems: %s"
             .formatted(

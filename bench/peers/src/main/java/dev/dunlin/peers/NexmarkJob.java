@@ -1,7 +1,7 @@
 package dev.dunlin.peers;
 
 import dev.dunlin.bench.nexmark.Auctions;
-import dev.dunlin.bench.nexmark.Queries;
+import dev.dunlin.bench.solo.TimeWindows;
 import dev.dunlin.bench.support.TableRows;
 import dev.dunlin.bench.tollgate.StandingQuery;
 import java.util.List;
@@ -20,7 +20,7 @@ record NexmarkJob(StandingQuery query, Auctions auctions) implements Job {
 
   @Override
   public List<String> schema() {
-    return Queries.schema();
+    return auctions.schema();
   }
 
   @Override
@@ -40,7 +40,7 @@ record NexmarkJob(StandingQuery query, Auctions auctions) implements Job {
 
   @Override
   public List<StandingQuery> checked() {
-    return List.of(new StandingQuery(query.name(), Queries.forDuckDb(query.select())));
+    return List.of(new StandingQuery(query.name(), TimeWindows.forDuckDb(query.select())));
   }
 
   @Override
@@ -57,6 +57,8 @@ record NexmarkJob(StandingQuery query, Auctions auctions) implements Job {
   @Override
   public List<TableRows> closing(long count) {
     long later = count + 60 * auctions.rate();
-    return Queries.hasWindows(query) ? auctions.events(later, later + CLOSING_EVENTS) : List.of();
+    return TimeWindows.areIn(query.select())
+        ? auctions.events(later, later + CLOSING_EVENTS)
+        : List.of();
   }
 }

@@ -36,6 +36,9 @@ record PeerCheck(int queries, long rowsCompared, List<String> problems) {
             .ifPresent(problem -> problems.add(query.name() + ": " + problem));
       }
     }
+    if (rowsCompared == 0) {
+      problems.add("the sample has no rows, so nothing was checked");
+    }
     return new PeerCheck(job.checked().size(), rowsCompared, problems);
   }
 
@@ -44,9 +47,10 @@ record PeerCheck(int queries, long rowsCompared, List<String> problems) {
         reference.of(
             """
             SELECT * FROM (%s)
-            WHERE typeof(#1) NOT IN ('INTEGER', 'BIGINT') OR TRY_CAST(#1::TEXT AS BIGINT) %% %d IN (1, %d)
+            WHERE typeof(#1) NOT IN ('INTEGER', 'BIGINT') OR TRY_CAST(#1::TEXT AS BIGINT) %% %d IN (%d, %d)
             """
-                .formatted(query.select(), Sample.MODULUS, Sample.PROBE_MERCHANT));
+                .formatted(
+                    query.select(), Sample.MODULUS, Sample.REMAINDER, Sample.PROBE_MERCHANT));
     rows.rows().forEach(row -> row.replaceAll(PeerCheck::toMillis));
     return rows;
   }

@@ -1,7 +1,6 @@
 package dev.dunlin.peers;
 
 import dev.dunlin.bench.nexmark.Auctions;
-import dev.dunlin.bench.nexmark.Queries;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
@@ -122,8 +121,9 @@ public final class PeersCommand implements Callable<Integer> {
 
   private List<Job> jobs() {
     if (suite == Suite.NEXMARK) {
-      return Queries.named(names).stream()
-          .<Job>map(query -> new NexmarkJob(query, new Auctions(seed, rate)))
+      Auctions auctions = new Auctions(seed, rate);
+      return auctions.queries(names).stream()
+          .<Job>map(query -> new NexmarkJob(query, auctions))
           .toList();
     }
     return List.of(

@@ -4,6 +4,7 @@ import static dev.dunlin.core.Type.BIGINT;
 import static dev.dunlin.core.Type.TEXT;
 import static dev.dunlin.core.Type.TIMESTAMP;
 
+import dev.dunlin.bench.solo.Suite;
 import dev.dunlin.bench.support.TableRows;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Hashing;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  * Makes Nexmark's events, each a function of the seed, the rate and its number. Each round of 50
  * has one person, three auctions and 46 bids, and most activity is on a few recent ones.
  */
-public record Auctions(long seed, long rate) {
+public record Auctions(long seed, long rate) implements Suite {
   private static final List<Type> PERSON = List.of(BIGINT, TEXT, TEXT, TEXT, TEXT, TEXT, TIMESTAMP);
   private static final List<Type> AUCTION =
       List.of(BIGINT, TEXT, TEXT, BIGINT, BIGINT, TIMESTAMP, TIMESTAMP, BIGINT, BIGINT);
@@ -34,7 +35,7 @@ public record Auctions(long seed, long rate) {
   private static final int FIRST_CATEGORY = 10;
   private static final int CATEGORIES = 5;
 
-  /** Events {@code from} up to {@code to - 1}. */
+  @Override
   public List<TableRows> events(long from, long to) {
     BatchBuilder persons = new BatchBuilder(PERSON, 0);
     BatchBuilder auctions = new BatchBuilder(AUCTION, 0);

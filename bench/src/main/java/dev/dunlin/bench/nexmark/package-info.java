@@ -1,2 +1,2 @@
-/** Nexmark, an online auction: its events, its queries q0 to q8, and their run on Dunlin. */
+/** Nexmark, an online auction: its events, and its queries q0 to q8. */
 package dev.dunlin.bench.nexmark;

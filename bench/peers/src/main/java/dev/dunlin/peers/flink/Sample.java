@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A part of one query's result: all of it, unless its first column is a whole number. */
 public final class Sample implements Serializable {
-  /** A row is kept if its first column leaves 1 when divided by this. */
+  /** A row is kept if its first column leaves {@link #REMAINDER} when divided by this. */
   public static final int MODULUS = 16;
+
+  /** One of Nexmark's five categories, so that q4 has a row in the sample. */
+  public static final int REMAINDER = 11;
 
   /** No real merchant has this id, and it is in the sample. Its spend is the last column. */
   public static final int PROBE_MERCHANT = -1;
@@ -24,7 +27,7 @@ public final class Sample implements Serializable {
   private final TreeMap<Long, Long> probeMillisByCents = new TreeMap<>();
 
   public static boolean holds(long key) {
-    return key % MODULUS == 1 || key == PROBE_MERCHANT;
+    return key % MODULUS == REMAINDER || key == PROBE_MERCHANT;
   }
 
   synchronized void change(List<@Nullable Object> row, int weight) {

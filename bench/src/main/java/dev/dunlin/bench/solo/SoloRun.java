@@ -1,5 +1,6 @@
-package dev.dunlin.bench.nexmark;
+package dev.dunlin.bench.solo;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.dunlin.bench.check.Answer;
 import dev.dunlin.bench.check.FinalAnswers;
 import dev.dunlin.bench.support.BenchException;
@@ -29,7 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs one query at a time on an empty cluster, with a subscriber, and leaves it empty. */
-public record Nexmark(Auctions auctions, Duration warmUp, Duration length) {
+public record SoloRun(Suite suite, Duration warmUp, Duration length) {
   private static final long CHECKED_ROWS_MAX = 200_000;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -40,13 +41,18 @@ public record Nexmark(Auctions auctions, Duration warmUp, Duration length) {
       double seconds,
       double cpuSeconds,
       long rowsCompared,
-      List<String> problems) {}
+      List<String> problems) {
+    @JsonProperty
+    public long eventsPerCpuSecond() {
+      return Math.round((double) events / cpuSeconds);
+    }
+  }
 
   public Outcome run(StandingQuery query, List<String> nodes, Path scratch)
       throws IOException, SQLException, InterruptedException {
     try (Connection sql = Jdbc.connect(nodes.getFirst());
         DunlinClient client = DunlinClient.connect(nodes)) {
-      for (String statement : Queries.schema()) {
+      for (String statement : suite.schema()) {
         Jdbc.execute(sql, statement);
       }
       Jdbc.execute(sql, query.createStatement());
@@ -63,8 +69,8 @@ public record Nexmark(Auctions auctions, Duration warmUp, Duration length) {
       Jdbc.execute(sql, "SET min_version = " + client.lastVersion());
       List<String> problems = new ArrayList<>();
       long compared = check(query, load, sql, scratch, problems);
-      for (String table : List.of("person", "auction", "bid")) {
-        Jdbc.execute(sql, "DROP TABLE " + table + " CASCADE");
+      for (String statement : suite.schema()) {
+        Jdbc.execute(sql, statement.replaceFirst("(?s)CREATE (TABLE \\w+).*", "DROP $1 CASCADE"));
       }
       return new Outcome(
           query.name(), load.pace.sent() - eventsBefore, seconds, cpuSeconds, compared, problems);
@@ -76,9 +82,9 @@ public record Nexmark(Auctions auctions, Duration warmUp, Duration length) {
       StandingQuery query, Load load, Connection sql, Path scratch, List<String> problems)
       throws IOException, SQLException {
     Path folder = Files.createTempDirectory(scratch, query.name());
-    try (FinalAnswers reference = new FinalAnswers(folder, Queries.schema())) {
-      reference.addAll(load.pace.sent(), auctions::events);
-      String whole = "(" + Queries.forDuckDb(query.select()) + ")";
+    try (FinalAnswers reference = new FinalAnswers(folder, suite.schema())) {
+      reference.addAll(load.pace.sent(), suite::events);
+      String whole = "(" + TimeWindows.forDuckDb(query.select()) + ")";
       reference
           .of("SELECT count(*) FROM " + whole)
           .differenceOf(List.of(List.of(load.rowsHeld)))
@@ -106,7 +112,7 @@ public record Nexmark(Auctions auctions, Duration warmUp, Duration length) {
 
   /** The events of one run, and the subscriber that takes their results. */
   private final class Load {
-    private final Pace pace = new Pace(auctions.rate());
+    private final Pace pace = new Pace(suite.rate());
     private final Map<String, RelationInfo> tables = new HashMap<>();
     private final DunlinClient client;
     private final Subscriber subscriber;
@@ -124,7 +130,7 @@ public record Nexmark(Auctions auctions, Duration warmUp, Duration length) {
       pace.run(
           time,
           (from, to, _) -> {
-            for (TableRows inputs : auctions.events(from, to)) {
+            for (TableRows inputs : suite.events(from, to)) {
               RelationInfo table = tables.computeIfAbsent(inputs.table(), client::describe);
               writes.add(client.write(table, inputs.rows()));
             }

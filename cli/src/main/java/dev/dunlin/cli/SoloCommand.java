@@ -1,0 +1,90 @@
+package dev.dunlin.cli;
+
+import dev.dunlin.bench.solo.SoloRun;
+import dev.dunlin.bench.solo.Suite;
+import dev.dunlin.bench.support.BenchException;
+import dev.dunlin.bench.tollgate.StandingQuery;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What the commands that run a {@link Suite} have in common. */
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields.
+abstract class SoloCommand implements Callable<Integer> {
+  static final String REPORT =
+      "Prints a line of JSON for each. Exits with 0 only if the answers were right.";
+
+  @Spec CommandSpec spec;
+
+  @Parameters(paramLabel = "QUERY", description = "Default: all.")
+  List<String> names = new ArrayList<>();
+
+  @Option(names = "--rate", paramLabel = "N", required = true, description = "Events a second.")
+  long rate;
+
+  @Option(
+      names = "--for",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      defaultValue = "30s",
+      description = "How long to measure each query. Default: 30s.")
+  Duration length;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      defaultValue = "15s",
+      description = "Load before measuring starts. Default: 15s.")
+  Duration warmUp;
+
+  @Option(names = "--seed", paramLabel = "S", description = "The seed of the data. Default: 1.")
+  long seed = 1;
+
+  @Mixin ClusterOptions cluster;
+
+  abstract Suite suite();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<StandingQuery> queries = readQueries();
+    SoloRun solo = new SoloRun(suite(), warmUp, length);
+    PrintWriter out = spec.commandLine().getOut();
+    boolean isRight = true;
+    try (Scratch scratch = new Scratch(cluster.directory, spec.commandLine().getErr()::println)) {
+      List<String> nodes = scratch.startCluster(cluster).addresses();
+      for (StandingQuery query : queries) {
+        SoloRun.Outcome outcome = solo.run(query, nodes, scratch.folder());
+        out.println(JsonMapper.shared().writeValueAsString(outcome));
+        out.flush();
+        isRight &= outcome.problems().isEmpty();
+      }
+    } catch (BenchException | SQLException | CompletionException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
+    }
+    return isRight ? 0 : 1;
+  }
+
+  private List<StandingQuery> readQueries() {
+    if (rate < 1) {
+      throw new ParameterException(spec.commandLine(), "the rate must be above zero");
+    }
+    try {
+      return suite().queries(names);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+}
