@@ -10,7 +10,6 @@ import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Timestamps;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -132,15 +131,15 @@ public final class BinaryFormat {
     require(
         (sign == POSITIVE || sign == NEGATIVE) && scale >= 0 && scale <= Decimals.SCALE_MAX,
         Type.NUMERIC);
-    BigInteger digits = BigInteger.ZERO;
+    // A small BigDecimal is a long, where a BigInteger is always an array.
+    BigDecimal digits = BigDecimal.ZERO;
     for (int i = 0; i < count; i++) {
       short group = in.getShort();
       require(group >= 0 && group < GROUP_BASE, Type.NUMERIC);
-      digits = digits.multiply(BigInteger.valueOf(GROUP_BASE)).add(BigInteger.valueOf(group));
+      digits = digits.multiply(BigDecimal.valueOf(GROUP_BASE)).add(BigDecimal.valueOf(group));
     }
-    return new BigDecimal(
-            sign == NEGATIVE ? digits.negate() : digits,
-            (count - 1 - weight) * Decimals.GROUP_DIGITS)
+    return (sign == NEGATIVE ? digits.negate() : digits)
+        .scaleByPowerOfTen((weight + 1 - count) * Decimals.GROUP_DIGITS)
         .setScale(scale, RoundingMode.DOWN);
   }
 

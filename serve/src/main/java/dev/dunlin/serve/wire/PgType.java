@@ -5,7 +5,9 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.Types;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** How PostgreSQL's catalog knows each of our types. */
 public enum PgType {
@@ -32,6 +34,8 @@ public enum PgType {
   private static final int BPCHAR_OID = 1042;
   private static final int UNKNOWN_OID = 705;
   private static final int MODIFIER_OFFSET = 4;
+  private static final Map<Integer, PgType> BY_ARRAY_OID =
+      Arrays.stream(values()).collect(Collectors.toMap(it -> it.arrayOid, it -> it));
 
   private final int oid;
   private final int arrayOid;
@@ -56,7 +60,7 @@ public enum PgType {
 
   /** The type of the elements, if the OID is that of an array. */
   public static Optional<PgType> elementOf(int oid) {
-    return Arrays.stream(values()).filter(it -> it.arrayOid == oid).findAny();
+    return Optional.ofNullable(BY_ARRAY_OID.get(oid));
   }
 
   /**
