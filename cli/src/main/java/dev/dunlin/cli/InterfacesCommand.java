@@ -42,7 +42,7 @@ final class InterfacesCommand implements Callable<Integer> {
       description = "Some of ${COMPLETION-CANDIDATES}. Default: all.")
   @Nullable List<Way> ways;
 
-  @Option(names = "--shape", description = "One of ${COMPLETION-CANDIDATES}. Default: PAYMENTS.")
+  @Option(names = "--shape", description = "One of ${COMPLETION-CANDIDATES}. Default: payments.")
   Shape shape = Shape.PAYMENTS;
 
   @Option(names = "--rows", paramLabel = "N", description = "For each call. Default: 200000.")
