@@ -98,7 +98,7 @@ subscribers went on seeing the other keys as values. One of the two had to chang
 ## Errors that PostgreSQL does not give
 
 We had counted about 0.7% of random answers with fallible expressions as errors in Dunlin alone, and had not looked at them.
-Shrunk, they were of four kinds.
+Shrinking them showed the first two kinds below. Reading the rewrite again showed the other two.
 
 | kind | what we did |
 |---|---|

@@ -3,8 +3,8 @@
 ## The problem
 
 Every view must equal PostgreSQL's answer after every revision. The first test of that played some 17 views at a time, read
-each after each step, and skipped every answer with an error in it. It took about a quarter of a CPU-second for each view, so
-100,000 were out of reach, and a failure was a script of a hundred statements.
+each after each step, and skipped every answer with an error in it. It was too slow for
+100,000 views, and a failure was a script of a hundred statements.
 
 ## A history is data
 
@@ -16,7 +16,7 @@ leaving out steps, and a shrunk failure is pasted into a file as a fixed test.
 
 | option | why not, or why |
 |---|---|
-| Skip an answer if either side fails. Built first | It hid two kinds of wrong error, which are in [errors as values](errors-as-values.md) |
+| Skip an answer if either side fails. Built first | It could not show two kinds of wrong error, which are in [errors as values](errors-as-values.md) |
 | Demand that both fail together. Argued, not built | Whether PostgreSQL reaches a row depends on its plan. It fails alone on many answers where a false conjunct spares us |
 | Ask PostgreSQL what may fail, and what the answer is without the errors. **Chosen** | Each fallible expression is marked, so one text gives the query, two repaired twins, and probes of its rows |
 
