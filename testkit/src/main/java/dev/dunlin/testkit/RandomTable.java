@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 /** A table of random types, and random revisions of its few rows. */
 class RandomTable {
   static final int KEYS_MAX = 12;
+  private static final Pattern COLUMN = Pattern.compile("\\bc\\d");
 
   /** The first three samples are common, and alike across a family, so that rows match. */
   private record Type(String sql, Family family, boolean mayBeKey, List<String> samples) {
@@ -156,10 +158,10 @@ class RandomTable {
           default -> hasKey(values.pick(keys));
         };
     int target = random.nextInt(keyWidth, types.size());
-    String value =
-        random.nextBoolean() && mayCompute(target)
-            ? values.value(types.get(target).family(), columns)
-            : cell(target);
+    String computed = values.value(types.get(target).family(), columns);
+    // A constant that does not fit is refused at once, which PostgreSQL does only for most of them.
+    boolean readsRow = COLUMN.matcher(computed).find();
+    String value = random.nextBoolean() && readsRow && mayCompute(target) ? computed : cell(target);
     return switch (random.nextInt(5)) {
       case 0 -> "DELETE FROM " + name + " WHERE " + where;
       case 1, 2 -> "UPDATE %s SET c%d = %s WHERE %s".formatted(name, target, value, where);
