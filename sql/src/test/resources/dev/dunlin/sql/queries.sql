@@ -165,6 +165,9 @@ SELECT id FROM a WHERE (x, y) NOT IN (SELECT x, y FROM b)
 SELECT id FROM a WHERE (x, y) IN (SELECT x, y FROM b)
 SELECT id, x IN (SELECT x FROM b) AS one, x IN (SELECT id FROM b) AS two, 5 IN (SELECT x FROM b) AS three, NULL IN (SELECT x FROM b) AS four, 'ant' IN (SELECT t FROM b) AS five FROM a
 SELECT id, x > ALL (SELECT y FROM c) AS one, x <= ANY (SELECT x FROM b) AS two, x = ALL (SELECT x FROM nothing) AS three FROM a
+SELECT id, x <> ANY (SELECT x FROM b) AS one, x = ALL (SELECT x FROM b WHERE b.id = a.id) AS two, n >= ALL (SELECT n FROM c WHERE c.y = a.y) AS three, t < ANY (SELECT t FROM b) AS four, (x > 1) > ANY (SELECT y > 1 FROM b) AS five, 2 < ALL (SELECT 3) AS six, x > ANY (SELECT NULL::int) AS seven FROM a
+SELECT id FROM a WHERE x >= ALL (SELECT x FROM b WHERE x IS NOT NULL AND b.y = a.y) OR '2' > ANY (SELECT f FROM c WHERE c.id = a.id)
+SELECT x < ALL (SELECT x FROM b) AS c0, x < ALL (SELECT y FROM b) AS c1, x < ALL (SELECT id FROM b) AS c2, y < ALL (SELECT x FROM b) AS c3, y < ALL (SELECT y FROM b) AS c4, y < ALL (SELECT id FROM b) AS c5, x > ANY (SELECT x FROM c) AS c6, x > ANY (SELECT y FROM c) AS c7, y > ANY (SELECT x FROM c) AS c8, y > ANY (SELECT y FROM c) AS c9 FROM a
 SELECT id FROM a WHERE n IN (SELECT n FROM c)
 SELECT id FROM a WHERE x IN (SELECT b.y + a.y FROM b)
 SELECT id FROM a WHERE x NOT IN (SELECT 1)

@@ -141,7 +141,7 @@ final class Predicates {
     QueryContext query = node.query() != null ? node.query() : onlyQuery(node.row());
     if (query != null) {
       return Subqueries.any(
-          binder, token, query, value, row -> compare(token, Ops.EQUAL, value, row));
+          binder, token, Ops.EQUAL, query, value, row -> compare(token, Ops.EQUAL, value, row));
     }
     return anyOf(token, value, node.row().expression());
   }
@@ -187,7 +187,7 @@ final class Predicates {
     String tested = node.ALL() == null ? operator : opposite(operator);
     return negated(
         node.ALL(),
-        Subqueries.any(binder, token, query, value, row -> compare(token, tested, value, row)));
+        Subqueries.any(binder, token, tested, query, value, row -> compare(token, tested, value, row)));
   }
 
   private static String opposite(String comparison) {

@@ -53,10 +53,15 @@ final class Subqueries {
     return subquery.symbols.defer(Type.BOOLEAN, subquery.new Exists());
   }
 
-  /** Whether {@code test}, which compares {@code value} to a row, holds for any row. */
+  /**
+   * Whether {@code test}, which compares {@code value} to a row, holds for any row.
+   *
+   * @param comparison the operator that the test applies
+   */
   static Expr any(
       ExpressionBinder binder,
       Token operator,
+      String comparison,
       QueryContext query,
       List<Expr> value,
       Function<List<Expr>, Expr> test) {
@@ -77,8 +82,14 @@ final class Subqueries {
         inner = inner.extend(column, row.set(place, column));
       }
     }
+    Any any = subquery.new Any(value, inner, row, test.apply(row));
+    boolean extremesDecide =
+        !comparison.equals(Ops.EQUAL)
+            && row.size() == 1
+            && inner.covers(row.getFirst())
+            && subquery.block.correlation().others().isEmpty();
     return subquery.symbols.defer(
-        Type.BOOLEAN, subquery.new Any(value, inner, row, test.apply(row)));
+        Type.BOOLEAN, extremesDecide ? subquery.new Extremes(any, comparison, test) : any);
   }
 
   static Expr scalar(ExpressionBinder binder, ScalarQueryContext node) {
@@ -153,6 +164,10 @@ final class Subqueries {
     return apply(Ops.GREATER, apply(Ops.COALESCE, count, zero), zero);
   }
 
+  private static Expr nullIfTrue(Expr condition) {
+    return apply(Ops.AND, condition, new Expr.Literal(Type.BOOLEAN, null));
+  }
+
   private final class Exists implements Symbols.Deferred {
     @Override
     public Flow provide(Flow flow, Expr symbol) {
@@ -163,6 +178,49 @@ final class Subqueries {
     public Optional<Flow> keep(Flow flow, boolean wanted) {
       Rel.JoinKind kind = wanted ? Rel.JoinKind.SEMI : Rel.JoinKind.ANTI;
       return Optional.of(flow.join(kind, block.flow(), block.correlation().conditions()));
+    }
+  }
+
+  /**
+   * As {@link Any}, for an inequality. That holds for some value only if it holds for the least or
+   * the greatest, so no pairs of rows are compared, and the plan has each side once.
+   */
+  private final class Extremes implements Symbols.Deferred {
+    private final Any any;
+    private final List<AggregateCall.Kind> ends;
+    private final Function<List<Expr>, Expr> test;
+
+    Extremes(Any any, String comparison, Function<List<Expr>, Expr> test) {
+      this.any = any;
+      this.test = test;
+      ends =
+          switch (comparison) {
+            case Ops.LESS, Ops.LESS_OR_EQUAL -> List.of(AggregateCall.Kind.MAX);
+            case Ops.GREATER, Ops.GREATER_OR_EQUAL -> List.of(AggregateCall.Kind.MIN);
+            default -> List.of(AggregateCall.Kind.MIN, AggregateCall.Kind.MAX);
+          };
+    }
+
+    @Override
+    public Flow provide(Flow flow, Expr symbol) {
+      Expr column = any.row.getFirst();
+      Map<AggregateCall, Expr> calls = new LinkedHashMap<>();
+      Function<AggregateCall, Expr> result =
+          call -> calls.computeIfAbsent(call, _ -> symbols.fresh(call.type()));
+      List<Expr> outcomes = new ArrayList<>();
+      for (AggregateCall.Kind end : ends) {
+        Expr extreme = result.apply(new AggregateCall(end, column, false, Ops.TRUE, column.type()));
+        outcomes.add(test.apply(List.of(extreme)));
+      }
+      outcomes.add(nullIfTrue(isPositive(result.apply(count(apply(Ops.IS_NULL, column))))));
+      Expr hasRows = isPositive(result.apply(COUNT_ROWS));
+      Correlation correlation = block.correlation();
+      return flow.providing(any.value)
+          .lookUp(
+              any.inner.group(correlation.partition("ANY or ALL"), calls),
+              correlation.conditions(),
+              symbol,
+              apply(Ops.AND, hasRows, apply(Ops.OR, outcomes.toArray(Expr[]::new))));
     }
   }
 
@@ -188,9 +246,8 @@ final class Subqueries {
       }
       Expr found = symbols.fresh(Type.BOOLEAN);
       Expr unknown = symbols.fresh(Type.BOOLEAN);
-      Expr orNull = apply(Ops.AND, unknown, new Expr.Literal(Type.BOOLEAN, null));
       return markUnknown(mark(outer, inner, correlatedAnd(test), found), unknown)
-          .extend(symbol, apply(Ops.OR, found, orNull));
+          .extend(symbol, apply(Ops.OR, found, nullIfTrue(unknown)));
     }
 
     @Override
