@@ -16,6 +16,10 @@ id. So if a replace wins a race with the creation of a materialized view, that c
 Replacing a plain view under a live materialized one is refused. It could start a build of each dependent, but the plain view
 would then have to switch at the builds' position, and a statement that looks free would start long work.
 
+Only the author's node binds text, so only it can tell that a plain view fits the replaced view under it. At first nothing tied
+that check to a position, and a plain view that raced the replace could be left broken. Now a replace lists the plain views that
+it checked, and a plain view the ids that it read. Whichever is logged second is found to be out of date, and is bound again.
+
 ## The zone is written into the expression
 
 Sessions were in UTC at first, and JDBC's own zone was met with a warning. A literal with no offset was then stored hours from

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.RelationId;
 import java.util.List;
 
 /** A change to the catalog. It is logged like any input, and checked when it is applied. */
@@ -11,8 +12,10 @@ public sealed interface Definition {
    * CREATE OR REPLACE MATERIALIZED VIEW: the view, and then all that read it, oldest first. Each
    * has the id of the version that it replaces, by which the later ones read it. A view that is new
    * has {@link Relation#UNASSIGNED}.
+   *
+   * @param plainReaders the plain views that read any of them, and were found to fit the new ones
    */
-  record Replace(List<Relation.View> views) implements Definition {}
+  record Replace(List<Relation.View> views, List<RelationId> plainReaders) implements Definition {}
 
   /** CREATE OR REPLACE VIEW. */
   record ReplacePlain(Relation.PlainView view) implements Definition {}

@@ -1,11 +1,14 @@
 package dev.dunlin.plan;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.Set;
 import dev.dunlin.core.RelationId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Finds the materialized views that depend on one. */
+/** Finds the views that depend on a materialized one. */
 public final class Readers {
   private Readers() {}
 
@@ -21,5 +24,18 @@ public final class Readers {
       }
     }
     return List.copyOf(found.values());
+  }
+
+  /** The plain views whose own texts name any of some views. */
+  public static List<Relation.PlainView> plainOver(List<Relation.View> views, Catalog catalog) {
+    Set<String> names = views.stream().map(Relation::name).collect(Collectors.toSet());
+    List<Relation.PlainView> found = new ArrayList<>();
+    for (Relation relation : catalog.relations()) {
+      if (relation instanceof Relation.PlainView plain
+          && plain.inputs().stream().anyMatch(input -> names.contains(input.name()))) {
+        found.add(plain);
+      }
+    }
+    return List.copyOf(found);
   }
 }

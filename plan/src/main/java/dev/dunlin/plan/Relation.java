@@ -199,8 +199,12 @@ public sealed interface Relation {
   record PlainView(
       RelationId id, String name, List<Field> fields, String sql, ZoneId zone, List<Input> inputs)
       implements Relation {
-    /** A relation with the columns that it had then, so that {@code *} keeps its meaning. */
-    public record Input(String name, List<String> columns) {}
+    /**
+     * A relation with the columns that it had then, so that {@code *} keeps its meaning.
+     *
+     * @param id the one that it had then, which a replace changes
+     */
+    public record Input(String name, RelationId id, List<String> columns) {}
 
     @Override
     public Optional<List<Integer>> key() {

@@ -3,6 +3,8 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.sql.Statement;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
@@ -141,6 +143,32 @@ class BuildCasesTest {
     fill("t", -1, 1, 1);
     console.scheduler.runFor(200_000);
     console.define(any(), "CREATE MATERIALIZED VIEW v AS SELECT k, count(*) FROM t GROUP BY k");
+  }
+
+  @Test
+  void ofAPlainViewAndAReplaceThatWouldBreakItOnlyTheFirstHolds() {
+    forEachSeed(() -> {
+      fill("t", 0, 200, 20);
+      String narrow = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k, max(id) FROM t GROUP BY k";
+      String wide = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, k FROM t";
+      console.define(any(), wide);
+      Definition replace = bound(narrow);
+      Definition plain = bound("CREATE VIEW p AS SELECT id FROM v");
+      assertThat(console.outcome(any().define(plain))).isEqualTo("done");
+      assertThat(console.outcome(any().define(replace))).isEqualTo(SqlState.OUTDATED_PLAN);
+
+      console.define(any(), "DROP VIEW p");
+      Database author = any();
+      CompletableFuture<Database.Defined> replaced = author.define(replace);
+      console.awaitUntil(() -> hasBuilt(author, 0));
+      assertThat(console.outcome(any().define(plain))).isEqualTo(SqlState.OUTDATED_PLAN);
+      assertThat(console.outcome(replaced)).isEqualTo("done");
+      assertThat(console.outcome(any().define(plain))).isEqualTo(SqlState.OUTDATED_PLAN);
+    });
+  }
+
+  private Definition bound(String sql) {
+    return ((Statement.Define) Console.bind(any(), sql)).definition();
   }
 
   private void forEachSeed(Runnable run) {

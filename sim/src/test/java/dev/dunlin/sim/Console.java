@@ -94,7 +94,7 @@ final class Console {
     assertThat(scheduler.poll(condition, PATIENCE_MICROS)).isTrue();
   }
 
-  private static Statement bind(Database database, String sql) {
+  static Statement bind(Database database, String sql) {
     return Binder.bind(Sql.parse(sql).getFirst(), BindContext.of(database.catalog()));
   }
 

@@ -45,7 +45,7 @@ final class Replacement implements Catalog {
 
   static Definition of(Relation.View view, Binding binding) {
     return switch (binding.catalog().find(view.name()).orElse(null)) {
-      case null -> new Definition.Replace(List.of(view));
+      case null -> new Definition.Replace(List.of(view), List.of());
       case Relation.View last -> new Replacement(binding).replace(last, view);
       default ->
           throw new SqlException(
@@ -98,26 +98,14 @@ final class Replacement implements Catalog {
               text,
               binding));
     }
-    checkPlainViews(last);
-    return new Definition.Replace(List.copyOf(views.values()));
-  }
-
-  /** One over another plain view still fits if that one does. */
-  private void checkPlainViews(Relation.View replaced) {
-    Set<String> names = views.values().stream().map(Relation::name).collect(Collectors.toSet());
-    for (Relation relation : before.relations()) {
-      if (relation instanceof Relation.PlainView plain
-          && plain.inputs().stream().anyMatch(input -> names.contains(input.name()))) {
-        check(
-            plain,
-            replaced,
-            () ->
-                statement
-                    .over(this)
-                    .plainViews()
-                    .bindAgain(plain.sql(), plain.zone(), plain.inputs()));
-      }
+    // One over another plain view still fits if that one does.
+    List<Relation.PlainView> plainReaders = Readers.plainOver(replaced, before);
+    for (Relation.PlainView plain : plainReaders) {
+      PlainViews texts = statement.over(this).plainViews();
+      check(plain, last, () -> texts.bindAgain(plain.sql(), plain.zone(), plain.inputs()));
     }
+    return new Definition.Replace(
+        List.copyOf(views.values()), plainReaders.stream().map(Relation::id).toList());
   }
 
   private static Rel check(Relation reader, Relation.View replaced, Supplier<Rel> binding) {

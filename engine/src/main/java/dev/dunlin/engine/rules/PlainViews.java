@@ -1,5 +1,8 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.Readers;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -37,8 +40,18 @@ final class PlainViews {
     return catalog.without(old.stream().toList()).with(catalog.numbered(view), version);
   }
 
-  /** Throws if something that the view reads is gone, or is the view itself. */
+  /** Throws if a plain view has come over the replaced ones since their author checked those. */
+  static void checkAllFit(Definition.Replace replace, CatalogVersion catalog) {
+    for (Relation.PlainView reader : Readers.plainOver(replace.views(), catalog)) {
+      if (!replace.plainReaders().contains(reader.id())) {
+        throw Violations.replaced(reader.name());
+      }
+    }
+  }
+
+  /** Throws if something that the view reads is gone, has been replaced, or is the view itself. */
   static void checkInputs(Relation.PlainView view, CatalogVersion catalog) {
+    view.inputs().forEach(input -> catalog.require(input.id()));
     Set<RelationId> seen = new HashSet<>();
     Deque<RelationId> waiting = new ArrayDeque<>(Drops.inputs(view, catalog));
     while (!waiting.isEmpty()) {

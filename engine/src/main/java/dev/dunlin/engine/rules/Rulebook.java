@@ -162,12 +162,15 @@ public final class Rulebook {
       long ticket = define.ticket();
       switch (define.definition()) {
         case Definition.Create create -> create(ticket, create, version);
-        case Definition.Replace replace ->
-            catalog = viewChanges.begin(ticket, replace.views(), catalog);
+        case Definition.Replace replace -> {
+          PlainViews.checkAllFit(replace, catalog);
+          catalog = viewChanges.begin(ticket, replace.views(), catalog);
+        }
         case Definition.Drop drop -> listener.defined(ticket, version, drop(drop));
         case Definition.Alter alter -> listener.defined(ticket, version, alter(alter, version));
         case Definition.ReplacePlain replace -> {
           viewChanges.checkNameIsFree(replace.view().name());
+          checkNoInputIsChanging(replace.view());
           CatalogVersion next = PlainViews.replace(replace.view(), catalog, version);
           catalog.find(replace.view().name()).ifPresent(viewChanges::abandonAllThatNeed);
           catalog = next;
@@ -195,10 +198,15 @@ public final class Rulebook {
     }
     viewChanges.checkNameIsFree(relation.name());
     if (relation instanceof Relation.PlainView view) {
+      checkNoInputIsChanging(view);
       PlainViews.checkInputs(view, catalog);
     }
     catalog = catalog.with(relation, version);
     listener.defined(ticket, version, true);
+  }
+
+  private void checkNoInputIsChanging(Relation.PlainView view) {
+    view.inputs().forEach(input -> viewChanges.checkNameIsFree(input.name()));
   }
 
   private boolean alter(Definition.Alter alter, long version) {

@@ -106,7 +106,7 @@ final class Definer {
       Step step, Definition definition, long version, Users.Visit visit) {
     Catalog before = visit.catalog();
     users.checker.tally("definitions done");
-    if (definition instanceof Definition.Replace(List<Relation.View> views)
+    if (definition instanceof Definition.Replace(List<Relation.View> views, _)
         && before.find(step.name()).orElse(null) instanceof Relation.View last) {
       users.checker.tally(views.size() > 1 ? "views replaced with dependents" : "views replaced");
       users.checker.queries().defined(last, before, views.getFirst().sql(), version);
