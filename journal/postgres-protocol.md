@@ -39,5 +39,7 @@ messages, of the three `COPY` formats and of the Java client's frames gave no in
 found two: `_version` as a percentile's fraction, and a negative count in a response to the Java client. Damage keeps an input
 small, so it missed the two worst faults, which came from asking what few bytes can make many. A list of 20,000 numbers such as
 `1e131071` ran a node out of memory while it was bound, and `repeat` over 20,000 rows ran every node out. Each value was within
-its own limit. Now a statement's constants and a one-off query's long texts have a total. A standing query has none: to fail
-the rows that happen to share a batch would not be deterministic.
+its own limit. Now a statement's constants and a one-off query's long texts have a total. A standing query can have none: to fail
+the rows that happen to share a batch would not be deterministic. So there, and in a logged update, each value is limited by the
+row that it is made from. A plain limit on length would refuse `replace` in a long document, which is harmless. The limit is a call
+in the plan, and no setting of the evaluator, because a read may compute a part of a view and must agree with its subscribers.

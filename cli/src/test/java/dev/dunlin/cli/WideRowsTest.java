@@ -3,6 +3,7 @@ package dev.dunlin.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -51,11 +52,37 @@ class WideRowsTest {
           "CREATE TABLE many (k INT); INSERT INTO many SELECT * FROM generate_series(1, 9000)");
       assertThatThrownBy(() -> sql.execute("SELECT max(repeat('x', 1000000 - k)) FROM many"))
           .hasMessageContaining("long text");
+      checkLoggedTextsAreLimited(sql);
       try (ResultSet total = sql.executeQuery("SELECT sum(length(v)) FROM t")) {
         assertThat(total.next()).isTrue();
         assertThat(total.getLong(1)).isEqualTo(ROWS * 100_003L);
       }
     }
     assertThat(cluster.nodes()).allMatch(node -> node.process().isPresent());
+  }
+
+  /** Each of these would take gigabytes, on every node and again in each replay. */
+  private static void checkLoggedTextsAreLimited(Statement sql) throws SQLException {
+    sql.execute("CREATE TABLE notes (k INT PRIMARY KEY, n INT, v TEXT)");
+    sql.execute("INSERT INTO notes SELECT k, 1000000, 'a' FROM generate_series(1, 9000) k");
+    sql.execute("CREATE MATERIALIZED VIEW made AS SELECT k, repeat(v, n) AS v FROM notes");
+    for (String statement :
+        List.of(
+            "SELECT v FROM made WHERE k = 7",
+            "UPDATE notes SET v = repeat(v, n)",
+            "UPDATE notes SET v = repeat('x', 1000000)",
+            "UPDATE notes SET v = k || repeat('x', 100000)",
+            "CREATE MATERIALIZED VIEW copied AS SELECT coalesce(v, repeat('x', 100000)) FROM notes")) {
+      assertThatThrownBy(() -> sql.execute(statement), statement)
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+    }
+    sql.execute("UPDATE notes SET n = 4098 WHERE k = 7");
+    sql.execute("UPDATE notes SET v = repeat(v, n), n = 2 WHERE k = 8");
+    sql.execute("UPDATE notes SET v = left(v, 300000) WHERE k = 8");
+    try (ResultSet total = sql.executeQuery("SELECT sum(length(v)) FROM made WHERE k IN (7, 8)")) {
+      assertThat(total.next()).isTrue();
+      assertThat(total.getLong(1)).isEqualTo(4_098 + 600_000);
+    }
   }
 }

@@ -31,6 +31,7 @@ public final class Failures {
           Ops.KEY_HASH,
           Ops.CANONICAL ->
           false;
+      case Ops.LIMIT_GROWTH -> true;
       case Ops.NULLIF ->
           mayFail(Functions.call(Ops.EQUAL, Ops.identity(Ops.types(call.arguments()))));
       case Ops.CAST -> Conversions.mayFail(call.arguments().getFirst().type(), call.type());

@@ -60,6 +60,12 @@ public final class Ops {
   /** The point on the ring of a key whose cells are its arguments, as a BIGINT. */
   public static final String KEY_HASH = "key_hash";
 
+  /**
+   * Its first argument, which is a call of a function, or an error if that makes a text which is
+   * longer than twice those that it reads from the row by more than the second, a constant.
+   */
+  public static final String LIMIT_GROWTH = "limit_growth";
+
   private Ops() {}
 
   /** The conditions that must all hold for this one to hold. */

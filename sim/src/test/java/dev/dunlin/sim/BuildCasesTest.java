@@ -135,7 +135,7 @@ class BuildCasesTest {
     console.scheduler.runFor(3_000_000);
     CompletableFuture<Database.Defined> defined =
         console.startDefine(
-            any(), "CREATE MATERIALIZED VIEW v AS SELECT id, repeat(id::text, 3000) FROM t");
+            any(), "CREATE MATERIALIZED VIEW v AS SELECT id, part || part || part FROM (SELECT id, repeat(id::text, 1000) AS part FROM t)");
     for (int id = 3_000; !defined.isDone(); id++) {
       fill("t", id, 1, 1);
     }

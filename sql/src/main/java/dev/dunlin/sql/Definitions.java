@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -95,7 +96,7 @@ final class Definitions {
         Outputs.fields(columns, rows, binding.catalog()),
         UniqueKeys.of(rows, binding.catalog()),
         text,
-        CopyLimits.apply(rows, binding.catalog(), binding.symbols()));
+        CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols()));
   }
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {

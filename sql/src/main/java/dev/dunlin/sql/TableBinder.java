@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -151,7 +152,7 @@ final class TableBinder {
       for (int number = 1; byName.containsKey(free); number++) {
         free = stem + number;
       }
-      byName.put(free, new TableOptions.Check(free, condition));
+      byName.put(free, new TableOptions.Check(free, TextGrowth.limit(condition)));
     });
     return table.with(
         new TableOptions(

@@ -1,5 +1,7 @@
 package dev.dunlin.expr.kernel;
 
+import dev.dunlin.core.SqlState;
+import java.util.IntSummaryStatistics;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
@@ -33,6 +35,7 @@ public final class Boxed implements Kernel {
   private final Type type;
   private final Body body;
   private final boolean strict;
+  private long growthMax = Integer.MAX_VALUE;
 
   private Boxed(Expr.Call call, Body body, boolean strict) {
     arguments = Kernels.compileAll(call.arguments());
@@ -53,6 +56,12 @@ public final class Boxed implements Kernel {
     return new Boxed(call, body, false);
   }
 
+  /** See {@link Ops#LIMIT_GROWTH}. */
+  Kernel growingAtMost(long characters) {
+    growthMax = characters;
+    return this;
+  }
+
   @Override
   public Column evaluate(Rows rows) {
     Column[] columns = Kernels.evaluateAll(arguments, rows);
@@ -69,7 +78,9 @@ public final class Boxed implements Kernel {
         cursor.moveTo(row);
         Object made = null;
         try {
-          made = cell(body.apply(cursor));
+          Object value = cell(body.apply(cursor));
+          checkGrowth(value, columns, row);
+          made = value;
           result.set(row, made);
         } catch (SqlException e) {
           result.raise(row, Marks.error(e));
@@ -77,23 +88,32 @@ public final class Boxed implements Kernel {
           result.raise(row, Marks.error(Errors.outOfRange(type)));
         }
         if (made instanceof String text && text.length() > TextBudget.SHORT_MAX) {
-          TextBudget.spend(Math.max(0, text.length() - longestRead(columns, row)));
+          TextBudget.spend(Math.max(0, text.length() - lengthsRead(columns, row).getMax()));
         }
       }
     }
     return result.build();
   }
 
+  private void checkGrowth(@Nullable Object made, Column[] columns, int row) {
+    if (made instanceof String text
+        && text.length() > growthMax
+        && text.length() > growthMax + 2 * lengthsRead(columns, row).getSum()) {
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a function makes too long a text");
+    }
+  }
+
   /** A constant does not count, as it is held once for all the rows. */
-  private int longestRead(Column[] columns, int row) {
-    int longest = 0;
+  private IntSummaryStatistics lengthsRead(Column[] columns, int row) {
+    IntSummaryStatistics lengths = new IntSummaryStatistics();
+    lengths.accept(0);
     for (int c = 0; c < columns.length; c++) {
       if (!(sources.get(c) instanceof Expr.Literal)
           && columns[c].cell(row) instanceof String text) {
-        longest = Math.max(longest, text.length());
+        lengths.accept(text.length());
       }
     }
-    return longest;
+    return lengths;
   }
 
   private @Nullable Object cell(@Nullable Object value) {

@@ -57,6 +57,7 @@ public final class Kernels {
       case Ops.GREATEST -> Conditionals.extreme(call, Comparison.GREATER);
       case Ops.LEAST -> Conditionals.extreme(call, Comparison.LESS);
       case Ops.CAST -> cast(call);
+      case Ops.LIMIT_GROWTH -> limitGrowth(arguments.get(0), arguments.get(1));
       case Ops.KEY_HASH -> {
         Kernel[] key = compileAll(arguments);
         yield rows -> new LongColumn(Hashing.hash(List.of(evaluateAll(key, rows)), rows.count()));
@@ -65,6 +66,14 @@ public final class Kernels {
           Boxed.strict(call, row -> Conversions.canonical(call.type(), row.cell(0)));
       default -> FunctionTable.overloadOf(call).compile(call);
     };
+  }
+
+  /** A function that was folded into a constant, or makes no text of its own, needs no limit. */
+  private static Kernel limitGrowth(Expr call, Expr limit) {
+    Kernel kernel = compile(call);
+    return kernel instanceof Boxed boxed && limit instanceof Expr.Literal(Type _, Long characters)
+        ? boxed.growingAtMost(characters)
+        : kernel;
   }
 
   private static Kernel cast(Expr.Call call) {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -149,7 +150,7 @@ record Writes(Session session, Reads reads) {
     if (mutation.rows().isEmpty() && toMark.isEmpty()) {
       return new Database.Saved(0, 0, new LongColumn(new long[0]), mutation.rows());
     }
-    Mutation filled = NewRows.prepare(mutation, table, id, session.transaction().start());
+    Mutation filled = NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
     Database.Saved saved;
     try {
       saved =
