@@ -53,12 +53,29 @@ class WideRowsTest {
       assertThatThrownBy(() -> sql.execute("SELECT max(repeat('x', 1000000 - k)) FROM many"))
           .hasMessageContaining("long text");
       checkLoggedTextsAreLimited(sql);
+      checkPreparedStatementsAreLimited(sql);
       try (ResultSet total = sql.executeQuery("SELECT sum(length(v)) FROM t")) {
         assertThat(total.next()).isTrue();
         assertThat(total.getLong(1)).isEqualTo(ROWS * 100_003L);
       }
     }
     assertThat(cluster.nodes()).allMatch(node -> node.process().isPresent());
+  }
+
+  private static void checkPreparedStatementsAreLimited(Statement sql) throws SQLException {
+    String text = " AS SELECT '" + "x".repeat(500_000) + "'";
+    assertThatThrownBy(() -> {
+          for (int number = 0; number < 5_000; number++) {
+            sql.execute("PREPARE s" + number + text);
+          }
+        })
+        .hasMessageContaining("keeping this session's prepared statements");
+    sql.execute("DEALLOCATE s0");
+    sql.execute("PREPARE s0" + text);
+    sql.execute("DEALLOCATE ALL");
+    for (int number = 0; number < 1_000; number++) {
+      sql.execute("PREPARE s%d AS SELECT repeat('x', 1000000)".formatted(number));
+    }
   }
 
   /** Each of these would take gigabytes, on every node and again in each replay. */

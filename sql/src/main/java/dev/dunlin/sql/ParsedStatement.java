@@ -21,13 +21,21 @@ import org.antlr.v4.runtime.tree.Trees;
  * Positions in its errors count from the start of the whole text that it came from.
  */
 public final class ParsedStatement {
+  /** A token with its nodes in the tree. */
+  private static final long TOKEN_BYTES = 300;
+
+  /** The statement's own text, and the lexer's copy. */
+  private static final long CHARACTER_BYTES = 6;
+
   private final String text;
+  private final long heapBytes;
   private final int parameterCount;
   private final Supplier<StatementContext> tree;
 
   /** The last token is the semicolon or EOF. */
   ParsedStatement(List<Token> tokens) {
     text = Tokens.text(tokens.getFirst(), tokens.get(tokens.size() - 2));
+    heapBytes = heapBytes(tokens.getFirst(), tokens.size());
     // The parameters in a PREPARE belong to the statement inside it.
     parameterCount =
         tokens.getFirst().getType() == SqlLexer.PREPARE ? 0 : highestParameter(tokens.stream());
@@ -48,11 +56,22 @@ public final class ParsedStatement {
   /** The statement inside a PREPARE. */
   ParsedStatement(StatementContext inner) {
     text = Tokens.text(inner.getStart(), inner.getStop());
+    heapBytes = heapBytes(inner.getStart(), inner.getSourceInterval().length());
     parameterCount =
         highestParameter(
             Trees.findAllTokenNodes(inner, SqlLexer.PARAMETER).stream()
                 .map(node -> ((TerminalNode) node).getSymbol()));
     tree = () -> inner;
+  }
+
+  /** Each token holds the whole text that it came from. */
+  private static long heapBytes(Token any, int tokenCount) {
+    return TOKEN_BYTES * tokenCount + CHARACTER_BYTES * any.getInputStream().size();
+  }
+
+  /** About how much memory it holds. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   private static int highestParameter(Stream<Token> tokens) {

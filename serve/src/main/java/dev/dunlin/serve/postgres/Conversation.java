@@ -121,7 +121,7 @@ final class Conversation {
     }
     for (Command command : commands) {
       Portal portal = command.bind(session, List.of(), Formats.TEXT);
-      session.portals().put("", portal);
+      session.portals().put("", portal, 0);
       portal.executeWhole();
     }
     session.saveHeld();

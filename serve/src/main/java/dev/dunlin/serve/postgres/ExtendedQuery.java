@@ -1,5 +1,6 @@
 package dev.dunlin.serve.postgres;
 
+import java.util.function.Supplier;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -49,7 +50,8 @@ final class ExtendedQuery {
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     Command command = commands.isEmpty() ? new Command.Empty() : commands.getFirst();
-    session.statements().put(name, command.prepare(session, declared).declaredAs(oids));
+    Prepared prepared = command.prepare(session, declared).declaredAs(oids);
+    session.statements().put(name, prepared, prepared.heapBytes());
     backend.signal(Backend.Signal.PARSE_COMPLETE);
   }
 
@@ -60,10 +62,11 @@ final class ExtendedQuery {
     Formats formats = Formats.read(message);
     message.end();
     session.portals().makeRoomFor(portalName);
-    Portal portal = prepared.command().bind(session, values, formats);
+    Supplier<Portal> binding = () -> prepared.command().bind(session, values, formats);
+    Portal portal = binding.get();
     prepared.checkStillDescribes(portal);
     portal.fields().ifPresent(fields -> formats.checkCount(fields.size(), "columns"));
-    session.portals().put(portalName, portal);
+    session.portals().put(portalName, portalName.isEmpty() ? portal : portal.boundAgainBy(binding), prepared.heapBytes(values));
     backend.signal(Backend.Signal.BIND_COMPLETE);
   }
 

@@ -6,10 +6,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The memory that all of a node's sessions may hold: messages as they come, statements as they are
- * parsed, the rows of a COPY until they are saved, and results until they are read.
+ * parsed, the rows of a COPY until they are saved, results until they are read, and prepared
+ * statements and portals until they are closed.
  */
 public final class ClientMemory {
   private static final int ALWAYS_PART = 16_384;
+  private static final int LASTING_PART = 4;
 
   private final long bytesMax;
   private final AtomicLong heldByAll = new AtomicLong();
@@ -20,42 +22,65 @@ public final class ClientMemory {
 
   /** {@code what} is for errors, as in "this COPY". */
   public Share open(String what) {
-    return new Share(what);
+    return new Share(what, bytesMax, "Split it");
+  }
+
+  /** For what a session may keep for good. One that leaks leaves room for the others. */
+  public Share openLasting(String what) {
+    return new Share(what, bytesMax / LASTING_PART, "Close some");
   }
 
   /** What one use holds. It may take more after it is closed. */
   public final class Share implements AutoCloseable {
     private final String what;
+    private final long heldMax;
+    private final String remedy;
     private long held;
 
-    private Share(String what) {
+    private Share(String what, long heldMax, String remedy) {
       this.what = what;
+      this.heldMax = heldMax;
+      this.remedy = remedy;
     }
 
     /** Throws an error for the client if there is no room, and then holds nothing. */
     public synchronized void take(long bytes) {
+      try {
+        grow(bytes);
+      } catch (SqlException noRoom) {
+        close();
+        throw noRoom;
+      }
+    }
+
+    /** Throws an error for the client if there is no room, and then holds what it did before. */
+    public synchronized void grow(long bytes) {
       held += bytes;
       long total = heldByAll.addAndGet(bytes);
-      if (held > bytesMax) {
-        close();
+      if (held > heldMax) {
+        shrink(bytes);
         throw new SqlException(
                 SqlState.LIMIT_EXCEEDED,
-                "%s needs more than %d MiB of memory".formatted(what, bytesMax >> 20))
-            .withDetail("Nothing was saved. Split it, or give the node more memory.");
+                "%s needs more than %d MiB of memory".formatted(what, heldMax >> 20))
+            .withDetail("Nothing was saved. " + remedy + ", or give the node more memory.");
       }
       // Small uses always pass, so that a client can still close what it holds.
       if (total > bytesMax && held > bytesMax / ALWAYS_PART) {
-        close();
+        shrink(bytes);
         throw new SqlException(
                 SqlState.OUT_OF_MEMORY, "others hold the memory that %s needs".formatted(what))
             .withDetail("Nothing was saved. Try again later, or on another node.");
       }
     }
 
+    public synchronized void shrink(long bytes) {
+      heldByAll.addAndGet(-bytes);
+      held -= bytes;
+    }
+
     @Override
     public synchronized void close() {
-      heldByAll.addAndGet(-held);
-      held = 0;
+      shrink(held);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -26,6 +27,9 @@ public sealed interface Command {
 
   Portal bind(Session session, List<Expr.Literal> values, Formats formats);
 
+  /** About how much memory it holds. */
+  long heapBytes();
+
   /** SQL. */
   record Parsed(ParsedStatement parsed) implements Command {
     private record Bound(Statement statement, SessionContext context) {}
@@ -35,11 +39,20 @@ public sealed interface Command {
       Binder.Description description =
           checked(session, List.of(), context -> Binder.describe(parsed, context, declared));
       Statement statement = description.statement();
-      return new Prepared(
-          this,
-          description.parameters(),
-          () -> session.runner().fields(statement),
-          Formats.TEXT.of(statement));
+      Optional<List<Field>> fixed = statement.fields();
+      // A plan is not kept, since its constants can be far larger than its text.
+      Supplier<Optional<List<Field>>> fields =
+          statement instanceof Statement.Show
+                      || statement instanceof Statement.Fetch
+                      || statement instanceof Statement.Execute
+              ? () -> session.runner().fields(statement)
+              : () -> fixed;
+      return new Prepared(this, description.parameters(), fields, Formats.TEXT.of(statement));
+    }
+
+    @Override
+    public long heapBytes() {
+      return parsed.heapBytes();
     }
 
     @Override
@@ -109,6 +122,11 @@ public sealed interface Command {
     @Override
     public Portal bind(Session session, List<Expr.Literal> values, Formats formats) {
       return new Portal(session, Optional.empty(), formats, () -> Result.done(""));
+    }
+
+    @Override
+    public long heapBytes() {
+      return 0;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import java.util.function.Supplier;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.wire.Backend;
@@ -28,9 +29,8 @@ public final class Portal {
   private final Session session;
   private final Optional<List<Field>> fields;
   private final Formats formats;
-  private final Action action;
+  private @Nullable Action action;
   private Life life = Life.TRANSACTION;
-  private boolean started;
   private @Nullable Result result;
 
   Portal(Session session, Optional<List<Field>> fields, Formats formats, Action action) {
@@ -38,6 +38,11 @@ public final class Portal {
     this.fields = fields;
     this.formats = formats;
     this.action = action;
+  }
+
+  /** This portal without its plan, which can be far larger than its text and parameters. */
+  public Portal boundAgainBy(Supplier<Portal> binding) {
+    return new Portal(session, fields, formats, () -> binding.get().result());
   }
 
   public Optional<List<Field>> fields() {
@@ -60,7 +65,7 @@ public final class Portal {
 
   /** Runs the statement the first time, and sends its next rows. */
   public void execute(OptionalLong countMax) throws IOException {
-    if (started) {
+    if (action == null) {
       session.transaction().checkNotFailed();
       if (fields.isEmpty()) {
         throw cannotRun();
@@ -77,9 +82,11 @@ public final class Portal {
   }
 
   Result result() throws IOException {
-    if (!started) {
-      started = true;
-      result = action.run();
+    Action once = action;
+    if (once != null) {
+      // The action holds the plan, which is not needed again.
+      action = null;
+      result = once.run();
     }
     if (result == null) {
       throw cannotRun();

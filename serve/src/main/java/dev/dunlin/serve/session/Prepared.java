@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.RowLimit;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -30,6 +31,9 @@ public record Prepared(
     List<Integer> oids,
     Supplier<Optional<List<Field>>> fields,
     Formats formats) {
+  /** A parameter or a column, with its type and name. */
+  private static final long PLACE_BYTES = 100;
+
   Prepared(
       Command command,
       List<Type> parameters,
@@ -52,6 +56,18 @@ public record Prepared(
       }
     }
     return new Prepared(command, parameters, known, fields, formats);
+  }
+
+  /** About how much memory it holds. */
+  public long heapBytes() {
+    int columns = fields.get().map(List::size).orElse(0);
+    return command.heapBytes() + PLACE_BYTES * (1 + parameters.size() + columns);
+  }
+
+  /** About how much a portal with these values holds, which may outlive this statement. */
+  public long heapBytes(List<Expr.Literal> values) {
+    return heapBytes()
+        + 2 * values.stream().mapToLong(value -> RowLimit.characters(value.cell())).sum();
   }
 
   /** A client decodes rows by the description that it was given once. */

@@ -29,7 +29,7 @@ record Reads(Session session) {
   }
 
   /** A result counts against the node's memory until it is closed. */
-  private Rows held(Batch all) {
+  Rows held(Batch all) {
     ClientMemory.Share share = session.memory().open("this result");
     share.take(RowBytes.onHeap(all));
     Rows rows = Rows.of(all);
@@ -100,7 +100,8 @@ record Reads(Session session) {
     session.portals().makeRoomFor(declare.cursor());
     // A cursor shows the data as of its declaration.
     cursor.result();
-    session.portals().put(declare.cursor(), cursor);
+    // Its rows are counted already, and it keeps no plan.
+    session.portals().put(declare.cursor(), cursor, 0);
     return Result.done("DECLARE CURSOR");
   }
 

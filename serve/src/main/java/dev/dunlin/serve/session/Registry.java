@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.util.HashMap;
@@ -17,9 +18,13 @@ public final class Registry<T> {
   private final String missingState;
   private final String duplicateState;
   private final Consumer<T> release;
-  private final Map<String, T> byName = new HashMap<>();
+  private final ClientMemory.Share share;
+  private final Map<String, Entry<T>> byName = new HashMap<>();
 
-  Registry(String kind, String missingState, String duplicateState, Consumer<T> release) {
+  private record Entry<T>(T item, long bytes) {}
+
+  Registry(ClientMemory memory, String kind, String missingState, String duplicateState, Consumer<T> release) {
+    share = memory.openLasting("keeping this session's " + kind + "s");
     this.kind = kind;
     this.missingState = missingState;
     this.duplicateState = duplicateState;
@@ -31,7 +36,7 @@ public final class Registry<T> {
   }
 
   Optional<T> find(String name) {
-    return Optional.ofNullable(byName.get(name));
+    return Optional.ofNullable(byName.get(name)).map(Entry::item);
   }
 
   public T get(String name) {
@@ -51,15 +56,29 @@ public final class Registry<T> {
     }
   }
 
-  public void put(String name, T item) {
-    makeRoomFor(name);
-    byName.put(name, item);
+  /**
+   * Releases an item for which there is no room. The one with no name is not counted: there is only
+   * one, and it had to fit while it was parsed.
+   */
+  public void put(String name, T item, long itemBytes) {
+    long bytes = name.isEmpty() ? 0 : itemBytes + 2L * name.length();
+    try {
+      makeRoomFor(name);
+      if (bytes > 0) {
+        share.grow(bytes);
+      }
+    } catch (SqlException noRoom) {
+      release.accept(item);
+      throw noRoom;
+    }
+    byName.put(name, new Entry<>(item, bytes));
   }
 
   public void remove(String name) {
-    T item = byName.remove(name);
-    if (item != null) {
-      release.accept(item);
+    Entry<T> entry = byName.remove(name);
+    if (entry != null) {
+      share.shrink(entry.bytes());
+      release.accept(entry.item());
     }
   }
 

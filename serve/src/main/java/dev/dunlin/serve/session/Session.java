@@ -26,10 +26,8 @@ public final class Session implements AutoCloseable {
   private final Versions versions = new Versions();
 
   private final Transaction transaction = new Transaction(settings);
-  private final Registry<Prepared> statements =
-      new Registry<>("prepared statement", "26000", "42P05", _ -> {});
-  private final Registry<Portal> portals =
-      new Registry<>("cursor", "34000", "42P03", Portal::close);
+  private final Registry<Prepared> statements;
+  private final Registry<Portal> portals;
   private Login login = new Login("dunlin", "dunlin");
 
   public Session(
@@ -38,6 +36,8 @@ public final class Session implements AutoCloseable {
     this.memory = memory;
     this.backend = backend;
     this.processId = processId;
+    statements = new Registry<>(memory, "prepared statement", "26000", "42P05", _ -> {});
+    portals = new Registry<>(memory, "cursor", "34000", "42P03", Portal::close);
     waiter = new Waiter(frontend);
     runner = new Runner(this, frontend, memory);
   }
@@ -101,6 +101,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     portals.clear();
+    statements.clear();
   }
 
   public Registry<Prepared> statements() {
