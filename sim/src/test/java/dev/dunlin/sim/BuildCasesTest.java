@@ -154,7 +154,7 @@ class BuildCasesTest {
       console.define(any(), wide);
       Definition replace = bound(narrow);
       Definition plain = bound("CREATE VIEW p AS SELECT id FROM v");
-      assertThat(console.outcome(any().define(plain))).isEqualTo("done");
+      assertThat(console.outcome(any().define(plain))).isEqualTo(Console.DONE);
       assertThat(console.outcome(any().define(replace))).isEqualTo(SqlState.OUTDATED_PLAN);
 
       console.define(any(), "DROP VIEW p");
@@ -162,7 +162,7 @@ class BuildCasesTest {
       CompletableFuture<Database.Defined> replaced = author.define(replace);
       console.awaitUntil(() -> hasBuilt(author, 0));
       assertThat(console.outcome(any().define(plain))).isEqualTo(SqlState.OUTDATED_PLAN);
-      assertThat(console.outcome(replaced)).isEqualTo("done");
+      assertThat(console.outcome(replaced)).isEqualTo(Console.DONE);
       assertThat(console.outcome(any().define(plain))).isEqualTo(SqlState.OUTDATED_PLAN);
     });
   }
