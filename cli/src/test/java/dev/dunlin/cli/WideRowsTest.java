@@ -3,13 +3,13 @@ package dev.dunlin.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -64,11 +64,12 @@ class WideRowsTest {
 
   private static void checkPreparedStatementsAreLimited(Statement sql) throws SQLException {
     String text = " AS SELECT '" + "x".repeat(500_000) + "'";
-    assertThatThrownBy(() -> {
-          for (int number = 0; number < 5_000; number++) {
-            sql.execute("PREPARE s" + number + text);
-          }
-        })
+    assertThatThrownBy(
+            () -> {
+              for (int number = 0; number < 5_000; number++) {
+                sql.execute("PREPARE s" + number + text);
+              }
+            })
         .hasMessageContaining("keeping this session's prepared statements");
     sql.execute("DEALLOCATE s0");
     sql.execute("PREPARE s0" + text);

@@ -9,8 +9,8 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Watches the room on a folder's file system, on a thread of its own, since asking may block. The
- * reserve is for the inputs already taken, and for checkpoints, which grow before they shrink.
+ * Watches the room on a folder's file system. The reserve is for the inputs already taken, and for
+ * checkpoints, which grow before they shrink.
  */
 final class FreeSpace implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(FreeSpace.class.getName());
@@ -21,7 +21,7 @@ final class FreeSpace implements AutoCloseable {
   private final Path folder;
   private final FileStore store;
   private final long reserveBytes;
-  private final Thread watcher;
+  private final Watcher watcher;
   private volatile boolean isNearlyFull;
 
   FreeSpace(Path folder, Optional<Long> reserveBytes, Guard guard) throws IOException {
@@ -31,7 +31,7 @@ final class FreeSpace implements AutoCloseable {
         reserveBytes.orElse(
             Math.clamp(store.getTotalSpace() / 10, RESERVE_BYTES_MIN, RESERVE_BYTES_MAX));
     look();
-    watcher = Thread.ofPlatform().daemon().name("free-space").start(() -> guard.run(this::watch));
+    watcher = new Watcher("free-space", guard, this::lookAgain);
   }
 
   boolean isNearlyFull() {
@@ -40,17 +40,13 @@ final class FreeSpace implements AutoCloseable {
 
   @Override
   public void close() {
-    watcher.interrupt();
+    watcher.close();
   }
 
-  private void watch() {
+  private Duration lookAgain() {
     try {
-      while (true) {
-        Thread.sleep(PAUSE);
-        look();
-      }
-    } catch (InterruptedException _) {
-      // The node has stopped.
+      look();
+      return PAUSE;
     } catch (IOException e) {
       throw new NodeException("cannot reach the disk of %s (%s)".formatted(folder, e), e);
     }

@@ -30,11 +30,15 @@ final class HeapWatch implements AutoCloseable {
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
 
-  private final Thread watcher;
+  private final Watcher watcher;
   private volatile boolean isNearlyFull;
 
   HeapWatch(Guard guard) {
-    watcher = Thread.ofPlatform().daemon().name("heap-watch").start(() -> guard.run(this::watch));
+    watcher =
+        new Watcher(
+            "heap-watch",
+            guard,
+            () -> isNearlyFull || usedShare() > SUSPECT_SHARE ? collect() : PAUSE);
   }
 
   boolean isNearlyFull() {
@@ -43,17 +47,7 @@ final class HeapWatch implements AutoCloseable {
 
   @Override
   public void close() {
-    watcher.interrupt();
-  }
-
-  private void watch() {
-    try {
-      while (true) {
-        Thread.sleep(isNearlyFull || usedShare() > SUSPECT_SHARE ? collect() : PAUSE);
-      }
-    } catch (InterruptedException _) {
-      // The node has stopped.
-    }
+    watcher.close();
   }
 
   /** Returns how long to rest. */

@@ -38,7 +38,9 @@ public final class DefinitionCodec {
         out.writeBoolean(ifNotExists);
       }
       case Definition.Replace replace ->
-          out.writeByte(REPLACE).writeList(replace.views(), DefinitionCodec::writeView).writeList(replace.plainReaders(), RelationId::write);
+          out.writeByte(REPLACE)
+              .writeList(replace.views(), DefinitionCodec::writeView)
+              .writeList(replace.plainReaders(), RelationId::write);
       case Definition.Create(Relation.PlainView view, boolean _) ->
           writePlain(view, out.writeByte(CREATE_PLAIN));
       case Definition.ReplacePlain(Relation.PlainView view) ->
@@ -62,7 +64,9 @@ public final class DefinitionCodec {
     return switch (tag) {
       case CREATE_TABLE -> new Definition.Create(readTable(in), in.readBoolean());
       case CREATE_VIEW -> new Definition.Create(readView(in), in.readBoolean());
-      case REPLACE -> new Definition.Replace(in.readList(DefinitionCodec::readView), in.readList(RelationId::read));
+      case REPLACE ->
+          new Definition.Replace(
+              in.readList(DefinitionCodec::readView), in.readList(RelationId::read));
       case CREATE_PLAIN -> new Definition.Create(readPlain(in), false);
       case REPLACE_PLAIN -> new Definition.ReplacePlain(readPlain(in));
       case ALTER ->
@@ -162,11 +166,13 @@ public final class DefinitionCodec {
   }
 
   private static void writeInput(Relation.PlainView.Input input, WireWriter out) {
-    out.writeString(input.name()).writeInt(input.id().number())
+    out.writeString(input.name())
+        .writeInt(input.id().number())
         .writeList(input.columns(), (column, to) -> to.writeString(column));
   }
 
   private static Relation.PlainView.Input readInput(WireReader in) {
-    return new Relation.PlainView.Input(in.readString(), RelationId.read(in), in.readList(WireReader::readString));
+    return new Relation.PlainView.Input(
+        in.readString(), RelationId.read(in), in.readList(WireReader::readString));
   }
 }

@@ -1,12 +1,12 @@
 package dev.dunlin.plan;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.Set;
 import dev.dunlin.core.RelationId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Finds the views that depend on a materialized one. */
 public final class Readers {

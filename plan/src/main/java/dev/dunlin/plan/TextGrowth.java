@@ -25,7 +25,8 @@ public final class TextGrowth {
 
   /** These give one of their arguments as it is. */
   private static final Set<String> CHOOSING =
-      Set.of(Ops.CASE, Ops.COALESCE, Ops.NULLIF, Ops.GREATEST, Ops.LEAST, Ops.UNLESS_ERROR, Ops.CAST);
+      Set.of(
+          Ops.CASE, Ops.COALESCE, Ops.NULLIF, Ops.GREATEST, Ops.LEAST, Ops.UNLESS_ERROR, Ops.CAST);
 
   private final long charactersMax;
 

@@ -3,19 +3,19 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dunlin.sql.Statement;
-import dev.dunlin.plan.Definition;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sql.Statement;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -135,7 +135,8 @@ class BuildCasesTest {
     console.scheduler.runFor(3_000_000);
     CompletableFuture<Database.Defined> defined =
         console.startDefine(
-            any(), "CREATE MATERIALIZED VIEW v AS SELECT id, part || part || part FROM (SELECT id, repeat(id::text, 1000) AS part FROM t)");
+            any(),
+            "CREATE MATERIALIZED VIEW v AS SELECT id, part || part || part FROM (SELECT id, repeat(id::text, 1000) AS part FROM t)");
     for (int id = 3_000; !defined.isDone(); id++) {
       fill("t", id, 1, 1);
     }
@@ -149,7 +150,8 @@ class BuildCasesTest {
   void ofAPlainViewAndAReplaceThatWouldBreakItOnlyTheFirstHolds() {
     forEachSeed(() -> {
       fill("t", 0, 200, 20);
-      String narrow = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k, max(id) FROM t GROUP BY k";
+      String narrow =
+          "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k, max(id) FROM t GROUP BY k";
       String wide = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, k FROM t";
       console.define(any(), wide);
       Definition replace = bound(narrow);

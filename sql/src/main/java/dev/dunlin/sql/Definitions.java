@@ -1,6 +1,5 @@
 package dev.dunlin.sql;
 
-import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -8,6 +7,7 @@ import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreatePlainViewContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;

@@ -1,6 +1,5 @@
 package dev.dunlin.sql;
 
-import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -10,6 +9,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.sql.grammar.SqlParser.CheckContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnConstraintContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnDefinitionContext;

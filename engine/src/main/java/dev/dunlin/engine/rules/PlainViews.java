@@ -1,13 +1,13 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.Violations;
-import dev.dunlin.plan.Readers;
-import dev.dunlin.plan.Definition;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;

@@ -108,7 +108,8 @@ class LedgerTest {
       ledger.close(
           List.of(
               new Bytes(
-                  new Command.Define(ticket, new Definition.Replace(List.of(view), List.of())).encode())));
+                  new Command.Define(ticket, new Definition.Replace(List.of(view), List.of()))
+                      .encode())));
     }
     ledger.close(List.of(new Bytes(new Command.Recap().encode())));
     CatalogVersion catalog = ledger.rules().catalog();

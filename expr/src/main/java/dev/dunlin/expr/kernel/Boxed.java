@@ -1,10 +1,9 @@
 package dev.dunlin.expr.kernel;
 
-import dev.dunlin.core.SqlState;
-import java.util.IntSummaryStatistics;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -15,6 +14,7 @@ import dev.dunlin.expr.value.Integers;
 import dev.dunlin.expr.value.Json;
 import dev.dunlin.expr.value.JsonText;
 import java.math.BigDecimal;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

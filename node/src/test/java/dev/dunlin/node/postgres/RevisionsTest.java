@@ -137,7 +137,9 @@ class RevisionsTest {
 
   @Test
   void aSumOfTheLargestPlainNumericsIsExact() throws Exception {
-    view("SELECT sum(repeat('9', 131072)::numeric * k) = repeat('9', 131072)::numeric FROM t", "null");
+    view(
+        "SELECT sum(repeat('9', 131072)::numeric * k) = repeat('9', 131072)::numeric FROM t",
+        "null");
     step("INSERT INTO t VALUES (1, 1)", "replace t", "t");
     step("INSERT INTO t VALUES (2, 1)", "replace f", "f");
     step("DELETE FROM t WHERE id = 1", "replace t", "t");

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.postgres;
 
-import java.util.function.Supplier;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** The messages of the extended query protocol, which name prepared statements and portals. */
 final class ExtendedQuery {
@@ -66,7 +66,12 @@ final class ExtendedQuery {
     Portal portal = binding.get();
     prepared.checkStillDescribes(portal);
     portal.fields().ifPresent(fields -> formats.checkCount(fields.size(), "columns"));
-    session.portals().put(portalName, portalName.isEmpty() ? portal : portal.boundAgainBy(binding), prepared.heapBytes(values));
+    session
+        .portals()
+        .put(
+            portalName,
+            portalName.isEmpty() ? portal : portal.boundAgainBy(binding),
+            prepared.heapBytes(values));
     backend.signal(Backend.Signal.BIND_COMPLETE);
   }
 

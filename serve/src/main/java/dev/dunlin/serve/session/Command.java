@@ -43,8 +43,8 @@ public sealed interface Command {
       // A plan is not kept, since its constants can be far larger than its text.
       Supplier<Optional<List<Field>>> fields =
           statement instanceof Statement.Show
-                      || statement instanceof Statement.Fetch
-                      || statement instanceof Statement.Execute
+                  || statement instanceof Statement.Fetch
+                  || statement instanceof Statement.Execute
               ? () -> session.runner().fields(statement)
               : () -> fixed;
       return new Prepared(this, description.parameters(), fields, Formats.TEXT.of(statement));

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import java.util.function.Supplier;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.wire.Backend;
@@ -10,6 +9,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters in place, and how far it has run. A cursor is one too. */

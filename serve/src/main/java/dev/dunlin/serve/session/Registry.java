@@ -1,8 +1,8 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.serve.room.ClientMemory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,12 @@ public final class Registry<T> {
 
   private record Entry<T>(T item, long bytes) {}
 
-  Registry(ClientMemory memory, String kind, String missingState, String duplicateState, Consumer<T> release) {
+  Registry(
+      ClientMemory memory,
+      String kind,
+      String missingState,
+      String duplicateState,
+      Consumer<T> release) {
     share = memory.openLasting("keeping this session's " + kind + "s");
     this.kind = kind;
     this.missingState = missingState;

@@ -59,7 +59,8 @@ final class Runner {
       case Statement.CreateAs create -> writes.createAs(create);
       case Statement.Write write -> writes.write(write);
       case Statement.Source source -> reads.open(source);
-      case Statement.Inspect inspect -> new Result(reads.held(inspect.rows().get()), "SELECT", true);
+      case Statement.Inspect inspect ->
+          new Result(reads.held(inspect.rows().get()), "SELECT", true);
       case Statement.CopyIn copy -> copies.copyIn(copy);
       case Statement.CopyOut copy -> copies.copyOut(copy, reads);
       case Statement.Declare declare -> reads.declare(declare);
@@ -67,7 +68,8 @@ final class Runner {
       case Statement.Close close -> remove(session.portals(), close.cursor(), "CLOSE CURSOR");
       case Statement.Deallocate free -> remove(session.statements(), free.name(), "DEALLOCATE");
       case Statement.Prepare prepare -> {
-        Prepared prepared = new Command.Parsed(prepare.statement()).prepare(session, prepare.types());
+        Prepared prepared =
+            new Command.Parsed(prepare.statement()).prepare(session, prepare.types());
         session.statements().put(prepare.name(), prepared, prepared.heapBytes());
         yield Result.done("PREPARE");
       }

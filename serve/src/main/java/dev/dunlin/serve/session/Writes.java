@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -17,6 +16,7 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -150,7 +150,8 @@ record Writes(Session session, Reads reads) {
     if (mutation.rows().isEmpty() && toMark.isEmpty()) {
       return new Database.Saved(0, 0, new LongColumn(new long[0]), mutation.rows());
     }
-    Mutation filled = NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
+    Mutation filled =
+        NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
     Database.Saved saved;
     try {
       saved =

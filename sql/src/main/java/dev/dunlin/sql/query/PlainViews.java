@@ -46,7 +46,9 @@ public final class PlainViews {
   /** The part of a relation's range that the text being bound can see. */
   Range visible(Relation relation, Range range) {
     if (inside == null) {
-      inputs.add(new Relation.PlainView.Input(relation.name(), relation.id(), Named.names(range.columns())));
+      inputs.add(
+          new Relation.PlainView.Input(
+              relation.name(), relation.id(), Named.names(range.columns())));
       return range;
     }
     List<Named> columns = new ArrayList<>();

@@ -187,7 +187,8 @@ final class Predicates {
     String tested = node.ALL() == null ? operator : opposite(operator);
     return negated(
         node.ALL(),
-        Subqueries.any(binder, token, tested, query, value, row -> compare(token, tested, value, row)));
+        Subqueries.any(
+            binder, token, tested, query, value, row -> compare(token, tested, value, row)));
   }
 
   private static String opposite(String comparison) {
