@@ -107,7 +107,7 @@ final class Cursors {
       }
     }
     Set<Integer> filling = Node.downstream(nodes, targets);
-    targets.removeAll(extended);
+    targets.removeIf(target -> extended.contains(target) || nodes.get(target).isHelper());
     return new Fills(
         new HashSet<>(largeTables),
         cursors,

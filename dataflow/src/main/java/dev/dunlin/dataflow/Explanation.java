@@ -68,7 +68,9 @@ final class Explanation {
       text.add("route " + Stage.routeInto(operator.stage()));
       text.add("lane " + operator.inlets().getFirst().firstLane());
     }
-    if (operator.inlets().size() > JoinLayout.SIDES
+    if (operator.isSplit()) {
+      text.add("split by value");
+    } else if (operator.inlets().size() > JoinLayout.SIDES
         && JoinLayout.of(operator) != JoinLayout.BY_KEY) {
       text.add(lowerCase(JoinLayout.of(operator)));
     }

@@ -34,6 +34,10 @@ record Family(
   /** How the rows travel. */
   enum Kind {
     PARTIALS,
+    /** Partials that add values to a group, but no rows: those from the helpers of a split. */
+    VALUES,
+    /** The same, where a value that is only counted is known to be distinct, and stays behind. */
+    COUNTS,
     ROWS
   }
 
@@ -79,6 +83,10 @@ record Family(
       calls.add(CallShape.FILTERED_COUNT);
     }
     return new Family(stage, Kind.PARTIALS, keyTypes, List.of(), sorted(calls));
+  }
+
+  Family as(Kind other) {
+    return new Family(stage, other, keyTypes, otherTypes, calls);
   }
 
   /** Whether this family has all the calls of another, and is otherwise the same. */

@@ -35,6 +35,7 @@ final class Flow implements ShardFlow {
   private final Map<RelationId, Running> tables = new TreeMap<>();
   private final Sweeper sweeper = new Sweeper();
   private final Halts halts = new Halts();
+  private final HotValues hotValues = new HotValues();
   private SharedPlan plan = new Graph().plan();
   private SharedPlan lastOpenedPlan = plan;
   private SharedPlan finishedPlan = plan;
@@ -161,7 +162,7 @@ final class Flow implements ShardFlow {
   @Override
   public Survey survey(boolean measure) {
     return Survey.of(
-        finishedPlan, lastOpened - open.size(), operators, halts, prepareArcs(), measure);
+        finishedPlan, lastOpened - open.size(), operators, halts, hotValues, prepareArcs(), measure);
   }
 
   @Override
@@ -216,6 +217,7 @@ final class Flow implements ShardFlow {
     }
     epoch.delivered[stage] = null;
     StagePass pass = new StagePass(epoch, operators, sweeper, halts, shard);
+    hotValues.add(sections, epoch.plan);
     pass.accept(stage, sections);
     if (stage == Stage.TABLES && !epoch.tableChanges.isEmpty()) {
       tables.forEach((id, table) -> {

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.dataflow.normal.Measure;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
@@ -71,6 +72,7 @@ final class Graph implements Normaliser.Operators {
     multiplying.addAll(in.readInts());
     nextOperator = in.readInt();
     nodes.values().stream()
+        .filter(node -> !node.isHelper())
         .map(Node::operator)
         .filter(operator -> !operator.isFrozen())
         .forEach(this::offerForSharing);
@@ -190,11 +192,34 @@ final class Graph implements Normaliser.Operators {
     Inlet from = join.inlets().get(onwards ? side : side + JoinLayout.SIDES);
     Inlet to = join.inlets().get(onwards ? side + JoinLayout.SIDES : side);
     List<Feed> old = join.feeds().stream().filter(feed -> feed.inlet().equals(from)).toList();
-    List<Feed> kept = join.feeds().stream().filter(feed -> !old.contains(feed)).toList();
-    replaceFeeds(
-        join.withInput(join.step(), kept),
-        old,
-        placer.feeds(join.step().inputs().get(side), join.number(), to));
+    replaceFeeds(join, old, placer.feeds(join.step().inputs().get(side), join.number(), to));
+  }
+
+  /** Takes an aggregate through the next step of its split. */
+  void move(ValueSplit split) {
+    Family family = family(split.aggregate());
+    Operator aggregate =
+        placer.addInlet(
+            split.aggregate(),
+            family.as(split.hasHelpers() ? Family.Kind.COUNTS : Family.Kind.VALUES));
+    int number = aggregate.number();
+    Inlet added = aggregate.inlets().getLast();
+    if (split.hasHelpers()) {
+      List<Feed> old = split.distinctFeeds(nodes);
+      replaceFeeds(aggregate, old, old.stream().map(feed -> placer.reroute(feed, added)).toList());
+      return;
+    }
+    List<Feed> feeds =
+        new ArrayList<>(
+            placer.taggedFeeds(family.input(split.rest()), number, aggregate.inlets().getFirst()));
+    for (Measure measure : split.measures()) {
+      Step.Aggregate step = split.helper(measure);
+      Operator helper =
+          add(placer.placeBefore(aggregate.stage(), nextOperator++, step, lineage(step), upstream(step)));
+      Arm rows = Arm.of(helper.number(), family(helper).output(step, step.measures()));
+      feeds.addAll(placer.taggedFeeds(family.input(split.fromHelper(measure, rows)), number, added));
+    }
+    replaceFeeds(aggregate, aggregate.feeds(), feeds);
   }
 
   /** Cuts an operator off from its sources and from sharing. It feeds no other. */
@@ -218,7 +243,7 @@ final class Graph implements Normaliser.Operators {
     for (int number : candidates) {
       Operator operator = nodes.get(number).operator();
       Step.Aggregate merged = ((Step.Aggregate) operator.step()).merge(wanted);
-      if (family(operator).hasRoomFor(merged.calls()) && !isTapped(operator)) {
+      if (family(operator).hasRoomFor(merged.calls()) && !isTapped(operator) && !operator.isSplit()) {
         return extend(operator, merged);
       }
     }
@@ -235,14 +260,15 @@ final class Graph implements Normaliser.Operators {
   private Operator extend(Operator old, Step.Aggregate step) {
     List<Feed> feeds =
         placer.taggedFeeds(family(old).input(step), old.number(), old.inlets().getFirst());
-    return replaceFeeds(old.withInput(step, List.of()), old.feeds(), feeds);
+    return replaceFeeds(old.withInput(step, old.feeds()), old.feeds(), feeds);
   }
 
-  /** Puts new feeds in place of old ones, beside those that the operator is to keep. */
-  private Operator replaceFeeds(Operator kept, List<Feed> old, List<Feed> feeds) {
+  /** Puts new feeds in place of some of an operator's. */
+  private Operator replaceFeeds(Operator target, List<Feed> old, List<Feed> feeds) {
+    List<Feed> kept = target.feeds().stream().filter(feed -> !old.contains(feed)).toList();
     Operator operator =
-        kept.withInput(kept.step(), Step.concat(kept.feeds(), Step.concat(feeds, retire(old))));
-    nodes = nodes.with(kept.number(), nodes.get(kept.number()).withOperator(operator));
+        target.withInput(target.step(), Step.concat(kept, Step.concat(feeds, retire(old))));
+    nodes = nodes.with(target.number(), nodes.get(target.number()).withOperator(operator));
     connect(feeds);
     disconnect(old.stream().filter(feed -> !isTap(feed)).toList());
     return operator;
@@ -273,7 +299,10 @@ final class Graph implements Normaliser.Operators {
   }
 
   private Operator create(Step step) {
-    Operator operator = placer.place(nextOperator++, step, lineage(step), upstream(step));
+    return add(placer.place(nextOperator++, step, lineage(step), upstream(step)));
+  }
+
+  private Operator add(Operator operator) {
     nodes = nodes.with(operator.number(), new Node(operator));
     connect(operator.feeds());
     if (operator.lineage().multiplies()) {

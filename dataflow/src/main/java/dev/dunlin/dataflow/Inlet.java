@@ -26,7 +26,7 @@ sealed interface Inlet {
       case Rows _ -> List.of(new Section(firstLane(), target(), 0, rows));
       case Partials partials -> {
         List<Section> sections = new ArrayList<>();
-        for (Aggregation.Part part : partials.atLeaf().partials(rows)) {
+        for (Aggregation.Part part : partials.parts(rows)) {
           sections.add(
               new Section(firstLane() + part.number(), target(), part.sumCount(), part.rows()));
         }
@@ -56,6 +56,14 @@ sealed interface Inlet {
           target,
           family.aggregation(List.of(Type.BIGINT)),
           family.aggregation(List.of()));
+    }
+
+    private List<Aggregation.Part> parts(Batch rows) {
+      return switch (family.kind()) {
+        case PARTIALS, ROWS -> atLeaf.partials(rows);
+        case VALUES -> atLeaf.values(rows);
+        case COUNTS -> atLeaf.counts(rows);
+      };
     }
 
     @Override

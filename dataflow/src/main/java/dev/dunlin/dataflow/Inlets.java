@@ -90,7 +90,7 @@ final class Inlets {
         new Section.ByKey(IntStream.rangeClosed(0, family.keyTypes().size()).boxed().toList());
     return switch (family.kind()) {
       case ROWS -> new Inlet.Rows(family.stage(), nextLane, target);
-      case PARTIALS -> new Inlet.Partials(family, nextLane, target);
+      case PARTIALS, VALUES, COUNTS -> new Inlet.Partials(family, nextLane, target);
     };
   }
 

@@ -16,14 +16,15 @@ final class JoinHolder implements Multiplier {
   private static final int ROW_BYTES = 1024;
 
   private final JoinState state;
-  private final Majority manySideKeys;
+  private final Majority manySideKeys = new Majority();
+  private final List<Integer> manySideKey;
   private final boolean arcsByLeft;
   private List<List<Batch>> sides = noInput();
   private boolean begun;
 
   JoinHolder(Step.Join join, Lineage lineage) {
     arcsByLeft = lineage.arcsByLeft(join);
-    manySideKeys = new Majority(arcsByLeft ? join.leftKey() : join.rightKey());
+    manySideKey = arcsByLeft ? join.leftKey() : join.rightKey();
     state =
         new JoinState(
             Arm.types(join.left()),
@@ -39,7 +40,7 @@ final class JoinHolder implements Multiplier {
   public void add(int part, Batch rows) {
     sides.get(part % JoinLayout.SIDES).add(rows);
     if (part == (arcsByLeft ? 0 : 1)) {
-      manySideKeys.add(rows);
+      manySideKeys.add(rows, manySideKey);
     }
   }
 

@@ -6,28 +6,37 @@ import java.util.List;
 
 /**
  * Boyer and Moore's vote, over the keys of the rows that come. The lead keeps growing only while
- * one key gains more rows than all the others bring together.
+ * one key gains more rows than all the others bring together. It knows no time, so a key that
+ * drifts there is found like one that jumps.
  */
 final class Majority {
-  private final List<Integer> key;
+  /** A key that has cooled soon makes way for the next. */
+  private static final long LEAD_MAX = 65_536;
+
   private long candidate;
   private long lead;
 
-  Majority(List<Integer> key) {
-    this.key = key;
-  }
-
-  void add(Batch rows) {
+  /** Gives the last row whose key took the lead, or -1. */
+  int add(Batch rows, List<Integer> key) {
     long[] hashes = Hashing.hash(rows.columns(key), rows.size());
     long[] weights = rows.weights();
+    int leader = -1;
     for (int row = 0; row < hashes.length; row++) {
       if (hashes[row] == candidate) {
         lead += Long.signum(weights[row]);
       } else if (weights[row] > 0 && --lead < 0) {
         candidate = hashes[row];
         lead = 1;
+        leader = row;
       }
     }
+    lead = Math.clamp(lead, 0, LEAD_MAX);
+    return leader;
+  }
+
+  /** Counts rows against whichever key leads. */
+  void oppose(long rowCount) {
+    lead = Math.max(0, lead - rowCount);
   }
 
   long lead() {

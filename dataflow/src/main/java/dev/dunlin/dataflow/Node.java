@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.store.Arc;
@@ -37,9 +39,13 @@ final class Node {
   /** Some operators, and all that their rows reach. */
   static NavigableSet<Integer> downstream(IntTrie<Node> nodes, Collection<Integer> operators) {
     NavigableSet<Integer> found = new TreeSet<>(operators);
-    // An operator is newer than its sources.
-    for (Integer at = found.ceiling(0); at != null; at = found.higher(at)) {
-      nodes.get(at).allFeeds().forEach(feed -> found.add(feed.target()));
+    Deque<Integer> unvisited = new ArrayDeque<>(found);
+    while (!unvisited.isEmpty()) {
+      for (Feed feed : nodes.get(unvisited.pop()).allFeeds()) {
+        if (found.add(feed.target())) {
+          unvisited.push(feed.target());
+        }
+      }
     }
     return found;
   }
@@ -60,6 +66,12 @@ final class Node {
 
   List<Feed> allFeeds() {
     return Step.concat(feeds.values(), taps.values().stream().map(Tap::feed).toList());
+  }
+
+  /** Of a {@link ValueSplit}. Every other operator is older than those that it feeds. */
+  boolean isHelper() {
+    return operator.step() instanceof Step.Aggregate
+        && allFeeds().stream().anyMatch(feed -> feed.target() < operator.number());
   }
 
   boolean hasFeeds() {

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A step with its place in the plan. A number is never used twice.
  *
- * @param inlets one for each of the step's inputs, and again for a join that has been spread
+ * @param inlets one for each of the step's inputs, and more once it has been spread
  */
 record Operator(
     int number, Step step, Lineage lineage, int stage, List<Inlet> inlets, List<Feed> feeds) {
@@ -16,6 +16,18 @@ record Operator(
 
   Operator withInlets(List<Inlet> others) {
     return new Operator(number, step, lineage, stage, others, feeds);
+  }
+
+  /** Whether it is an aggregate with {@link ValueSplit helpers}. */
+  boolean isSplit() {
+    return step instanceof Step.Aggregate && inlets.size() > 1;
+  }
+
+  /** Whether it can get other feeds now. One that may be halted never does. */
+  boolean canMove(IntTrie<Node> nodes) {
+    return !lineage.amplified()
+        && !isFrozen()
+        && feeds.stream().noneMatch(feed -> nodes.get(feed.source()).taps().find(feed.number()) != null);
   }
 
   /** The operator with the state that it has, and no more input. */

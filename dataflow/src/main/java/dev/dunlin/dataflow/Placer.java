@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
@@ -74,10 +75,8 @@ final class Placer {
             Step.concat(feeds(join.left(), number, left), feeds(join.right(), number, right));
         yield new Operator(number, step, lineage, stage, List.of(left, right), feeds);
       }
-      case Step.Aggregate aggregate -> {
-        Family family = inlets.familyFor(stages.acquire(upstream, Stages.NO_JOIN), aggregate);
-        yield member(number, step, lineage, family, family.input(aggregate));
-      }
+      case Step.Aggregate aggregate ->
+          aggregate(number, aggregate, lineage, stages.acquire(upstream, Stages.NO_JOIN));
       case Step.Partitioned rows -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
         Family family =
@@ -90,6 +89,28 @@ final class Placer {
         yield member(number, step, lineage, family, keep.input());
       }
     };
+  }
+
+  /** Places a helper of an aggregate in a stage. */
+  Operator placeBefore(
+      int stage, int number, Step.Aggregate step, Lineage lineage, Set<Integer> upstream) {
+    return aggregate(number, step, lineage, stages.acquireBefore(stage, upstream));
+  }
+
+  private Operator aggregate(int number, Step.Aggregate step, Lineage lineage, int stage) {
+    Family family = inlets.familyFor(stage, step);
+    return member(number, step, lineage, family, family.input(step));
+  }
+
+  /** An operator with one more inlet, which comes last. */
+  Operator addInlet(Operator operator, Family family) {
+    return operator.withInlets(Step.concat(operator.inlets(), List.of(inlets.acquire(family))));
+  }
+
+  /** A feed that has no conditions, through another inlet. */
+  Feed reroute(Feed feed, Inlet inlet) {
+    List<Expr> columns = feed.columns().stream().map(Term::expression).toList();
+    return feeds(List.of(Arm.of(feed.source(), columns)), feed.target(), inlet).getFirst();
   }
 
   /** A join's inlets, with those of its other layouts. */

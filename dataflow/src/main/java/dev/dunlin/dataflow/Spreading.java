@@ -31,10 +31,7 @@ record Spreading(Operator join, JoinLayout layout, int manySide, List<Integer> o
                 step.inputs().get(1 - manySide),
                 sources,
                 manySide == 0 ? step.rightKey() : step.leftKey());
-    if (!canCopy
-        || join.lineage().amplified()
-        || join.isFrozen()
-        || join.feeds().stream().anyMatch(feed -> isTap(feed, nodes))) {
+    if (!canCopy || !join.canMove(nodes)) {
       return Optional.empty();
     }
     List<Arm> many = step.inputs().get(manySide);
@@ -59,9 +56,5 @@ record Spreading(Operator join, JoinLayout layout, int manySide, List<Integer> o
   /** Where the rows of a side go when they are not placed by the join key. */
   Section.Target target(int side) {
     return side == manySide ? new Section.ByKey(ownKey) : new Section.EveryShard();
-  }
-
-  private static boolean isTap(Feed feed, IntTrie<Node> nodes) {
-    return nodes.get(feed.source()).taps().find(feed.number()) != null;
   }
 }

@@ -21,6 +21,9 @@ final class Stages {
   static final int SEPARATE_MAX = 32;
   static final int NO_JOIN = -1;
 
+  /** In place of a join, this less a stage's number marks the stage of its helpers. */
+  private static final int BEFORE = -2;
+
   private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
   private final Map<Key, Integer> numbers = new HashMap<>();
 
@@ -67,6 +70,17 @@ final class Stages {
     if (!numbers.containsKey(key) && entries.size() >= SEPARATE_MAX) {
       key = new Key(depth, NO_JOIN, Set.of());
     }
+    return use(key, upstream);
+  }
+
+  /** The stage for one more helper of an operator in a stage, which then waits for it too. */
+  int acquireBefore(int stage, Set<Integer> upstream) {
+    int number = use(new Key(entry(stage).key().depth(), BEFORE - stage, Set.of()), upstream);
+    use(entry(stage).key(), Set.of(number));
+    return number;
+  }
+
+  private int use(Key key, Set<Integer> upstream) {
     int number = numbers.computeIfAbsent(key, this::create);
     upstream.forEach(stage -> entry(number).readers().merge(stage, 1, Integer::sum));
     return number;
@@ -80,6 +94,9 @@ final class Stages {
     if (entry.readers().isEmpty()) {
       entries.remove(number);
       numbers.remove(entry.key());
+    }
+    if (entry.key().join() <= BEFORE) {
+      release(BEFORE - entry.key().join(), Set.of(number));
     }
   }
 

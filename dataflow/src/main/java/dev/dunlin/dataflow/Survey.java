@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import java.util.Optional;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.RelationId;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * What one shard can tell of builds and runaways. It differs from run to run, so it takes effect
+ * What one shard can tell of builds, runaways and hot keys. It differs from run to run, so it takes effect
  * only through what is logged because of it.
  *
  * @param preparing whether a scan would be held up if its cursor moved now
@@ -27,7 +28,11 @@ public record Survey(
     List<Integer> swelling,
     List<Integer> exploding,
     Map<Integer, Long> bytes,
-    List<Join> joins) {
+    List<Join> joins,
+    Optional<Values> values) {
+  /** An aggregate that can be split, and how far one of its groups leads this shard's input. */
+  public record Values(int operator, long leadRows) {}
+
   /**
    * A join on this shard.
    *
@@ -47,6 +52,7 @@ public record Survey(
       long finished,
       IntObjectHashMap<Running> operators,
       Halts halted,
+      HotValues hotValues,
       boolean preparing,
       boolean measure) {
     List<RelationId> passed =
@@ -63,7 +69,7 @@ public record Survey(
             new ArrayList<>(),
             new ArrayList<>(),
             new TreeMap<>(),
-            joins(plan, operators));
+            joins(plan, operators), hotValues.survey(plan));
     // This runs in every epoch, so it walks the plan only when there is something to find.
     boolean walks = measure || !halted.operators().isEmpty();
     for (int number : walks ? plan.downstream(plan.multiplying()) : plan.multiplying()) {

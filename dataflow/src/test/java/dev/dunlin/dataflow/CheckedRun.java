@@ -97,17 +97,17 @@ final class CheckedRun implements FakeCluster.Observer {
     tell(each -> each.remove(view));
   }
 
-  /** The numbers of the plan's joins. */
-  List<Integer> joins() {
+  /** The numbers of the plan's operators of one kind. */
+  List<Integer> operators(Class<? extends Step> kind) {
     return plan().nodes().values().stream()
         .map(Node::operator)
-        .filter(operator -> operator.step() instanceof Step.Join)
+        .filter(operator -> kind.isInstance(operator.step()))
         .map(Operator::number)
         .toList();
   }
 
-  void spread(int join) {
-    tell(each -> each.spread(join));
+  void spread(int operator) {
+    tell(each -> each.spread(operator));
   }
 
   void gather(int join) {

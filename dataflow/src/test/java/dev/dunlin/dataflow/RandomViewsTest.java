@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.dataflow.normal.Step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Field;
@@ -57,10 +58,10 @@ class RandomViewsTest {
       if (seed % 3 > 0 && random.nextInt(5) == 0) {
         run.buildSlowly(RandomPlans.TABLES.get(random.nextInt(RandomPlans.TABLES.size())));
       }
-      for (int join : seed % 2 == 0 ? run.joins() : List.<Integer>of()) {
+      for (int operator : seed % 2 == 0 ? run.operators(Step.class) : List.<Integer>of()) {
         switch (layouts.nextInt(6)) {
-          case 0, 1 -> run.spread(join);
-          case 2 -> run.gather(join);
+          case 0, 1 -> run.spread(operator);
+          case 2 -> run.gather(operator);
           default -> {}
         }
       }

@@ -40,6 +40,27 @@ public final class Aggregation {
     return parts;
   }
 
+  /** The parts that add these rows' values to their groups, and leave the rows uncounted. */
+  public List<Part> values(Batch rows) {
+    return partials(rows).stream().filter(part -> part.number() > 0).toList();
+  }
+
+  /**
+   * The same, for values that reach their groups once each and by no other way. Those of a {@code
+   * count(DISTINCT)} then need not travel.
+   */
+  public List<Part> counts(Batch rows) {
+    return values(rows).stream().map(this::counted).toList();
+  }
+
+  private Part counted(Part values) {
+    int number = layout.countPartOf(values.number());
+    Batch rows = values.rows();
+    return number < 0
+        ? values
+        : new Part(number, 0, rows.withColumns(rows.columns().subList(0, keyCount)));
+  }
+
   /**
    * An empty state. If there are no key columns, the state that holds the empty key has its one row
    * even with no input, and gives it in its first flush.

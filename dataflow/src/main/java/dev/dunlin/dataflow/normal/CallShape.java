@@ -41,7 +41,7 @@ public record CallShape(
   }
 
   /** The columns that a call of this shape reads, given its argument and its filter. */
-  List<Expr> operands(Expr value, Expr filter) {
+  public List<Expr> operands(Expr value, Expr filter) {
     return Step.concat(
         argument == null ? List.of() : List.of(value), filtered ? List.of(filter) : List.of());
   }

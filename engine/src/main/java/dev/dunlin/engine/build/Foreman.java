@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /**
  * Surveys a node's shards under one roster, and logs what follows for builds, runaways and hot
- * joins. The owner of the ring's first shard moves the scans, with that shard as its sample of the
+ * keys. The owner of the ring's first shard moves the scans, with that shard as its sample of the
  * tables. All that a build has done is in the rules, so under the next roster whoever has that
  * shard goes on.
  */
@@ -36,7 +36,7 @@ public final class Foreman {
   private final boolean movesScans;
   private final Consumer<BuildOrder> log;
   private final Stride stride;
-  private final HotJoins hotJoins;
+  private final HotRoots hotRoots;
 
   /** Orders that would otherwise be logged again with each survey, until they govern. */
   private final Set<BuildOrder> logged = new HashSet<>();
@@ -65,7 +65,7 @@ public final class Foreman {
 
     memory = environment.memory();
     stride = new Stride(settings, environment.hub());
-    hotJoins = new HotJoins(settings, shardCount);
+    hotRoots = new HotRoots(settings, shardCount);
   }
 
   public void abandon() {
@@ -128,7 +128,8 @@ public final class Foreman {
     List<BuildOrder> orders =
         new ArrayList<>(
             Runaways.find(surveys, plan, memory.swollenBytesMax(), !headroom.hasRoomForBuilds()));
-    orders.addAll(hotJoins.orders(surveys));
+    // An operator's next step has the same order as its last, so these are not held back.
+    hotRoots.orders(surveys).forEach(log);
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));

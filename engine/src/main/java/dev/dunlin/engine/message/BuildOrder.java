@@ -25,8 +25,8 @@ public sealed interface BuildOrder {
   /** Moves the cursor of an operator's scan. */
   record Move(int operator, long cursor) implements BuildOrder {}
 
-  /** A join has a hot key and a small side, and is to go on to its next layout. */
-  record Spread(int join) implements BuildOrder {}
+  /** A join or an aggregate has a hot key, and is to take its next step in spreading that. */
+  record Spread(int operator) implements BuildOrder {}
 
   /** The side of a join that was copied has grown, and the join is to go back one layout. */
   record Gather(int join) implements BuildOrder {}
@@ -68,7 +68,7 @@ public sealed interface BuildOrder {
     switch (this) {
       case Large large -> out.writeByte(LARGE).writeInt(large.table().number());
       case Move move -> out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
-      case Spread spread -> out.writeByte(SPREAD).writeInt(spread.join());
+      case Spread spread -> out.writeByte(SPREAD).writeInt(spread.operator());
       case Gather gather -> out.writeByte(GATHER).writeInt(gather.join());
       case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());
       case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());

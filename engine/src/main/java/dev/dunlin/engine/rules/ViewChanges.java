@@ -104,7 +104,7 @@ final class ViewChanges {
     switch (order) {
       case BuildOrder.Large large -> planner.markLarge(large.table());
       case BuildOrder.Move move -> moves.add(move);
-      case BuildOrder.Spread spread -> planner.spread(spread.join());
+      case BuildOrder.Spread spread -> planner.spread(spread.operator());
       case BuildOrder.Gather gather -> planner.gather(gather.join());
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {

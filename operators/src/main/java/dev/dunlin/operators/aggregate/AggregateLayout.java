@@ -32,6 +32,7 @@ public final class AggregateLayout {
 
   final List<Total> totals = new ArrayList<>();
   final List<Bag> bags = new ArrayList<>();
+  final List<Bag> countedBags;
   final List<CallReader> readers = new ArrayList<>();
   int numberCount = ROW_COUNT + 1;
 
@@ -49,10 +50,17 @@ public final class AggregateLayout {
     for (AggregateCall call : calls) {
       readers.add(reader(call));
     }
+    countedBags = bags.stream().filter(Bag::isOnlyCounted).toList();
   }
 
   public int partCount() {
-    return 1 + bags.size();
+    return 1 + bags.size() + countedBags.size();
+  }
+
+  /** The part that carries only the number of a bag's values, or -1 if more is needed of them. */
+  public int countPartOf(int bagPart) {
+    int place = countedBags.indexOf(bags.get(bagPart - 1));
+    return place < 0 ? -1 : 1 + bags.size() + place;
   }
 
   /** Gives the parts that these rows add to, unfolded. */

@@ -47,6 +47,10 @@ final class Bag {
     this.rootNumber = rootNumber;
   }
 
+  boolean isOnlyCounted() {
+    return !sorted && distinctTotals.size() == 1 && distinctTotals.getFirst().term() == Term.COUNT;
+  }
+
   /** What these rows add to the bag, as (key, value, weight). Null if nothing. */
   @Nullable Batch changes(List<Column> key, Operand.Selection selection, long[] rowWeights) {
     return switch (content) {

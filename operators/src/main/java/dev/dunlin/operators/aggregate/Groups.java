@@ -53,6 +53,11 @@ public final class Groups {
       addTotals(layout.totals, ids, rows.columns(), layout.keyCount);
       return;
     }
+    if (partNumber > layout.bags.size()) {
+      Bag counted = layout.countedBags.get(partNumber - 1 - layout.bags.size());
+      Total.addCounts(store, ids, counted.distinctTotals.getFirst().place(), rows.weights());
+      return;
+    }
     Bag bag = layout.bags.get(partNumber - 1);
     Column values = rows.column(layout.keyCount);
     long[] presence =

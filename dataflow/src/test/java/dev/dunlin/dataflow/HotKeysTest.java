@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.dataflow.normal.Step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -13,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Joins of a large table {@code t} with a small one {@code u}, in each of their layouts. */
-class HotJoinTest {
+/** Joins and aggregates of a large table {@code t} that has a hot key, in each of their layouts. */
+class HotKeysTest {
   private static final int SHARDS = 8;
   private static final int KEYS = 500;
   private static final int EPOCH_ROWS = 3_000;
@@ -28,7 +29,7 @@ class HotJoinTest {
   private final CheckedRun run = new CheckedRun(1, SHARDS);
   private long nextId;
 
-  HotJoinTest() {
+  HotKeysTest() {
     for (String name : List.of("t", "u", "w")) {
       sql.table("CREATE TABLE " + name + " (id BIGINT PRIMARY KEY, a BIGINT, b BIGINT, s TEXT)");
     }
@@ -97,6 +98,67 @@ class HotJoinTest {
     assertThat(layout()).isEqualTo(JoinLayout.BY_KEY);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"max(id)", "min(id), sum(b)", "count(DISTINCT id), count(*) AS n"})
+  void theValuesOfAGroupThatDriftsToAThirdOfAllRowsAreFoundAndSpread(String measures) {
+    RelationId view = add("SELECT a, " + measures + " FROM t GROUP BY 1");
+    append(1);
+    append(3);
+    assertThat(hotValues()).isEmpty();
+    append(20);
+    assertThat(append(35)).isGreaterThan(3);
+    int steps = 0;
+    while (!hotValues().isEmpty()) {
+      run.spread(hotValues().getFirst());
+      assertThat(++steps).isLessThan(3);
+      append(35);
+    }
+    assertThat(append(35)).isLessThan(1.4);
+    assertThat(run.plan().explain(view, RelationId::toString))
+        .anyMatch(it -> it.contains("split by value"));
+    run.remove(view);
+    assertThat(run.plan().nodes().isEmpty()).isTrue();
+    assertThat(run.plan().stages()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(DISTINCT b), count(DISTINCT s) AS x, min(s), max(b), count(*) AS n FROM t",
+        "SELECT a, count(DISTINCT b) FILTER (WHERE id % 2 = 0), sum(DISTINCT b) FROM t GROUP BY 1",
+        "SELECT s, max(10 / b), count(DISTINCT 10 / a) FILTER (WHERE 3 / b > 0) FROM t GROUP BY 1",
+        "SELECT a, max(b * 1.5) FILTER (WHERE 3 / b > 0), count(DISTINCT 1.0 * b / 7) FROM t GROUP BY 1",
+        "SELECT a, count(DISTINCT b), min(b) FROM (SELECT a, b FROM t UNION ALL SELECT b, a FROM w) x GROUP BY 1",
+        "SELECT u.b, count(DISTINCT t.b) FROM t JOIN u ON u.id = t.a GROUP BY 1 HAVING count(DISTINCT t.b) > 1",
+        "SELECT max(n), count(DISTINCT n) FROM (SELECT a, count(DISTINCT b) AS n FROM t GROUP BY 1) x"
+      })
+  void everyVersionIsRightWhileValuesGoOverToHelpers(String query) {
+    RandomPlans data = new RandomPlans(random);
+    RandomPlans.TABLES.forEach(run::buildSlowly);
+    RelationId view = add(query);
+    RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 60, 60)));
+    run.finish();
+    List<Integer> aggregates = run.operators(Step.Aggregate.class);
+    do {
+      aggregates.forEach(run::spread);
+      RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 20, 60)));
+      run.epoch();
+    } while (!run.plan().scans().isEmpty()
+        || aggregates.stream().anyMatch(it -> ValueSplit.of(it, run.plan().nodes()).isPresent()));
+    assertThat(aggregates).allMatch(it -> run.plan().nodes().get(it).operator().isSplit());
+    add("SELECT count(*) FROM v" + view.number());
+    RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 60, 60)));
+    assertThat(run.finish()).isPositive();
+  }
+
+  private List<Integer> hotValues() {
+    return run.cluster().surveys().stream()
+        .flatMap(survey -> survey.values().stream())
+        .filter(values -> values.leadRows() > 500)
+        .map(Survey.Values::operator)
+        .toList();
+  }
+
   private RelationId add(String select) {
     Relation.View view = sql.view(select);
     run.add(view);
@@ -138,7 +200,7 @@ class HotJoinTest {
   }
 
   private int join() {
-    return run.joins().getFirst();
+    return run.operators(Step.Join.class).getFirst();
   }
 
   private JoinLayout layout() {
