@@ -162,7 +162,13 @@ final class Flow implements ShardFlow {
   @Override
   public Survey survey(boolean measure) {
     return Survey.of(
-        finishedPlan, lastOpened - open.size(), operators, halts, hotValues, prepareArcs(), measure);
+        finishedPlan,
+        lastOpened - open.size(),
+        operators,
+        halts,
+        hotValues,
+        prepareArcs(),
+        measure);
   }
 
   @Override

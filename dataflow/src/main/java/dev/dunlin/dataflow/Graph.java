@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.dataflow.normal.Measure;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
@@ -8,6 +7,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
@@ -215,9 +215,12 @@ final class Graph implements Normaliser.Operators {
     for (Measure measure : split.measures()) {
       Step.Aggregate step = split.helper(measure);
       Operator helper =
-          add(placer.placeBefore(aggregate.stage(), nextOperator++, step, lineage(step), upstream(step)));
+          add(
+              placer.placeBefore(
+                  aggregate.stage(), nextOperator++, step, lineage(step), upstream(step)));
       Arm rows = Arm.of(helper.number(), family(helper).output(step, step.measures()));
-      feeds.addAll(placer.taggedFeeds(family.input(split.fromHelper(measure, rows)), number, added));
+      feeds.addAll(
+          placer.taggedFeeds(family.input(split.fromHelper(measure, rows)), number, added));
     }
     replaceFeeds(aggregate, aggregate.feeds(), feeds);
   }
@@ -243,7 +246,9 @@ final class Graph implements Normaliser.Operators {
     for (int number : candidates) {
       Operator operator = nodes.get(number).operator();
       Step.Aggregate merged = ((Step.Aggregate) operator.step()).merge(wanted);
-      if (family(operator).hasRoomFor(merged.calls()) && !isTapped(operator) && !operator.isSplit()) {
+      if (family(operator).hasRoomFor(merged.calls())
+          && !isTapped(operator)
+          && !operator.isSplit()) {
         return extend(operator, merged);
       }
     }

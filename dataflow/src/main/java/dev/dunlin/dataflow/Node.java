@@ -1,11 +1,11 @@
 package dev.dunlin.dataflow;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.store.Arc;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;

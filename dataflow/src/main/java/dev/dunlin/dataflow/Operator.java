@@ -27,7 +27,8 @@ record Operator(
   boolean canMove(IntTrie<Node> nodes) {
     return !lineage.amplified()
         && !isFrozen()
-        && feeds.stream().noneMatch(feed -> nodes.get(feed.source()).taps().find(feed.number()) != null);
+        && feeds.stream()
+            .noneMatch(feed -> nodes.get(feed.source()).taps().find(feed.number()) != null);
   }
 
   /** The operator with the state that it has, and no more input. */

@@ -1,10 +1,10 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.match.Terms;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;

@@ -45,7 +45,10 @@ public interface Planner {
    */
   void moveCursor(int operator, long to);
 
-  /** Takes a join on to its next {@link JoinLayout}, or splits an aggregate's values a step further, if it is at rest and has such a step. */
+  /**
+   * Takes a join on to its next {@link JoinLayout}, or splits an aggregate's values a step further,
+   * if it is at rest and has such a step.
+   */
   void spread(int operator);
 
   /** Takes a join back to the layout before, if it is at rest and has one. */

@@ -128,11 +128,14 @@ public final class SharedPlanner implements Planner {
 
   @Override
   public void spread(int operator) {
-    Spreading.of(operator, graph.nodes()).filter(Spreading::canSpread).ifPresent(it -> move(it, true));
-    ValueSplit.of(operator, graph.nodes()).ifPresent(split -> {
-      graph.move(split);
-      plan = null;
-    });
+    Spreading.of(operator, graph.nodes())
+        .filter(Spreading::canSpread)
+        .ifPresent(it -> move(it, true));
+    ValueSplit.of(operator, graph.nodes())
+        .ifPresent(split -> {
+          graph.move(split);
+          plan = null;
+        });
   }
 
   @Override

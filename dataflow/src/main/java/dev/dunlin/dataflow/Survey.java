@@ -1,17 +1,17 @@
 package dev.dunlin.dataflow;
 
-import java.util.Optional;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.RelationId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * What one shard can tell of builds, runaways and hot keys. It differs from run to run, so it takes effect
- * only through what is logged because of it.
+ * What one shard can tell of builds, runaways and hot keys. It differs from run to run, so it takes
+ * effect only through what is logged because of it.
  *
  * @param preparing whether a scan would be held up if its cursor moved now
  * @param passed the views on trial that have all their input, and have not halted
@@ -69,7 +69,8 @@ public record Survey(
             new ArrayList<>(),
             new ArrayList<>(),
             new TreeMap<>(),
-            joins(plan, operators), hotValues.survey(plan));
+            joins(plan, operators),
+            hotValues.survey(plan));
     // This runs in every epoch, so it walks the plan only when there is something to find.
     boolean walks = measure || !halted.operators().isEmpty();
     for (int number : walks ? plan.downstream(plan.multiplying()) : plan.multiplying()) {

@@ -1,11 +1,11 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.dataflow.normal.Step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.plan.Relation;
 import java.util.Arrays;
 import java.util.List;

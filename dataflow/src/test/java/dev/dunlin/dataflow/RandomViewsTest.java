@@ -1,10 +1,10 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.dataflow.normal.Step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;

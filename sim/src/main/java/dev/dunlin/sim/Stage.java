@@ -3,7 +3,9 @@ package dev.dunlin.sim;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Member;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.Checker;
 import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sim.client.Workload;
@@ -22,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A cluster under load and under watch, and the steps that a run or a scripted test is made of. */
 final class Stage {
@@ -114,10 +117,28 @@ final class Stage {
     awaitCalm();
     awaitAnswers();
     audit(Invariant.RESULT_EQUALS_RECOMPUTATION);
+    tallyHotRoots();
     check(faults.inject(Fault.CRASH_ALL), "a healthy cluster can crash");
     awaitCalm();
     awaitAnswers();
     audit(Invariant.NOTHING_SAVED_IS_LOST);
+  }
+
+  private void tallyHotRoots() {
+    Database database =
+        cluster.processes().stream()
+            .filter(NodeProcess::isReady)
+            .findFirst()
+            .orElseThrow()
+            .database();
+    for (Relation relation : database.catalog().relations()) {
+      if (relation instanceof Relation.View) {
+        String plan = String.join("\n", database.explain(relation.id()));
+        Stream.of("copied", "spread", "split by value")
+            .filter(plan::contains)
+            .forEach(layout -> checker.tally("views that ended with an operator " + layout));
+      }
+    }
   }
 
   private boolean isHealthy() {

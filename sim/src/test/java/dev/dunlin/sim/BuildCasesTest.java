@@ -81,6 +81,24 @@ class BuildCasesTest {
   }
 
   @Test
+  void aHotGroupIsSplitByValueThroughAnyFault() {
+    String select = "SELECT k, count(DISTINCT id / 3) AS n, min(id), max(id) FROM t GROUP BY 1";
+    forEachSeed(() -> {
+      console.define(any(), "CREATE MATERIALIZED VIEW v AS " + select);
+      // Both steps of the split take some 40 slices each.
+      for (int round = 0; round < 60 || !plan().contains("split by value"); round++) {
+        assertThat(round).as("it is never split").isLessThan(1_000);
+        fill("t", 20 * round, 20, 2);
+        console.write(any(), ++sequence, "DELETE FROM t WHERE id = " + round);
+        if (random.nextInt(15) == 0) {
+          upset();
+        }
+        assertThat(rows("SELECT * FROM v", false)).isEqualTo(rows(select, false));
+      }
+    });
+  }
+
+  @Test
   void aCancelEndsTheBuildEverywhereOrComesTooLate() {
     forEachSeed(() -> {
       fill("t", 0, 50, 5);
@@ -212,10 +230,12 @@ class BuildCasesTest {
   }
 
   private String layout() {
+    return Stream.of("spread", "copied").filter(plan()::contains).findFirst().orElse("by key");
+  }
+
+  private String plan() {
     Database database = any();
-    String plan =
-        String.join("\n", database.explain(database.catalog().find("v").orElseThrow().id()));
-    return Stream.of("spread", "copied").filter(plan::contains).findFirst().orElse("by key");
+    return String.join("\n", database.explain(database.catalog().find("v").orElseThrow().id()));
   }
 
   private static boolean hasBuilt(Database database, double progress) {

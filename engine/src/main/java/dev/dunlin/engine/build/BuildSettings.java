@@ -7,8 +7,8 @@ package dev.dunlin.engine.build;
  *     shard is taken whole
  * @param slices if above 1, the steps that every scan is cut into. Tests use it to catch builds
  *     half done
- * @param hotLeadRows a key is hot once it has brought its shard this many rows more than all
- *     other keys together
+ * @param hotLeadRows a key is hot once it has brought its shard this many rows more than all other
+ *     keys together
  * @param copyRowsMax the largest side of a join that is copied to every shard
  */
 public record BuildSettings(long sliceRows, int slices, long hotLeadRows, long copyRowsMax) {

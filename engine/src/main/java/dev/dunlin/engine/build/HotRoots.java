@@ -1,14 +1,17 @@
 package dev.dunlin.engine.build;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.dunlin.dataflow.JoinLayout;
 import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.message.BuildOrder;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/** Spreads a join that has a hot key and a small side, and gathers it again if that side grows. Splits an aggregate that has a hot group of values. */
+/**
+ * Spreads a join that has a hot key and a small side, and gathers it again if that side grows.
+ * Splits an aggregate that has a hot group of values.
+ */
 final class HotRoots {
   /** Copies that have been made may grow to this many times the limit. */
   private static final int GROWTH_MAX = 2;
@@ -25,7 +28,10 @@ final class HotRoots {
     Set<BuildOrder> orders = new LinkedHashSet<>();
     for (Survey survey : surveys) {
       survey.joins().forEach(join -> order(join).ifPresent(orders::add));
-      survey.values().filter(values -> isHot(values.leadRows())).ifPresent(values -> orders.add(new BuildOrder.Spread(values.operator())));
+      survey
+          .values()
+          .filter(values -> isHot(values.leadRows()))
+          .ifPresent(values -> orders.add(new BuildOrder.Spread(values.operator())));
     }
     return List.copyOf(orders);
   }
@@ -42,8 +48,7 @@ final class HotRoots {
     boolean spreads =
         switch (join.layout()) {
           case BY_KEY ->
-              isHot(join.leadRows())
-                  && join.oneSideRows() * shardCount <= settings.copyRowsMax();
+              isHot(join.leadRows()) && join.oneSideRows() * shardCount <= settings.copyRowsMax();
           case COPIED -> true;
           case SPREAD -> false;
         };
