@@ -14,5 +14,9 @@
       <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-client</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -11,6 +11,8 @@ import java.util.Optional;
 
 /** Gives a chaos run the same node processes that {@code cluster start} would. */
 record ChaosLauncher(Path directory, ClusterSettings settings) implements Launcher {
+ChaosLauncher {settings.adoptLogin();}
+
   @Override
   public int firstPort() {
     return settings.port();

@@ -69,6 +69,8 @@ final class ClusterCommand {
             first.host(),
             first.port(),
             first);
+    cluster.settings().credentials().ifPresent(folder -> out().print(InitCommand.howToLogIn(folder)));
+    out().flush();
   }
 
   @Command(name = "stop", description = "Stop every node. The data stays.")

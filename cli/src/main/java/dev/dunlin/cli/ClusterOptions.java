@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import java.util.Optional;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.Layout;
@@ -78,6 +79,9 @@ public final class ClusterOptions {
       description = "An option for each node's JVM. May be repeated.")
   @Nullable List<String> javaOptions;
 
+  @Option(names = "--credentials", paramLabel = "C", description = "The folder that `dunlin init` made. Default: no TLS and no passwords.")
+  @Nullable Path credentials;
+
   /** Makes the settings of a new cluster. */
   ClusterSettings withDefaults() {
     int count = Objects.requireNonNullElse(nodes, NODES_DEFAULT);
@@ -95,7 +99,7 @@ public final class ClusterOptions {
             new Layout(Layout.defaultShardsPerNode(cores), Layout.GRID_WIDTH_DEFAULT, false),
             Math.toIntExact(Settings.DEFAULT.epochMillis()),
             Math.toIntExact(Settings.DEFAULT.checkpointMillis()),
-            List.of()));
+            List.of(), Optional.empty()));
   }
 
   /** Replaces the settings for which an option is given. */
@@ -111,6 +115,6 @@ public final class ClusterOptions {
             Objects.requireNonNullElse(standby, base.layout().standby())),
         Objects.requireNonNullElse(epochMillis, base.epochMillis()),
         Objects.requireNonNullElse(checkpointMillis, base.checkpointMillis()),
-        Objects.requireNonNullElse(javaOptions, base.javaOptions()));
+        Objects.requireNonNullElse(javaOptions, base.javaOptions()), Optional.ofNullable(credentials).map(Path::toAbsolutePath).or(base::credentials));
   }
 }

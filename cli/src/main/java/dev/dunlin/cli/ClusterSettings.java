@@ -1,5 +1,7 @@
 package dev.dunlin.cli;
 
+import java.util.Optional;
+import dev.dunlin.client.Login;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.DurableFiles;
 import dev.dunlin.node.Layout;
@@ -22,7 +24,7 @@ public record ClusterSettings(
     Layout layout,
     int epochMillis,
     int checkpointMillis,
-    List<String> javaOptions) {
+    List<String> javaOptions, Optional<Path> credentials) {
   private static final String FORMAT_VERSION = "1";
   private static final int NODES_MAX = 1000;
 
@@ -51,6 +53,11 @@ public record ClusterSettings(
 
   public List<Address> addresses() {
     return Address.loopbackRange(port, nodes);
+  }
+
+  /** Has this process's clients log in as this cluster needs, whatever the environment says. */
+  void adoptLogin() {
+    System.setProperty(Login.FOLDER_PROPERTY, credentials.map(Path::toString).orElse(""));
   }
 
   /** Refuses what a cluster that was founded with these settings cannot change to. */
@@ -85,7 +92,7 @@ public record ClusterSettings(
               Boolean.parseBoolean(saved.getProperty("standby"))),
           Integer.parseInt(saved.getProperty("epoch-millis")),
           Integer.parseInt(saved.getProperty("checkpoint-millis")),
-          saved.getProperty("java-options", "").lines().toList());
+          saved.getProperty("java-options", "").lines().toList(), Optional.ofNullable(saved.getProperty("credentials")).map(Path::of));
     } catch (IllegalArgumentException e) {
       throw new CommandFailure(file + " is damaged: " + e.getMessage(), e);
     }
@@ -104,7 +111,8 @@ public record ClusterSettings(
     saved.setProperty("checkpoint-millis", Integer.toString(checkpointMillis));
     saved.setProperty("standby", Boolean.toString(layout.standby()));
     saved.setProperty("java-options", String.join("\n", javaOptions));
-    StringWriter text = new StringWriter();
+    credentials.ifPresent(folder -> saved.setProperty("credentials", folder.toString()));
+StringWriter text = new StringWriter();
     saved.store(text, "The options of `dunlin cluster start` for this folder");
     DurableFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8));
   }

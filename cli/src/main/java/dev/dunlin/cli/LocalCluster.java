@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import dev.dunlin.client.Login;
 import dev.dunlin.client.NodeInfo;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.DataFolder;
@@ -65,7 +66,8 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     // Checks the options before anything is created.
     ClusterSettings fresh = options.withDefaults();
-    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+    fresh.credentials().ifPresent(Login::admin);
+if (Files.exists(directory) && !Files.isDirectory(directory)) {
       throw new CommandFailure(directory + " is not a folder");
     }
     DurableFiles.createDirectories(directory);
@@ -142,6 +144,9 @@ public final class LocalCluster {
     if (before.nodes.stream()
         .anyMatch(node -> DataFolder.isFounded(node.folder()) || node.process().isPresent())) {
       before.settings.checkChange(wanted);
+    }
+    if (!wanted.credentials().equals(before.settings.credentials()) && before.nodes.stream().anyMatch(node -> node.process().isPresent())) {
+      throw new CommandFailure("stop the cluster before you give it other --credentials");
     }
     return wanted;
   }

@@ -32,7 +32,7 @@ import picocli.CommandLine.ScopeType;
       OverloadCommand.class,
       InterfacesCommand.class,
       ChaosCommand.class,
-      ClusterCommand.class,
+      InitCommand.class, RotateCommand.class, ClusterCommand.class,
       NodeCommand.class,
       DrainCommand.class,
       RemoveNodeCommand.class,

@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import dev.dunlin.client.Login;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.DunlinClient;
@@ -73,9 +74,8 @@ public final class NodeProcess {
 
   /** What the node says of itself, if it answers. */
   public Optional<NodeInfo> ask() {
-    try {
-      return Optional.of(DunlinClient.status(address().toString(), STATUS_TIMEOUT));
-    } catch (SqlException _) {
+    Optional<Login> login = settings.credentials().map(Login::admin);
+    try { return Optional.of(DunlinClient.status(address().toString(), login, STATUS_TIMEOUT)); } catch (SqlException _) {
       return Optional.empty();
     }
   }
@@ -150,7 +150,8 @@ public final class NodeProcess {
     command.add("--dir=" + folder);
     command.add("--listen=" + address());
     command.add("--advertise=" + advertise);
-    command.add("--cores=" + settings.coresPerNode());
+    settings.credentials().ifPresent(folder -> command.add("--credentials=" + folder));
+command.add("--cores=" + settings.coresPerNode());
     command.add("--shards-per-node=" + settings.layout().shardsPerNode());
     command.add("--grid-width=" + settings.layout().gridWidth());
     command.add("--epoch-millis=" + settings.epochMillis());

@@ -78,7 +78,8 @@ final class Scratch implements AutoCloseable {
               + "m";
     }
     LocalCluster started = LocalCluster.start(clusterFolder(), options, log);
-    cluster = started;
+    started.settings().adoptLogin();
+cluster = started;
     return started;
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.client;
 
+import java.util.Optional;
 import java.time.Duration;
 
 /**
@@ -10,16 +11,17 @@ import java.time.Duration;
  * @param linger how long a {@link TableWriter} waits for more rows
  * @param bytesInFlightMax the size of the unanswered writes past which a writer blocks
  * @param learnsMembers whether the client also uses members that it was not given
+ * @param login if empty, {@link Login#find} looks for one
  */
 public record ClientOptions(
     Duration deadline,
     Duration silenceMax,
     Duration linger,
     long bytesInFlightMax,
-    boolean learnsMembers) {
+    boolean learnsMembers, Optional<Login> login) {
   public static final ClientOptions DEFAULT =
       new ClientOptions(
-          Duration.ofSeconds(60), Duration.ofMillis(1500), Duration.ofMillis(2), 32L << 20, true);
+          Duration.ofSeconds(60), Duration.ofMillis(1500), Duration.ofMillis(2), 32L << 20, true, Optional.empty());
 
   public ClientOptions {
     if (!deadline.isPositive()
@@ -32,22 +34,26 @@ public record ClientOptions(
   }
 
   public ClientOptions withDeadline(Duration other) {
-    return new ClientOptions(other, silenceMax, linger, bytesInFlightMax, learnsMembers);
+    return new ClientOptions(other, silenceMax, linger, bytesInFlightMax, learnsMembers, login);
   }
 
   public ClientOptions withSilenceMax(Duration other) {
-    return new ClientOptions(deadline, other, linger, bytesInFlightMax, learnsMembers);
+    return new ClientOptions(deadline, other, linger, bytesInFlightMax, learnsMembers, login);
   }
 
   public ClientOptions withLinger(Duration other) {
-    return new ClientOptions(deadline, silenceMax, other, bytesInFlightMax, learnsMembers);
+    return new ClientOptions(deadline, silenceMax, other, bytesInFlightMax, learnsMembers, login);
   }
 
   public ClientOptions withBytesInFlightMax(long other) {
-    return new ClientOptions(deadline, silenceMax, linger, other, learnsMembers);
+    return new ClientOptions(deadline, silenceMax, linger, other, learnsMembers, login);
   }
 
-  public ClientOptions withLearnsMembers(boolean other) {
-    return new ClientOptions(deadline, silenceMax, linger, bytesInFlightMax, other);
+  public ClientOptions withLogin(Login other) {
+ return new ClientOptions(deadline, silenceMax, linger, bytesInFlightMax, learnsMembers, Optional.of(other));
+}
+
+public ClientOptions withLearnsMembers(boolean other) {
+    return new ClientOptions(deadline, silenceMax, linger, bytesInFlightMax, other, login);
   }
 }

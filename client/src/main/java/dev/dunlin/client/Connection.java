@@ -1,5 +1,9 @@
 package dev.dunlin.client;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.io.OutputStream;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * fails: with 57P03 if nothing was ever sent, and otherwise with 08006.
  */
 final class Connection {
-  private static final int BUFFER_BYTES = 64 << 10;
+  
   private static final int PINGS_PER_SILENCE = 6;
 
   /** Hears a call's responses, on the connection's own thread. */
@@ -40,6 +44,7 @@ final class Connection {
 
   private final InetSocketAddress address;
   private final Watcher watcher;
+private final Optional<Login> login;
   private final Duration silenceMax;
   private final Socket socket = new Socket();
   private final BlockingQueue<byte[]> outgoing = new LinkedBlockingQueue<>();
@@ -53,14 +58,15 @@ final class Connection {
   private volatile long failedAtNanos;
   private volatile long heardAtNanos = System.nanoTime();
 
-  private Connection(InetSocketAddress address, Duration silenceMax, Watcher watcher) {
+  private Connection(InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
     this.address = address;
     this.watcher = watcher;
+this.login = login;
     this.silenceMax = silenceMax;
   }
 
-  static Connection open(InetSocketAddress address, Duration silenceMax, Watcher watcher) {
-    Connection connection = new Connection(address, silenceMax, watcher);
+  static Connection open(InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
+    Connection connection = new Connection(address, login, silenceMax, watcher);
     connection.sender.start();
     return connection;
   }
@@ -129,18 +135,18 @@ final class Connection {
       socket.setSoTimeout(Math.clamp(silenceMax.toMillis(), 1, Integer.MAX_VALUE));
       socket.connect(
           new InetSocketAddress(address.getHostString(), address.getPort()), socket.getSoTimeout());
-      OutputStream out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
+      Handshake.Streams streams = Handshake.open(socket, login);
       synchronized (this) {
         if (givenUp) {
           return;
         }
         connected = true;
       }
-      Thread.ofVirtual().name("dunlin-client-receiver").start(this::receiveAll);
-      Frames.writeStart(out);
-      Frames.write(new Request.Hello(Frames.VERSION).encode(0), out);
-      sendAll(out);
-    } catch (IOException | InterruptedException e) {
+      Thread.ofVirtual().name("dunlin-client-receiver").start(() -> receiveAll(streams.input()));
+sendAll(streams.output());
+} catch (SqlException refusal) {
+ fail(refusal);
+} catch (IOException | InterruptedException e) {
       abandon(String.valueOf(e.getMessage()));
     }
   }
@@ -165,17 +171,15 @@ final class Connection {
     }
   }
 
-  private void receiveAll() {
-    try {
-      InputStream in = new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES);
+  private void receiveAll(InputStream in) { try {
       while (true) {
         byte[] frame = Frames.read(in, Frames.RESPONSE_BYTES_MAX);
         WireReader reader = new WireReader(frame);
         long call = reader.readLong();
         Response response = Response.decode(reader);
         if (call == 0 && response instanceof Response.Failed failed) {
-          // A node that refuses the protocol's version, or is full, has read no request.
-          if (List.of(SqlState.NOT_SUPPORTED, SqlState.TOO_MANY_CONNECTIONS)
+          // A node that refuses the protocol's version or the login, or is full, has read no request.
+          if (List.of(SqlState.NOT_SUPPORTED, SqlState.TOO_MANY_CONNECTIONS, SqlState.LOGIN_REFUSED)
               .contains(failed.error().state())) {
             fail(failed.error());
           }

@@ -1,5 +1,6 @@
 package dev.dunlin.client;
 
+import java.util.Optional;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.Batch;
@@ -48,7 +49,12 @@ public final class DunlinClient implements AutoCloseable {
    * Asks one node about itself, once. Throws a {@link SqlException} if it does not answer in time.
    */
   public static NodeInfo status(String address, Duration timeout) {
-    return askOnce(address, new Request.Status(), timeout);
+    return status(address, Login.find(List.of(address)), timeout);
+  }
+
+  /** The same, with this login or with none, whatever the environment says. */
+  public static NodeInfo status(String address, Optional<Login> login, Duration timeout) {
+    return askOnce(address, login, new Request.Status(), timeout);
   }
 
   /**
@@ -56,7 +62,7 @@ public final class DunlinClient implements AutoCloseable {
    * leave. It does not wait for that.
    */
   public static void drain(String address, NodeId member, Duration timeout) {
-    askOnce(address, new Request.Drain(member), timeout);
+    askOnce(address, Login.find(List.of(address)), new Request.Drain(member), timeout);
   }
 
   /**
@@ -64,11 +70,11 @@ public final class DunlinClient implements AutoCloseable {
    * could go with it.
    */
   public static void remove(String address, NodeId member, boolean force, Duration timeout) {
-    askOnce(address, new Request.Remove(member, force), timeout);
+    askOnce(address, Login.find(List.of(address)), new Request.Remove(member, force), timeout);
   }
 
-  private static NodeInfo askOnce(String address, Request request, Duration timeout) {
-    Connection connection = Connection.open(Nodes.parse(address), timeout, (_, _) -> {});
+  private static NodeInfo askOnce(String address, Optional<Login> login, Request request, Duration timeout) {
+    Connection connection = Connection.open(Nodes.parse(address), login, timeout, (_, _) -> {});
     try {
       return ((Response.Status) Retries.await(connection.ask(request), timeout.toNanos())).node();
     } finally {

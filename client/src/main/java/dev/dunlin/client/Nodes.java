@@ -1,5 +1,6 @@
 package dev.dunlin.client;
 
+import java.util.Optional;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.SqlException;
@@ -26,7 +27,8 @@ final class Nodes implements Connection.Watcher {
   private static final int PLACES_WANTED = 32;
 
   private final ClientOptions options;
-  private final List<Place> places = new ArrayList<>();
+  private final Optional<Login> login;
+private final List<Place> places = new ArrayList<>();
   private int nextStart;
   private long version;
   private long membersKnownAt;
@@ -39,7 +41,8 @@ final class Nodes implements Connection.Watcher {
       throw new IllegalArgumentException("a client needs the address of at least one node");
     }
     this.options = options;
-    addresses.forEach(address -> places.add(new Place(address, true, options.silenceMax(), this)));
+login = options.login().or(() -> Login.find(addresses));
+    addresses.forEach(address -> places.add(new Place(address, true, login, options.silenceMax(), this)));
   }
 
   static InetSocketAddress parse(String address) {
@@ -127,7 +130,7 @@ final class Nodes implements Connection.Watcher {
       connection.abandon("it does not take writes, and another node does");
     }
     if (asksMembers) {
-      var _ = connection.ask(new Request.Status()).whenComplete((status, _) -> learn(status));
+      var _ = connection.ask(new Request.Members()).whenComplete((status, _) -> learn(status));
     }
   }
 
@@ -170,7 +173,7 @@ final class Nodes implements Connection.Watcher {
       Collections.shuffle(others);
       others.stream()
           .limit(Math.max(0, PLACES_WANTED - inUse))
-          .forEach(name -> places.add(new Place(name, false, options.silenceMax(), this)));
+          .forEach(name -> places.add(new Place(name, false, login, options.silenceMax(), this)));
       places.forEach(Place::probe);
     }
     abandon(gone, "it has left the cluster");

@@ -1,5 +1,6 @@
 package dev.dunlin.client;
 
+import java.util.Optional;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ final class Place {
   final boolean isGiven;
 
   private final InetSocketAddress address;
-  private final Duration silenceMax;
+  private final Optional<Login> login;
+private final Duration silenceMax;
   private final Connection.Watcher watcher;
   private @Nullable Connection connection;
   private boolean isProven;
@@ -41,10 +43,11 @@ final class Place {
   private long sinceNanos = System.nanoTime();
   private long rosterNumber;
 
-  Place(String name, boolean isGiven, Duration silenceMax, Connection.Watcher watcher) {
+  Place(String name, boolean isGiven, Optional<Login> login, Duration silenceMax, Connection.Watcher watcher) {
     this.name = name;
     this.isGiven = isGiven;
-    this.silenceMax = silenceMax;
+    this.login = login;
+this.silenceMax = silenceMax;
     this.watcher = watcher;
     address = Nodes.parse(name);
     isProven = isGiven;
@@ -74,7 +77,7 @@ final class Place {
       isProven &= connection == null;
       rosterNumber = 0;
       hasBeenReady = false;
-      connection = Connection.open(address, silenceMax, watcher);
+      connection = Connection.open(address, login, silenceMax, watcher);
     }
     return connection;
   }

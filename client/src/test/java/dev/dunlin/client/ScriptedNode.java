@@ -1,5 +1,11 @@
 package dev.dunlin.client;
 
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.io.InputStream;
+import java.net.ServerSocket;
+import java.net.Socket;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.protocol.Frames;
@@ -115,7 +121,7 @@ final class ScriptedNode implements AutoCloseable {
               call.answer(answer);
             }
           }
-          case Request.Status _ -> call.answer(status());
+          case Request.Members _ -> call.answer(status());
           default -> {}
         }
       }

@@ -26,6 +26,8 @@ public final class SqlState {
   public static final String NOT_NULL_VIOLATION = "23502";
   public static final String UNIQUE_VIOLATION = "23505";
   public static final String CHECK_VIOLATION = "23514";
+  public static final String LOGIN_REFUSED = "28000";
+  public static final String INVALID_PASSWORD = "28P01";
   public static final String DEPENDENTS_EXIST = "2BP01";
 
   /** Another definition came first, or is under way. Nothing was done: bind the statement again. */
@@ -34,6 +36,7 @@ public final class SqlState {
   /** The write may be saved in whole, in part or not at all. Send it again. */
   public static final String OUTCOME_UNKNOWN = "40003";
 
+  public static final String PERMISSION_DENIED = "42501";
   public static final String SYNTAX_ERROR = "42601";
   public static final String DUPLICATE_COLUMN = "42701";
   public static final String UNDEFINED_COLUMN = "42703";

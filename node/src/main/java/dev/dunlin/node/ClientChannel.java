@@ -1,5 +1,7 @@
 package dev.dunlin.node;
 
+import java.util.Arrays;
+import java.util.Optional;
 import dev.dunlin.serve.ClientConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -30,19 +32,25 @@ import org.jspecify.annotations.Nullable;
 final class ClientChannel extends ChannelInboundHandlerAdapter implements ClientConnection {
   private static final System.Logger LOG = System.getLogger(ClientChannel.class.getName());
   private static final int WAITING_BYTES_MAX = 256 << 10;
-  private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
+  private static final int WAITING_BYTES_MAX_BEFORE_LOGIN = 16 << 10;
+private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
   private static final int WRITE_BYTES_MAX = 512 << 10;
 
   private final Channel channel;
   private final InputStream input = new Input();
-  private final OutputStream output = new BufferedOutputStream(new Output(), OUTPUT_BUFFER_BYTES);
+  private final Optional<byte[]> certificateHash;
+private final Lobby lobby;
+private final Buffer output = new Buffer();
 
   // Guarded by this.
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private int waitingBytes;
+private int waitingBytesMax = WAITING_BYTES_MAX_BEFORE_LOGIN;
   private boolean ended;
 
-  ClientChannel(Channel channel) {
+  ClientChannel(Channel channel, Optional<byte[]> certificateHash, Lobby lobby) {
+this.certificateHash = certificateHash;
+this.lobby = lobby;
     this.channel = channel;
     // A client that has sent its last byte may still want its answers.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -67,6 +75,20 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   @Override
   public OutputStream output() {
     return output;
+  }
+
+  @Override
+  public Optional<byte[]> certificateHash() {
+    return certificateHash;
+  }
+
+  @Override
+  public synchronized void admit() {
+    waitingBytesMax = WAITING_BYTES_MAX;
+    output.widen();
+    if (!ended) {
+      channel.eventLoop().execute(() -> lobby.leave(channel));
+    }
   }
 
   @Override
@@ -100,7 +122,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.log(cause instanceof IOException ? Level.DEBUG : Level.ERROR, "a client failed", cause);
+    LOG.log(Tls.failureOfConnection(cause).isPresent() ? Level.DEBUG : Level.ERROR, "a client failed", cause);
     context.close();
   }
 
@@ -115,7 +137,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
 
   /** Runs on the loop alone, so that a stale decision never overtakes a newer one. */
   private synchronized void adjustReading() {
-    channel.config().setAutoRead(waitingBytes < WAITING_BYTES_MAX);
+    channel.config().setAutoRead(waitingBytes < waitingBytesMax);
   }
 
   private synchronized void end() {
@@ -190,6 +212,19 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
         at = 0;
       }
       return true;
+    }
+  }
+
+  /** Small until the client is admitted. Nothing else may write while it widens. */
+  private final class Buffer extends BufferedOutputStream {
+    private static final int FIRST_BYTES = 512;
+
+    Buffer() {
+      super(new Output(), FIRST_BYTES);
+    }
+
+    void widen() {
+      buf = Arrays.copyOf(buf, OUTPUT_BUFFER_BYTES);
     }
   }
 

@@ -1,9 +1,15 @@
 package dev.dunlin.node;
 
+import java.time.Duration;
+import dev.dunlin.client.protocol.Frames;
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLHandshakeException;
+import io.netty.handler.ssl.SslHandler;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.postgres.PostgresServer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -33,18 +39,39 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class Doorway implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Doorway.class.getName());
-  private static final long FIRST_BYTES_WAIT_SECONDS = 30;
+  private static final Duration LOGIN_TIME_MAX = Duration.ofSeconds(10);
+  private static final int LOBBY_PLACES = 1024;
+  private static final byte TLS_HANDSHAKE_RECORD = 0x16;
   private static final long REFUSAL_LOG_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop loop = Transport.newLoop("clients");
-  private volatile Supplier<Answer> introduction;
+  private final Lobby lobby = new Lobby(LOBBY_PLACES, LOGIN_TIME_MAX);
+private final Optional<Tls> tls;
+private volatile Supplier<Answer> introduction;
   private long refusalLoggedNanos = System.nanoTime() - REFUSAL_LOG_NANOS;
   private volatile @Nullable Services services;
 
   private record Services(Links links, Consumer<ClientConnection> clients) {}
 
+  /** What a connection has shown so far. */
+  private enum Standing {
+    PLAIN,
+    /** In TLS that asked for no certificate. It can only ever be a client. */
+    CLIENT_TLS,
+    /** In mutual TLS, so any byte that comes is from a holder of the cluster's key. */
+    PEER_TLS
+  }
+
   /** Until {@link #serve}, it only answers questions, with {@code introduction}. */
-  Doorway(Address address, Answer introduction) {
+  Doorway(Address address, Optional<Tls> tls, Answer introduction) {
+    this.tls = tls;
+    InetSocketAddress resolved = address.resolve();
+    if (tls.isEmpty() && !resolved.isUnresolved() && !resolved.getAddress().isLoopbackAddress()) {
+      close();
+      throw new NodeException(
+          "%s is beyond loopback, where a node needs credentials: make them once with `dunlin init --credentials C`, and give every node --credentials C"
+              .formatted(address));
+    }
     this.introduction = () -> introduction;
     ChannelFuture bound =
         new ServerBootstrap()
@@ -56,10 +83,13 @@ final class Doorway implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new Sorter());
+                    if (channel.remoteAddress() instanceof InetSocketAddress caller) {
+      lobby.enter(channel, caller.getAddress());
+      channel.pipeline().addLast(new Sorter(Standing.PLAIN));
+    } else {channel.close();}
                   }
                 })
-            .bind(address.resolve())
+            .bind(resolved)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       close();
@@ -68,6 +98,11 @@ final class Doorway implements AutoCloseable {
               .formatted(address, Objects.toString(bound.cause().getMessage(), "unknown host")),
           bound.cause());
     }
+    tls.ifPresent(own -> loop.scheduleAtFixedRate(own::warnOfExpiry, 0, 1, TimeUnit.DAYS));
+  }
+
+  EventLoop loop() {
+    return loop;
   }
 
   void introduceAs(Supplier<Answer> answer) {
@@ -86,17 +121,12 @@ final class Doorway implements AutoCloseable {
 
   /** Tells peers from clients by their first 8 bytes, and then leaves the pipeline. */
   private final class Sorter extends ByteToMessageDecoder {
-    private @Nullable Future<?> timeout;
+private final Standing standing;
     private boolean answered;
+    private boolean hasDeclined;
 
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-      timeout = loop.schedule(() -> context.close(), FIRST_BYTES_WAIT_SECONDS, TimeUnit.SECONDS);
-    }
-
-    @Override
-    protected void handlerRemoved0(ChannelHandlerContext context) {
-      requireNonNull(timeout).cancel(false);
+    Sorter(Standing standing) {
+      this.standing = standing;
     }
 
     @Override
@@ -109,8 +139,15 @@ final class Doorway implements AutoCloseable {
         return;
       }
       int length = in.getInt(in.readerIndex());
-      if (in.getInt(in.readerIndex() + Integer.BYTES) != Greeting.CODE) {
+      int code = in.getInt(in.readerIndex() + Integer.BYTES);
+      if (standing == Standing.PLAIN && tls.isPresent()) {
+        sortPlain(context, in, code, tls.get());
+      } else if (code == Greeting.TLS_CODE) {
+        refuse(context, "the caller has credentials, and the node called has none for it");
+      } else if (code != Greeting.CODE) {
         admitClient(context);
+      } else if (standing == Standing.CLIENT_TLS) {
+        refuse(context, "a client cannot act as a node");
       } else if (length < Greeting.HEAD_BYTES || length > Greeting.BYTES_MAX) {
         refuse(context, "a greeting of " + length + " bytes");
       } else if (in.readableBytes() >= length) {
@@ -119,8 +156,38 @@ final class Doorway implements AutoCloseable {
       }
     }
 
+    /** Only a cancel request and a refusal need no TLS, and the clients' server sees to both. */
+    private void sortPlain(ChannelHandlerContext context, ByteBuf in, int code, Tls own) {
+      if (in.getByte(in.readerIndex()) == TLS_HANDSHAKE_RECORD) {
+        startTls(context, own.acceptClient(context.channel()), Standing.CLIENT_TLS);
+      } else if (code == Frames.TLS_CODE) {
+        in.skipBytes(Greeting.HEAD_BYTES);
+        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {'S'}));
+        startTls(context, own.acceptClient(context.channel()), Standing.CLIENT_TLS);
+      } else if (code == PostgresServer.GSS_CODE && !hasDeclined) {
+        hasDeclined = true;
+        in.skipBytes(Greeting.HEAD_BYTES);
+        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {'N'}));
+      } else if (code == Greeting.TLS_CODE) {
+        in.skipBytes(Greeting.HEAD_BYTES);
+        startTls(context, own.acceptPeer(context.channel()), Standing.PEER_TLS);
+      } else if (code == Greeting.CODE) {
+        refuse(context, "the node called has credentials, and the caller has none: give both the same --credentials");
+      } else {
+        admitClient(context);
+      }
+    }
+
+    /** What has come already goes through TLS too, so no plain byte passes for a protected one. */
+    private void startTls(ChannelHandlerContext context, SslHandler handler, Standing next) {
+      context.pipeline().addLast(handler, new Sorter(next)).remove(this);
+    }
+
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (standing == Standing.PEER_TLS && cause.getCause() instanceof SSLHandshakeException) {
+        noteRefusal(context, Tls.failureOfConnection(cause).orElseThrow());
+      }
       LOG.log(Level.DEBUG, "a connection failed before it said what it is", cause);
       context.close();
     }
@@ -132,7 +199,7 @@ final class Doorway implements AutoCloseable {
         context.close();
         return;
       }
-      ClientChannel client = new ClientChannel(context.channel());
+      ClientChannel client = new ClientChannel(context.channel(), tls.filter(_ -> standing != Standing.PLAIN).map(Tls::certificateHash), lobby);
       // The bytes read so far go on to the next handler.
       context.pipeline().addLast(client).remove(this);
       Thread.ofVirtual().name("client").start(() -> client.serveWith(ready.clients()));
@@ -156,19 +223,23 @@ final class Doorway implements AutoCloseable {
         refuse(context, refusal.get());
       } else {
         // The caller sends nothing more until it is welcomed, so no byte is lost in the move.
-        context.pipeline().remove(this);
+        lobby.leave(context.channel());
+context.pipeline().remove(this);
         context.deregister().addListener(_ -> ready.links().adopt(link.from(), context.channel()));
       }
     }
 
     private void refuse(ChannelHandlerContext context, String reason) {
+noteRefusal(context, reason);
+answerAndClose(context, new Answer.Refused(reason));
+}
+
+private void noteRefusal(ChannelHandlerContext context, String reason) {
       if (System.nanoTime() - refusalLoggedNanos >= REFUSAL_LOG_NANOS) {
         refusalLoggedNanos = System.nanoTime();
         LOG.log(
             Level.WARNING,
-            "refused a peer at " + context.channel().remoteAddress() + ": " + reason);
-      }
-      answerAndClose(context, new Answer.Refused(reason));
+            "refused a peer at " + context.channel().remoteAddress() + ": " + reason); }
     }
 
     private void answerAndClose(ChannelHandlerContext context, Answer answer) {

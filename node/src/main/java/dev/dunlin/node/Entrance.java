@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import io.netty.channel.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.MalformedException;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
  */
 final class Entrance {
   private static final System.Logger LOG = System.getLogger(Entrance.class.getName());
-  private static final int TIMEOUT_MILLIS = 2000;
+  
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration NOTICE_EVERY = Duration.ofSeconds(10);
 
@@ -67,7 +68,8 @@ final class Entrance {
   }
 
   /** Waits for as long as it takes. */
-  Identity enter() throws InterruptedException {
+  Identity enter(Optional<Tls> tls, EventLoop loop) throws InterruptedException {
+Greeting.Question question = new Greeting.Question(options.advertise().toString());
     Map<Address, Answer.Founder> heard = new HashMap<>();
     Map<Address, String> missing = new TreeMap<>();
     boolean isFounder = listed.isEmpty() || listed.contains(options.advertise());
@@ -77,7 +79,7 @@ final class Entrance {
       heard.put(options.advertise(), own);
       for (Address address : listed) {
         try {
-          switch (heard.containsKey(address) ? heard.get(address) : ask(address)) {
+          switch (heard.containsKey(address) ? heard.get(address) : Inquiry.ask(address, question, tls, loop)) {
             case Answer.Founded founded -> {
               seeds = Stream.concat(Stream.of(address), seeds.stream()).toList();
               return identityIn(founded.roster());
@@ -182,21 +184,5 @@ final class Entrance {
         options.machine().or(() -> member.map(Member::machine)).orElse(own.machine()),
         options.zone().or(() -> member.map(Member::zone)).orElse(own.zone()),
         roster);
-  }
-
-  private Answer ask(Address address) throws IOException {
-    try (Socket socket = new Socket()) {
-      socket.connect(address.resolve(), TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket
-          .getOutputStream()
-          .write(new Greeting.Question(options.advertise().toString()).packet());
-      DataInputStream in = new DataInputStream(socket.getInputStream());
-      int length = in.readInt();
-      if (length < 0 || length > Answer.BYTES_MAX) {
-        throw new MalformedException("the answer is not a Dunlin node's");
-      }
-      return Answer.read(in.readNBytes(length));
-    }
   }
 }

@@ -15,7 +15,10 @@ public sealed interface Greeting {
   /** "DUNP". */
   int CODE = 0x44554E50;
 
-  /** Covers all that nodes send each other. */
+  /** "DUNT", in a packet of 8 bytes. Mutual TLS follows at once, and the greeting inside it. */
+int TLS_CODE = 0x44554E54;
+
+/** Covers all that nodes send each other. */
   int WIRE_VERSION = 2;
 
   int HEAD_BYTES = 8;

@@ -46,8 +46,7 @@ final class InLink extends ChannelInboundHandlerAdapter {
     channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Welcome().packet()));
   }
 
-  void close() {
-    channel.close();
+  void close() { Tls.abort(channel);
   }
 
   /** Says whether the link is still open. */
@@ -59,7 +58,7 @@ final class InLink extends ChannelInboundHandlerAdapter {
       channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Received(received).packet()));
     } else if (++quietSweeps > 2 * idleSweeps) {
       // A sender that was still there would have closed it by now.
-      channel.close();
+      close();
     }
     return channel.isOpen();
   }
@@ -85,9 +84,9 @@ final class InLink extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof MalformedException why) {
       complain.accept(from, why);
-      channel.close();
-    } else if (cause instanceof IOException) {
-      channel.close();
+      close();
+    } else if (Tls.failureOfConnection(cause).isPresent()) {
+      close();
     } else {
       guard.fail(cause);
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import java.util.stream.Stream;
 import dev.dunlin.engine.Settings;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Optional;
  *     needs it
  * @param machine the same for nodes that fail together. By default, the advertised host
  * @param diskReserveBytes with less room than this on its disk, it takes no input
+ * @param credentials the folder that {@code dunlin init} made. Only on loopback may there be none
+ * @param tlsNames other hosts by which clients call this node, for its certificate
  */
 public record NodeOptions(
     Path directory,
@@ -27,16 +30,26 @@ public record NodeOptions(
     Optional<Integer> gridWidth,
     Optional<Boolean> standby,
     Optional<Long> diskReserveBytes,
-    Settings settings) {
+    Optional<Path> credentials, List<String> tlsNames, Settings settings) {
 
-  public NodeOptions {
+  private static final String ANY_HOST = "[0.:]+";
+
+public NodeOptions {
     if (cores < 1 || settings.epochMillis() < 1 || settings.checkpointMillis() < 1) {
       throw new NodeException("--cores, --epoch-millis and --checkpoint-millis must be at least 1");
     }
-    if (advertise.host().matches("[0.:]+")) {
+    if (advertise.host().matches(ANY_HOST)) {
       throw new NodeException(
           "peers cannot reach " + advertise + ": give this node's own address with --advertise");
     }
+  }
+
+  /** The hosts that this node's certificate names. */
+  List<String> hosts() {
+    return Stream.concat(Stream.of(advertise.host(), listen.host(), "localhost", "127.0.0.1", "::1"), tlsNames.stream())
+        .filter(host -> !host.matches(ANY_HOST))
+        .distinct()
+        .toList();
   }
 
   /** The layout of a cluster that this node founds. */

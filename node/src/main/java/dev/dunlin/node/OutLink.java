@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import java.util.Optional;
 import dev.dunlin.core.MalformedException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -37,7 +38,8 @@ final class OutLink extends ChannelInboundHandlerAdapter {
   }
 
   private final Greeting.Link greeting;
-  private final LoopThread hub;
+  private final Optional<Tls> tls;
+private final LoopThread hub;
   private final Listener listener;
   private final MessageReader reader = new MessageReader();
   private final MessageQueue queue;
@@ -50,10 +52,11 @@ final class OutLink extends ChannelInboundHandlerAdapter {
   private int silentSweeps;
   private int idleSweeps;
 
-  OutLink(Greeting.Link greeting, LoopThread hub, Listener listener, AtomicLong waitingForAll) {
+  OutLink(Greeting.Link greeting, Optional<Tls> tls, LoopThread hub, Listener listener, AtomicLong waitingForAll) {
     queue = new MessageQueue(waitingForAll);
     this.greeting = greeting;
-    this.hub = hub;
+    this.tls = tls;
+this.hub = hub;
     this.listener = listener;
   }
 
@@ -113,7 +116,8 @@ final class OutLink extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    context.writeAndFlush(Unpooled.wrappedBuffer(greeting.packet()), context.voidPromise());
+    tls.ifPresent(own -> own.callPeer(context.channel()));
+context.writeAndFlush(Unpooled.wrappedBuffer(greeting.packet()), context.voidPromise());
   }
 
   @Override
@@ -143,11 +147,7 @@ final class OutLink extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException || cause instanceof MalformedException) {
-      fail(Objects.requireNonNullElse(cause.getMessage(), "the connection was lost"));
-    } else {
-      hub.guard().fail(cause);
-    }
+    if (cause instanceof MalformedException) { fail(String.valueOf(cause.getMessage())); } else { Tls.failureOfConnection(cause).ifPresentOrElse(this::fail, () -> hub.guard().fail(cause)); }
   }
 
   private void connect(InetSocketAddress resolved) {
@@ -201,7 +201,7 @@ final class OutLink extends ChannelInboundHandlerAdapter {
     hasEnded = true;
     queue.clear();
     if (channel != null) {
-      channel.close();
+      Tls.abort(channel);
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
@@ -141,14 +142,21 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private void open() throws IOException, InterruptedException {
+    Optional<Credentials> credentials = options.credentials().map(Credentials::new);
+    Optional<Tls> tls = Optional.empty();
+    Optional<Verifier> admin = Optional.empty();
+    if (credentials.isPresent()) {
+      tls = Optional.of(new Tls(credentials.get(), options.hosts()));
+      admin = Optional.of(credentials.get().admin());
+    }
     Entrance entrance = new Entrance(options);
     DataFolder folder = keep(DataFolder.open(options.directory()));
     Optional<Identity> stored = folder.readIdentity();
     stored.ifPresent(entrance::checkOptions);
     Answer introduction =
         stored.isPresent() ? new Answer.Founded(stored.get().first()) : entrance.introduction();
-    Doorway doorway = keep(new Doorway(options.listen(), introduction));
-    Identity identity = stored.isPresent() ? stored.get() : entrance.enter();
+    Doorway doorway = keep(new Doorway(options.listen(), tls, introduction));
+    Identity identity = stored.isPresent() ? stored.get() : entrance.enter(tls, doorway.loop());
     if (stored.isEmpty()) {
       entrance.checkOptions(identity);
       folder.writeIdentity(identity);
@@ -161,14 +169,14 @@ public final class RunningNode implements AutoCloseable {
                 identity.address(),
                 identity.first().cluster(),
                 options.listen(),
-                Transport.name(),
+                Transport.name() + (tls.isPresent() ? ", TLS by " + Tls.engineName() : ", no credentials"),
                 options.cores(),
                 options.directory()));
     Memory memory =
         new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull);
     Links links =
-        startEngine(identity.origin(entrance.seeds()), identity.first().cluster(), folder, memory);
-    doorway.serve(links, new ClientServer(database(), memory)::serve);
+        startEngine(identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);
+    doorway.serve(links, new ClientServer(database(), memory, admin)::serve);
   }
 
   private Roster newestRoster(Identity identity) {
@@ -177,7 +185,7 @@ public final class RunningNode implements AutoCloseable {
     return known.number() > identity.first().number() ? known : identity.first();
   }
 
-  private Links startEngine(Origin origin, long cluster, DataFolder folder, Memory memory)
+  private Links startEngine(Origin origin, long cluster, Optional<Tls> tls, DataFolder folder, Memory memory)
       throws IOException, InterruptedException {
     LoopThread hub = new LoopThread("hub", guard);
     LoopThread keeper = new LoopThread("keeper", guard);
@@ -197,7 +205,7 @@ public final class RunningNode implements AutoCloseable {
     }
     Workers workers = keep(new Workers(options.cores(), guard));
     Links links =
-        new Links(origin.address(), cluster, hub, Links.Limits.within(memory), new ToEngine());
+        new Links(origin.address(), cluster, tls, hub, Links.Limits.within(memory), new ToEngine());
     Commentary commentary = new Commentary(() -> database().status(), hub);
     Environment environment =
         new Environment(

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.NodeId;
@@ -32,8 +33,8 @@ final class Peer implements Links.Receiver, AutoCloseable {
   final LoopThread hub = new LoopThread("hub", guard);
 
   Peer(Address address, Links.Limits limits, Consumer<ClientConnection> clients) {
-    links = new Links(address.toString(), CLUSTER, hub, limits, this);
-    doorway = new Doorway(address, new Answer.Founded(roster(Address.loopbackRange(1, 3))));
+    links = new Links(address.toString(), CLUSTER, Optional.empty(), hub, limits, this);
+    doorway = new Doorway(address, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
     doorway.serve(links, clients);
   }
 

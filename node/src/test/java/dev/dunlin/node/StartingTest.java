@@ -57,7 +57,7 @@ class StartingTest {
     Answer.Founder own = new Entrance(options).introduction();
     try (Doorway _ =
         new Doorway(
-            all.get(1), new Answer.Founder(own.founders(), new Layout(9, 32, false), "", ""))) {
+            all.get(1), Optional.empty(), new Answer.Founder(own.founders(), new Layout(9, 32, false), "", ""))) {
       assertRefused(options, "has --shards-per-node 9");
       assertRefused(options("n", all.getFirst(), all, ""), "give every founder the same list");
     }
@@ -69,7 +69,7 @@ class StartingTest {
     assertRefused(options("n", all.getFirst(), List.of(), ""), "at least 3");
     assertRefused(options("n", all.getFirst(), all.subList(0, 1), ""), "at least 3");
     NodeOptions two = options("n", all.getFirst(), all.subList(0, 2), "");
-    try (Doorway _ = new Doorway(all.get(1), new Entrance(two).introduction())) {
+    try (Doorway _ = new Doorway(all.get(1), Optional.empty(), new Entrance(two).introduction())) {
       assertRefused(two, "at least 3");
     }
   }
@@ -126,7 +126,7 @@ class StartingTest {
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
-        Settings.DEFAULT);
+        Optional.empty(), List.of(), Settings.DEFAULT);
   }
 
   private static RunningNode start(NodeOptions options) throws IOException, InterruptedException {

@@ -44,7 +44,9 @@ public final class TestCluster implements AutoCloseable {
   private final Map<Integer, Long> diskReserves = new ConcurrentHashMap<>();
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
-  private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
+  private Optional<Path> credentials = Optional.empty();
+
+private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
     this.builds = builds;
     this.directory = directory;
     this.layout = layout;
@@ -64,6 +66,12 @@ public final class TestCluster implements AutoCloseable {
 
   public static TestCluster start(Path directory, int count, Layout layout) {
     return start(new TestCluster(directory, count, layout, BuildSettings.DEFAULT));
+  }
+
+  public static TestCluster start(Path directory, int count, Path credentials) {
+    TestCluster cluster = new TestCluster(directory, count, new Layout(3, Layout.GRID_WIDTH_DEFAULT, false), BuildSettings.DEFAULT);
+    cluster.credentials = Optional.of(credentials);
+    return start(cluster);
   }
 
   private static TestCluster start(TestCluster cluster) {
@@ -114,7 +122,7 @@ public final class TestCluster implements AutoCloseable {
         Optional.of(layout.gridWidth()),
         Optional.of(layout.standby()),
         Optional.ofNullable(diskReserves.get(node)),
-        Settings.DEFAULT.withEpochMillis(5).withCheckpointMillis(200).withBuilds(builds));
+        credentials, List.of(), Settings.DEFAULT.withEpochMillis(5).withCheckpointMillis(200).withBuilds(builds));
   }
 
   /** Applies from the node's next start. */

@@ -1,5 +1,6 @@
 package dev.dunlin.serve;
 
+import java.util.Optional;
 import java.io.Closeable;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,4 +13,12 @@ public interface ClientConnection extends Closeable {
   InputStream input();
 
   OutputStream output();
+
+  /** With TLS, the hash of the node's certificate, to which a login is bound. */
+  default Optional<byte[]> certificateHash() {
+    return Optional.empty();
+  }
+
+  /** Lifts the bounds on time and memory, once the client has logged in and has a seat. */
+  default void admit() {}
 }

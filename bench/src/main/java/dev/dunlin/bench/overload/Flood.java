@@ -1,5 +1,7 @@
 package dev.dunlin.bench.overload;
 
+import dev.dunlin.client.Handshake;
+import dev.dunlin.client.Login;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -63,12 +65,11 @@ final class Flood {
     try (Socket socket = new Socket(node.getHost(), node.getPort())) {
       socket.setSoTimeout(SILENCE_MILLIS_MAX);
       socket.setTcpNoDelay(true);
-      InputStream in = new BufferedInputStream(socket.getInputStream());
+      Handshake.Streams streams = Handshake.open(socket, Login.find(List.of(address)));
+InputStream in = streams.input();
       CompletableFuture<List<Answer>> answers =
           CompletableFuture.supplyAsync(() -> readAll(in), task -> Thread.ofPlatform().start(task));
-      OutputStream out = new BufferedOutputStream(socket.getOutputStream());
-      Frames.writeStart(out);
-      Frames.write(new Request.Hello(Frames.VERSION).encode(0), out);
+      OutputStream out = streams.output();
       double gapNanos = WRITE_ROWS * 1e9 / rowsPerSecond;
       for (long call = 1; System.nanoTime() - startNanos < length.toNanos(); call++) {
         byte[] frame = nextWrite(call).encode(call);

@@ -1,5 +1,7 @@
 package dev.dunlin.bench.support;
 
+import java.util.List;
+import dev.dunlin.client.Login;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -15,8 +17,12 @@ public final class Jdbc {
 
   /** Connects to a node, given as host:port, with PostgreSQL's driver. */
   public static Connection connect(String address) throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + address + "/dunlin?user=bench&socketTimeout=" + SILENCE_SECONDS_MAX);
+    return connect(address, "socketTimeout=" + SILENCE_SECONDS_MAX);
+  }
+
+  /** The same, with the driver's options as in a URL. It logs in as the environment says. */
+  public static Connection connect(String address, String options) throws SQLException {
+    return DriverManager.getConnection("jdbc:postgresql://" + address + "/dunlin?" + options, Login.jdbcProperties(List.of(address)));
   }
 
   public static void execute(Connection connection, String sql) throws SQLException {

@@ -213,8 +213,7 @@ public final class Cluster implements AutoCloseable {
 
   private Optional<String> flawKnownTo(int node) throws SQLException {
     try (Connection connection =
-        DriverManager.getConnection(
-            "jdbc:postgresql://" + address(node) + "/dunlin?user=chaos&socketTimeout=5")) {
+        Jdbc.connect(address(node), "socketTimeout=5")) {
       long known = Jdbc.number(connection, "SELECT count(*) FROM dunlin.nodes");
       long settled =
           Jdbc.number(connection, "SELECT count(*) FROM dunlin.nodes WHERE up AND NOT draining");

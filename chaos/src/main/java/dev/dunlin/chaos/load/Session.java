@@ -44,9 +44,7 @@ final class Session implements AutoCloseable {
       node = random.nextInt(stage.addresses.size());
       try {
         connection =
-            DriverManager.getConnection(
-                "jdbc:postgresql://%s/dunlin?user=chaos&connectTimeout=2&sslmode=disable&socketTimeout=%d"
-                    .formatted(stage.addresses.get(node), SILENCE_SECONDS_MAX));
+            Jdbc.connect(stage.addresses.get(node), "connectTimeout=2&socketTimeout=" + SILENCE_SECONDS_MAX);
         Jdbc.execute(connection, "SET min_version = " + minVersion);
       } catch (SQLException e) {
         close();

@@ -1,5 +1,7 @@
 package dev.dunlin.cli.shell;
 
+import java.util.List;
+import dev.dunlin.client.Login;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -55,8 +57,7 @@ public final class Shell implements AutoCloseable {
   /** Connects to the first that answers of some nodes, given as host:port,host:port. */
   public static Shell connect(String addresses, PrintWriter out, PrintWriter errors)
       throws SQLException {
-    Properties properties = new Properties();
-    PGProperty.USER.set(properties, "dunlin");
+    Properties properties = Login.jdbcProperties(List.of(addresses.split(",")));
     PGProperty.APPLICATION_NAME.set(properties, "dunlin sql");
     PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
     PGProperty.LOGIN_TIMEOUT.set(properties, LOGIN_TIMEOUT_SECONDS);

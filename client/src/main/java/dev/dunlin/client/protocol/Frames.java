@@ -1,5 +1,9 @@
 package dev.dunlin.client.protocol;
 
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import java.io.*;
@@ -11,11 +15,15 @@ import java.util.function.IntConsumer;
  * length, seven bits to a byte, and one {@link Request} or {@link Response}.
  */
 public final class Frames {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /** "DUNC". */
   public static final int START_CODE = 0x44554E43;
 
+  /** PostgreSQL's SSLRequest. A node with credentials answers 'S', and TLS begins. */
+  public static final int TLS_CODE = 80877103;
+
+  public static final int LOGIN_BYTES_MAX = 4096;
   public static final int REQUEST_BYTES_MAX = 16 << 20;
   public static final int RESPONSE_BYTES_MAX = 1 << 30;
 
@@ -27,7 +35,10 @@ public final class Frames {
   private Frames() {}
 
   public static void writeStart(OutputStream out) throws IOException {
-    out.write(ByteBuffer.allocate(START_BYTES).putInt(START_BYTES).putInt(START_CODE).array());
+ writeStart(START_CODE, out);}
+
+ public static void writeStart(int code, OutputStream out) throws IOException {
+    out.write(ByteBuffer.allocate(START_BYTES).putInt(START_BYTES).putInt(code).array());
   }
 
   public static void write(byte[] frame, OutputStream out) throws IOException {

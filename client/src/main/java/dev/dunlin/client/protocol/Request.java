@@ -16,7 +16,14 @@ public sealed interface Request {
   /** Always first, as call 0. It is answered only if the node does not speak this version. */
   record Hello(int version) implements Request {}
 
+  /** One of the two steps of SCRAM, which over TLS come before the hello. */
+  record LogIn(String user, String text) implements Request {}
+
+  /** For administrators. */
   record Status() implements Request {}
+
+  /** Answered with a status that tells only of the roster. */
+  record Members() implements Request {}
 
   /** A heartbeat. */
   record Ping() implements Request {}
@@ -47,7 +54,9 @@ public sealed interface Request {
     WireWriter out = new WireWriter().writeLong(call);
     switch (this) {
       case Hello hello -> out.writeByte('H').writeInt(hello.version());
-      case Status _ -> out.writeByte('T');
+      case LogIn step -> out.writeByte('U').writeString(step.user()).writeString(step.text());
+case Status _ -> out.writeByte('T');
+case Members _ -> out.writeByte('M');
       case Ping _ -> out.writeByte('P');
       case Drain drain -> out.writeByte('L').writeInt(drain.node().number());
       case Remove remove ->
@@ -74,7 +83,9 @@ public sealed interface Request {
     Request request =
         switch (tag) {
           case 'H' -> new Hello(in.readInt());
-          case 'T' -> new Status();
+          case 'U' -> new LogIn(in.readString(), in.readString());
+case 'T' -> new Status();
+case 'M' -> new Members();
           case 'P' -> new Ping();
           case 'L' -> new Drain(new NodeId(in.readInt()));
           case 'R' -> new Remove(new NodeId(in.readInt()), in.readBoolean());

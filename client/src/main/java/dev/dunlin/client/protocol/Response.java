@@ -23,7 +23,10 @@ public sealed interface Response {
   /** Ends a call. As call 0, it ends the connection. */
   record Failed(SqlException error) implements Response {}
 
-  record Status(NodeInfo node) implements Response {}
+  /** Answers a {@link Request.LogIn}. */
+ record Challenge(String text) implements Response {}
+
+record Status(NodeInfo node) implements Response {}
 
   /** Also sent unasked, as call 0, while a request is slow to arrive. */
   record Pong(boolean ready, long rosterNumber, long version) implements Response {}
@@ -44,7 +47,8 @@ public sealed interface Response {
     WireWriter out = new WireWriter().writeLong(call);
     switch (this) {
       case Failed failed -> failed.error().write(out.writeByte('E'));
-      case Status status -> writeNode(status.node(), out.writeByte('T'));
+      case Challenge challenge -> out.writeByte('U').writeString(challenge.text());
+case Status status -> writeNode(status.node(), out.writeByte('T'));
       case Pong pong ->
           out.writeByte('O')
               .writeBoolean(pong.ready())
@@ -69,7 +73,8 @@ public sealed interface Response {
     Response response =
         switch (tag) {
           case 'E' -> new Failed(SqlException.read(in));
-          case 'T' -> new Status(readNode(in));
+          case 'U' -> new Challenge(in.readString());
+case 'T' -> new Status(readNode(in));
           case 'O' -> new Pong(in.readBoolean(), in.readLong(), in.readLong());
           case 'D' -> new Described(readRelation(in));
           case 'W' -> new Written(in.readLong(), readPositions(in));

@@ -12,12 +12,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Runs the cases in {@code drivers/} with the real psycopg and node {@code pg}. {@code ./dunlin
+ * Runs the cases in {@code drivers/} with the real psycopg and node {@code pg}, which log in over TLS. {@code ./dunlin
  * test} installs those.
  */
 @Timeout(300)
 class DriversTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+  @RegisterExtension static final SqlCluster CLUSTER = SqlCluster.secured();
 
   private static final Path ROOT = Path.of("..").toAbsolutePath();
 

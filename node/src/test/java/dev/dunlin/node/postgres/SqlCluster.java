@@ -1,5 +1,10 @@
 package dev.dunlin.node.postgres;
 
+import dev.dunlin.node.Credentials;
+import java.time.Duration;
+import java.time.Instant;
+import dev.dunlin.client.Login;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -26,7 +31,8 @@ import org.postgresql.util.ServerErrorMessage;
 /** Three real nodes for one test class, and short ways to talk to them through JDBC. */
 final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
   private final BuildSettings builds;
-  private File folder;
+  private boolean isSecured;
+private File folder;
   private TestCluster cluster;
 
   SqlCluster() {
@@ -37,10 +43,34 @@ final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
     this.builds = builds;
   }
 
+  /** With credentials. Its clients log in as the administrator. */
+  static SqlCluster secured() {
+    SqlCluster secured = new SqlCluster();
+    secured.isSecured = true;
+    return secured;
+  }
+
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
     folder = Files.newTemporaryFolder();
-    cluster = TestCluster.start(folder.toPath(), 3, builds);
+    if (isSecured) {
+      new Credentials(credentials()).create(Instant.now(), Duration.ofDays(365));
+      cluster = TestCluster.start(folder.toPath(), 3, credentials());
+    } else {
+      cluster = TestCluster.start(folder.toPath(), 3, builds);
+    }
+  }
+
+  Path credentials() {
+    return folder.toPath().resolve("credentials");
+  }
+
+  Login admin() {
+    return Login.admin(credentials());
+  }
+
+  Connection connect(int node, Login login) throws SQLException {
+    return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port(node) + "/shop?socketTimeout=60", login.jdbcProperties());
   }
 
   @Override
@@ -93,6 +123,15 @@ final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
             "shop",
             "PGUSER",
             "ann"));
+    if (isSecured) {
+      String root = credentials().resolve(Login.ROOT_FILE).toString();
+      variables.put("PGUSER", Login.ADMIN);
+      variables.put("PGPASSFILE", credentials().resolve(Login.PASSWORD_FILE).toString());
+      variables.put("PGSSLMODE", "verify-full");
+      variables.put("PGSSLROOTCERT", root);
+      variables.put("PGCHANNELBINDING", "require");
+      variables.put("NODE_EXTRA_CA_CERTS", root);
+    }
     return builder;
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.direct;
 
+import dev.dunlin.serve.login.Principal;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.MemberInfo;
@@ -66,7 +67,8 @@ public final class DirectSession {
   private static final Duration FAREWELL = Duration.ofSeconds(2);
 
   private final Database database;
-  private final ClientConnection connection;
+  private final Principal principal;
+private final ClientConnection connection;
   private final Seats seats;
   private final ClientMemory.Share reading;
   private final Outbox outbox;
@@ -80,20 +82,21 @@ public final class DirectSession {
   private volatile boolean ended;
 
   private DirectSession(
-      Database database, ClientConnection connection, ClientMemory memory, Seats seats) {
+      Database database, Principal principal, ClientConnection connection, ClientMemory memory, Seats seats) {
     this.seats = seats;
     this.memory = memory;
     reading = memory.open("this request");
     this.database = database;
-    this.connection = connection;
+    this.principal = principal;
+this.connection = connection;
     outbox = new Outbox(connection.output());
     feeds = new Feeds(database, outbox);
   }
 
-  /** Serves a connection whose 8-byte start has been read, until it ends. */
+  /** Serves a connection whose client has logged in, until it ends. */
   public static void serve(
-      Database database, ClientConnection connection, ClientMemory memory, Seats seats) {
-    new DirectSession(database, connection, memory, seats).run();
+      Database database, Principal principal, ClientConnection connection, ClientMemory memory, Seats seats) {
+    new DirectSession(database, principal, connection, memory, seats).run();
   }
 
   static Response failure(Throwable thrown, String stateIfUnexpected) {
@@ -174,7 +177,8 @@ public final class DirectSession {
                   + ", and this node "
                   + Frames.VERSION);
         }
-        handle(call, request);
+        if (first) {connection.admit();}
+handle(call, request);
       }
     } catch (MalformedException e) {
       return new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed request: " + e.getMessage());
@@ -198,7 +202,9 @@ public final class DirectSession {
       switch (request) {
         case Request.Hello _ -> {}
         case Request.Status _ -> post(call, () -> outbox.send(call, status()));
-        case Request.Ping _ -> post(call, () -> outbox.send(call, pong()));
+        case Request.Members _ -> post(call, () -> outbox.send(call, status()));
+case Request.LogIn _ -> throw new MalformedException("a login comes before the hello");
+case Request.Ping _ -> post(call, () -> outbox.send(call, pong()));
         case Request.Drain drain -> {
           Departures.drain(database, drain.node());
           post(call, () -> outbox.send(call, status()));

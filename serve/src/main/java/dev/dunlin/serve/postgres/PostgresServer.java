@@ -1,5 +1,9 @@
 package dev.dunlin.serve.postgres;
 
+import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.client.protocol.Frames;
+import dev.dunlin.serve.login.Logins;
+import dev.dunlin.serve.login.Principal;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.serve.room.ClientMemory;
@@ -21,33 +25,37 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Takes PostgreSQL clients through start-up, and passes cancel requests on to their sessions. */
 public final class PostgresServer {
-  private static final int CANCEL_CODE = 80877102;
-  private static final int SSL_CODE = 80877103;
-  private static final int GSS_CODE = 80877104;
+  /** Asks for GSSAPI encryption, which is always declined. */
+public static final int GSS_CODE = 80877104;
+
+private static final int CANCEL_CODE = 80877102;
+  
   private static final int VERSION_3_0 = 3 << 16;
   private static final int HEAD_BYTES = 8;
   private static final int START_UP_BYTES_MAX = 10_000;
 
   private final Database database;
-  private final ClientMemory memory;
+  private final Logins logins;
+private final ClientMemory memory;
   private final Seats seats;
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
 
-  public PostgresServer(Database database, ClientMemory memory, Seats seats) {
-    this.memory = memory;
+  public PostgresServer(Database database, Logins logins, ClientMemory memory, Seats seats) {
+    this.logins = logins;
+this.memory = memory;
     this.seats = seats;
     this.database = database;
   }
 
   /** Serves a client whose first length and code have been read, until it leaves. */
   public void serve(
-      int length, int code, DataInputStream input, OutputStream output, Runnable started)
-      throws IOException {
-    Backend backend = new Backend(output);
+      int length, int code, ClientConnection connection) throws IOException {
+DataInputStream input = new DataInputStream(connection.input());
+Backend backend = new Backend(connection.output());
     try {
       // A client asks for each kind of encryption once at most.
-      for (int asked = 0; asked < 2 && (code == SSL_CODE || code == GSS_CODE); asked++) {
+      for (int asked = 0; asked < 2 && (code == Frames.TLS_CODE || code == GSS_CODE); asked++) {
         backend.decline();
         backend.flush();
         length = input.readInt();
@@ -61,9 +69,11 @@ public final class PostgresServer {
         cancel(packet);
       } else {
         Map<String, String> parameters = readParameters(code, packet, backend);
-        try (Seats.Seat _ = seats.take();
+        Principal principal = SaslLogin.run(parameters.getOrDefault("user", "dunlin"), connection, backend, logins);
+try (Seats.Seat _ = seats.take();
             Frontend frontend = new Frontend(input, memory)) {
-          converse(parameters, frontend, backend, started);
+          connection.admit();
+converse(principal, parameters, frontend, backend);
         }
       }
     } catch (SqlException error) {
@@ -104,17 +114,17 @@ public final class PostgresServer {
   }
 
   private void converse(
-      Map<String, String> parameters, Frontend frontend, Backend backend, Runnable started)
+      Principal principal, Map<String, String> parameters, Frontend frontend, Backend backend)
       throws IOException {
     long key = random.nextLong() & Long.MAX_VALUE;
     backend.authenticationOk();
     int processId = (int) (key >>> Integer.SIZE);
-    try (Session session = new Session(database, memory, frontend, backend, processId)) {
+    try (Session session = new Session(database, principal, memory, frontend, backend, processId)) {
       session.configure(parameters);
       sessionsByKey.put(key, session);
       backend.backendKeyData(key);
       session.ready();
-      started.run();
+      
       new Conversation(session, frontend, backend, memory).run();
     } finally {
       sessionsByKey.remove(key);

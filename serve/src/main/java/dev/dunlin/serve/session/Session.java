@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.login.Principal;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
@@ -17,7 +18,8 @@ public final class Session implements AutoCloseable {
   static final String WARNING = "01000";
 
   private final Database database;
-  private final ClientMemory memory;
+  private final Principal principal;
+private final ClientMemory memory;
   private final Backend backend;
   private final int processId;
   private final Waiter waiter;
@@ -31,9 +33,10 @@ public final class Session implements AutoCloseable {
   private Login login = new Login("dunlin", "dunlin");
 
   public Session(
-      Database database, ClientMemory memory, Frontend frontend, Backend backend, int processId) {
+      Database database, Principal principal, ClientMemory memory, Frontend frontend, Backend backend, int processId) {
     this.database = database;
-    this.memory = memory;
+    this.principal = principal;
+this.memory = memory;
     this.backend = backend;
     this.processId = processId;
     statements = new Registry<>(memory, "prepared statement", "26000", "42P05", _ -> {});
@@ -44,7 +47,7 @@ public final class Session implements AutoCloseable {
 
   /** Takes the parameters of the start-up packet. */
   public void configure(Map<String, String> parameters) {
-    String user = parameters.getOrDefault("user", login.user());
+    String user = principal.name();
     login = new Login(user, parameters.getOrDefault("database", user));
     new SettingStatements(this).startUp(parameters);
     settings.keepAsDefaults();

@@ -62,6 +62,20 @@ public final class Backend {
     end();
   }
 
+  public void saslMechanisms(List<String> names) {
+    begin('R').putInt(10);
+    names.forEach(this::putString);
+    putByte(0).end();
+  }
+
+  public void saslContinue(String text) {
+    begin('R').putInt(11).putBytes(text.getBytes(StandardCharsets.UTF_8)).end();
+  }
+
+  public void saslFinal(String text) {
+    begin('R').putInt(12).putBytes(text.getBytes(StandardCharsets.UTF_8)).end();
+  }
+
   public void authenticationOk() {
     begin('R').putInt(0).end();
   }
