@@ -11,7 +11,9 @@ import java.util.Optional;
 
 /** Gives a chaos run the same node processes that {@code cluster start} would. */
 record ChaosLauncher(Path directory, ClusterSettings settings) implements Launcher {
-ChaosLauncher {settings.adoptLogin();}
+  ChaosLauncher {
+    settings.adoptLogin();
+  }
 
   @Override
   public int firstPort() {

@@ -69,7 +69,10 @@ final class ClusterCommand {
             first.host(),
             first.port(),
             first);
-    cluster.settings().credentials().ifPresent(folder -> out().print(InitCommand.howToLogIn(folder)));
+    cluster
+        .settings()
+        .credentials()
+        .ifPresent(folder -> out().print(InitCommand.howToLogIn(folder)));
     out().flush();
   }
 

@@ -1,12 +1,12 @@
 package dev.dunlin.cli;
 
-import java.util.Optional;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.Layout;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -79,7 +79,10 @@ public final class ClusterOptions {
       description = "An option for each node's JVM. May be repeated.")
   @Nullable List<String> javaOptions;
 
-  @Option(names = "--credentials", paramLabel = "C", description = "The folder that `dunlin init` made. Default: no TLS and no passwords.")
+  @Option(
+      names = "--credentials",
+      paramLabel = "C",
+      description = "The folder that `dunlin init` made. Default: no TLS and no passwords.")
   @Nullable Path credentials;
 
   /** Makes the settings of a new cluster. */
@@ -99,7 +102,8 @@ public final class ClusterOptions {
             new Layout(Layout.defaultShardsPerNode(cores), Layout.GRID_WIDTH_DEFAULT, false),
             Math.toIntExact(Settings.DEFAULT.epochMillis()),
             Math.toIntExact(Settings.DEFAULT.checkpointMillis()),
-            List.of(), Optional.empty()));
+            List.of(),
+            Optional.empty()));
   }
 
   /** Replaces the settings for which an option is given. */
@@ -115,6 +119,7 @@ public final class ClusterOptions {
             Objects.requireNonNullElse(standby, base.layout().standby())),
         Objects.requireNonNullElse(epochMillis, base.epochMillis()),
         Objects.requireNonNullElse(checkpointMillis, base.checkpointMillis()),
-        Objects.requireNonNullElse(javaOptions, base.javaOptions()), Optional.ofNullable(credentials).map(Path::toAbsolutePath).or(base::credentials));
+        Objects.requireNonNullElse(javaOptions, base.javaOptions()),
+        Optional.ofNullable(credentials).map(Path::toAbsolutePath).or(base::credentials));
   }
 }

@@ -1,6 +1,5 @@
 package dev.dunlin.cli;
 
-import java.util.Optional;
 import dev.dunlin.client.Login;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.DurableFiles;
@@ -13,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 
 /** All the options of a local cluster, as its folder remembers them. */
@@ -24,7 +24,8 @@ public record ClusterSettings(
     Layout layout,
     int epochMillis,
     int checkpointMillis,
-    List<String> javaOptions, Optional<Path> credentials) {
+    List<String> javaOptions,
+    Optional<Path> credentials) {
   private static final String FORMAT_VERSION = "1";
   private static final int NODES_MAX = 1000;
 
@@ -92,7 +93,8 @@ public record ClusterSettings(
               Boolean.parseBoolean(saved.getProperty("standby"))),
           Integer.parseInt(saved.getProperty("epoch-millis")),
           Integer.parseInt(saved.getProperty("checkpoint-millis")),
-          saved.getProperty("java-options", "").lines().toList(), Optional.ofNullable(saved.getProperty("credentials")).map(Path::of));
+          saved.getProperty("java-options", "").lines().toList(),
+          Optional.ofNullable(saved.getProperty("credentials")).map(Path::of));
     } catch (IllegalArgumentException e) {
       throw new CommandFailure(file + " is damaged: " + e.getMessage(), e);
     }
@@ -112,7 +114,7 @@ public record ClusterSettings(
     saved.setProperty("standby", Boolean.toString(layout.standby()));
     saved.setProperty("java-options", String.join("\n", javaOptions));
     credentials.ifPresent(folder -> saved.setProperty("credentials", folder.toString()));
-StringWriter text = new StringWriter();
+    StringWriter text = new StringWriter();
     saved.store(text, "The options of `dunlin cluster start` for this folder");
     DurableFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8));
   }

@@ -1,17 +1,18 @@
 package dev.dunlin.cli;
 
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Spec;
-import java.util.concurrent.Callable;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.client.Login;
 import dev.dunlin.node.Credentials;
 import java.io.IOException;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
-import static java.util.Objects.requireNonNull;
-import dev.dunlin.client.Login;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** {@code dunlin init}. */
 @Command(name = "init", description = "Make a cluster's credentials.")
@@ -35,10 +36,13 @@ final class InitCommand implements Callable<Integer> {
 
   static String howToLogIn(Path folder) {
     return """
-        To log in as %s, with psql or with dunlin's commands:
-          export PGUSER=%1$s PGPASSFILE=%s PGSSLROOTCERT=%s PGSSLMODE=verify-full
-        """
-        .formatted(Login.ADMIN, quoted(folder.resolve(Login.PASSWORD_FILE)), quoted(folder.resolve(Login.ROOT_FILE)));
+    To log in as %s, with psql or with dunlin's commands:
+      export PGUSER=%1$s PGPASSFILE=%s PGSSLROOTCERT=%s PGSSLMODE=verify-full
+    """
+        .formatted(
+            Login.ADMIN,
+            quoted(folder.resolve(Login.PASSWORD_FILE)),
+            quoted(folder.resolve(Login.ROOT_FILE)));
   }
 
   private static String quoted(Path file) {

@@ -67,7 +67,7 @@ public final class LocalCluster {
     // Checks the options before anything is created.
     ClusterSettings fresh = options.withDefaults();
     fresh.credentials().ifPresent(Login::admin);
-if (Files.exists(directory) && !Files.isDirectory(directory)) {
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
       throw new CommandFailure(directory + " is not a folder");
     }
     DurableFiles.createDirectories(directory);
@@ -145,7 +145,8 @@ if (Files.exists(directory) && !Files.isDirectory(directory)) {
         .anyMatch(node -> DataFolder.isFounded(node.folder()) || node.process().isPresent())) {
       before.settings.checkChange(wanted);
     }
-    if (!wanted.credentials().equals(before.settings.credentials()) && before.nodes.stream().anyMatch(node -> node.process().isPresent())) {
+    if (!wanted.credentials().equals(before.settings.credentials())
+        && before.nodes.stream().anyMatch(node -> node.process().isPresent())) {
       throw new CommandFailure("stop the cluster before you give it other --credentials");
     }
     return wanted;

@@ -44,10 +44,17 @@ final class NodeCommand implements Callable<Integer> {
       description = "Where the others reach this node. Default: as --listen.")
   private @Nullable Address advertise;
 
-  @Option(names = "--credentials", paramLabel = "C", description = "The folder that `dunlin init` made. Needed beyond loopback.")
+  @Option(
+      names = "--credentials",
+      paramLabel = "C",
+      description = "The folder that `dunlin init` made. Needed beyond loopback.")
   private @Nullable Path credentials;
 
-  @Option(names = "--tls-name", split = ",", paramLabel = "HOST", description = "Other names by which clients call this node, such as a load balancer's.")
+  @Option(
+      names = "--tls-name",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Other names by which clients call this node, such as a load balancer's.")
   private List<String> tlsNames = new ArrayList<>();
 
   @Option(names = "--zone", paramLabel = "Z", description = "Replicas are spread over zones.")
@@ -124,7 +131,9 @@ final class NodeCommand implements Callable<Integer> {
             Optional.ofNullable(gridWidth),
             Optional.ofNullable(standby),
             Optional.ofNullable(diskReserveMegabytes).map(megabytes -> (long) megabytes << 20),
-            Optional.ofNullable(credentials), tlsNames, Settings.DEFAULT
+            Optional.ofNullable(credentials),
+            tlsNames,
+            Settings.DEFAULT
                 .withEpochMillis(epochMillis)
                 .withCheckpointMillis(checkpointMillis)
                 .withBuilds(

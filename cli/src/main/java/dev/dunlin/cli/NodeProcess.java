@@ -1,9 +1,9 @@
 package dev.dunlin.cli;
 
-import dev.dunlin.client.Login;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.DunlinClient;
+import dev.dunlin.client.Login;
 import dev.dunlin.client.NodeInfo;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.node.Address;
@@ -75,7 +75,9 @@ public final class NodeProcess {
   /** What the node says of itself, if it answers. */
   public Optional<NodeInfo> ask() {
     Optional<Login> login = settings.credentials().map(Login::admin);
-    try { return Optional.of(DunlinClient.status(address().toString(), login, STATUS_TIMEOUT)); } catch (SqlException _) {
+    try {
+      return Optional.of(DunlinClient.status(address().toString(), login, STATUS_TIMEOUT));
+    } catch (SqlException _) {
       return Optional.empty();
     }
   }
@@ -151,7 +153,7 @@ public final class NodeProcess {
     command.add("--listen=" + address());
     command.add("--advertise=" + advertise);
     settings.credentials().ifPresent(folder -> command.add("--credentials=" + folder));
-command.add("--cores=" + settings.coresPerNode());
+    command.add("--cores=" + settings.coresPerNode());
     command.add("--shards-per-node=" + settings.layout().shardsPerNode());
     command.add("--grid-width=" + settings.layout().gridWidth());
     command.add("--epoch-millis=" + settings.epochMillis());

@@ -79,7 +79,7 @@ final class Scratch implements AutoCloseable {
     }
     LocalCluster started = LocalCluster.start(clusterFolder(), options, log);
     started.settings().adoptLogin();
-cluster = started;
+    cluster = started;
     return started;
   }
 

@@ -82,8 +82,11 @@ final class SqlCommand implements Callable<Integer> {
     try {
       return Shell.connect(addresses, command.getOut(), command.getErr());
     } catch (SQLException e) {
-if (String.valueOf(e.getSQLState()).startsWith("28")) {throw new CommandFailure("cannot log in to " + addresses + ": " + e.getMessage(), e);}
-throw new CommandFailure( "cannot connect to %s (%s): start a cluster with `dunlin cluster start`, or name a node with --connect"
+      if (String.valueOf(e.getSQLState()).startsWith("28")) {
+        throw new CommandFailure("cannot log in to " + addresses + ": " + e.getMessage(), e);
+      }
+      throw new CommandFailure(
+          "cannot connect to %s (%s): start a cluster with `dunlin cluster start`, or name a node with --connect"
               .formatted(addresses, Objects.requireNonNullElse(e.getCause(), e).getMessage()),
           e);
     }

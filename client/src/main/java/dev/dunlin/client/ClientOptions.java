@@ -1,7 +1,7 @@
 package dev.dunlin.client;
 
-import java.util.Optional;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * A client's settings. Start from {@link #DEFAULT}.
@@ -18,10 +18,16 @@ public record ClientOptions(
     Duration silenceMax,
     Duration linger,
     long bytesInFlightMax,
-    boolean learnsMembers, Optional<Login> login) {
+    boolean learnsMembers,
+    Optional<Login> login) {
   public static final ClientOptions DEFAULT =
       new ClientOptions(
-          Duration.ofSeconds(60), Duration.ofMillis(1500), Duration.ofMillis(2), 32L << 20, true, Optional.empty());
+          Duration.ofSeconds(60),
+          Duration.ofMillis(1500),
+          Duration.ofMillis(2),
+          32L << 20,
+          true,
+          Optional.empty());
 
   public ClientOptions {
     if (!deadline.isPositive()
@@ -50,10 +56,11 @@ public record ClientOptions(
   }
 
   public ClientOptions withLogin(Login other) {
- return new ClientOptions(deadline, silenceMax, linger, bytesInFlightMax, learnsMembers, Optional.of(other));
-}
+    return new ClientOptions(
+        deadline, silenceMax, linger, bytesInFlightMax, learnsMembers, Optional.of(other));
+  }
 
-public ClientOptions withLearnsMembers(boolean other) {
+  public ClientOptions withLearnsMembers(boolean other) {
     return new ClientOptions(deadline, silenceMax, linger, bytesInFlightMax, other, login);
   }
 }

@@ -1,9 +1,5 @@
 package dev.dunlin.client;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Optional;
-import java.io.OutputStream;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -11,11 +7,15 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import java.io.*;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * fails: with 57P03 if nothing was ever sent, and otherwise with 08006.
  */
 final class Connection {
-  
+
   private static final int PINGS_PER_SILENCE = 6;
 
   /** Hears a call's responses, on the connection's own thread. */
@@ -44,7 +44,7 @@ final class Connection {
 
   private final InetSocketAddress address;
   private final Watcher watcher;
-private final Optional<Login> login;
+  private final Optional<Login> login;
   private final Duration silenceMax;
   private final Socket socket = new Socket();
   private final BlockingQueue<byte[]> outgoing = new LinkedBlockingQueue<>();
@@ -58,14 +58,16 @@ private final Optional<Login> login;
   private volatile long failedAtNanos;
   private volatile long heardAtNanos = System.nanoTime();
 
-  private Connection(InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
+  private Connection(
+      InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
     this.address = address;
     this.watcher = watcher;
-this.login = login;
+    this.login = login;
     this.silenceMax = silenceMax;
   }
 
-  static Connection open(InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
+  static Connection open(
+      InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
     Connection connection = new Connection(address, login, silenceMax, watcher);
     connection.sender.start();
     return connection;
@@ -143,10 +145,10 @@ this.login = login;
         connected = true;
       }
       Thread.ofVirtual().name("dunlin-client-receiver").start(() -> receiveAll(streams.input()));
-sendAll(streams.output());
-} catch (SqlException refusal) {
- fail(refusal);
-} catch (IOException | InterruptedException e) {
+      sendAll(streams.output());
+    } catch (SqlException refusal) {
+      fail(refusal);
+    } catch (IOException | InterruptedException e) {
       abandon(String.valueOf(e.getMessage()));
     }
   }
@@ -171,14 +173,16 @@ sendAll(streams.output());
     }
   }
 
-  private void receiveAll(InputStream in) { try {
+  private void receiveAll(InputStream in) {
+    try {
       while (true) {
         byte[] frame = Frames.read(in, Frames.RESPONSE_BYTES_MAX);
         WireReader reader = new WireReader(frame);
         long call = reader.readLong();
         Response response = Response.decode(reader);
         if (call == 0 && response instanceof Response.Failed failed) {
-          // A node that refuses the protocol's version or the login, or is full, has read no request.
+          // A node that refuses the protocol's version or the login, or is full, has read no
+          // request.
           if (List.of(SqlState.NOT_SUPPORTED, SqlState.TOO_MANY_CONNECTIONS, SqlState.LOGIN_REFUSED)
               .contains(failed.error().state())) {
             fail(failed.error());

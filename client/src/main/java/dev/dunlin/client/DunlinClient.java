@@ -1,6 +1,5 @@
 package dev.dunlin.client;
 
-import java.util.Optional;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.Batch;
@@ -10,6 +9,7 @@ import dev.dunlin.core.SqlException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -73,7 +73,8 @@ public final class DunlinClient implements AutoCloseable {
     askOnce(address, Login.find(List.of(address)), new Request.Remove(member, force), timeout);
   }
 
-  private static NodeInfo askOnce(String address, Optional<Login> login, Request request, Duration timeout) {
+  private static NodeInfo askOnce(
+      String address, Optional<Login> login, Request request, Duration timeout) {
     Connection connection = Connection.open(Nodes.parse(address), login, timeout, (_, _) -> {});
     try {
       return ((Response.Status) Retries.await(connection.ask(request), timeout.toNanos())).node();

@@ -1,32 +1,33 @@
 package dev.dunlin.client;
 
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.security.cert.CertificateException;
-import java.io.EOFException;
+import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import com.ongres.scram.common.exception.ScramException;
+import com.ongres.scram.common.util.TlsServerEndpoint;
 import dev.dunlin.client.protocol.Frames;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import dev.dunlin.core.MalformedException;
-import java.util.Optional;
-import java.io.OutputStream;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.WireReader;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocket;
-import com.ongres.scram.client.ScramClient;
-import com.ongres.scram.common.exception.ScramException;
-import com.ongres.scram.common.ScramMechanism;
-import java.net.Socket;
-import com.ongres.scram.common.StringPreparation;
-import com.ongres.scram.common.util.TlsServerEndpoint;
-import dev.dunlin.core.WireReader;
-import java.security.cert.X509Certificate;
+
 /**
- * Opens the client's protocol on a socket. With a login it first asks for TLS as a PostgreSQL client
- * would, and after the start packet runs SCRAM-SHA-256, bound to the node's certificate.
+ * Opens the client's protocol on a socket. With a login it first asks for TLS as a PostgreSQL
+ * client would, and after the start packet runs SCRAM-SHA-256, bound to the node's certificate.
  */
 public final class Handshake {
   private static final int BUFFER_BYTES = 64 << 10;
@@ -38,7 +39,8 @@ public final class Handshake {
 
   /** Throws a {@link SqlException} if the node or the login is wrong. The hello is not flushed. */
   public static Streams open(Socket socket, Optional<Login> login) throws IOException {
-    Streams streams = login.isPresent() ? logIn(secure(socket, login.get()), login.get()) : start(socket);
+    Streams streams =
+        login.isPresent() ? logIn(secure(socket, login.get()), login.get()) : start(socket);
     Frames.write(new Request.Hello(Frames.VERSION).encode(0), streams.output());
     return streams;
   }
@@ -58,16 +60,23 @@ public final class Handshake {
     }
     if (answer != 'S') {
       throw Login.refusal(
-          node + " has no credentials, so it takes no login: unset PGSSLROOTCERT and DUNLIN_CREDENTIALS");
+          node
+              + " has no credentials, so it takes no login: unset PGSSLROOTCERT and DUNLIN_CREDENTIALS");
     }
     SSLSocket secured =
-        (SSLSocket) login.tls().getSocketFactory().createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
+        (SSLSocket)
+            login
+                .tls()
+                .getSocketFactory()
+                .createSocket(
+                    socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
     try {
       secured.startHandshake();
     } catch (SSLHandshakeException e) {
       if (e.getCause() instanceof CertificateException why) {
         throw Login.refusal(
-            "%s is of another cluster, or its certificate has expired (%s): %s".formatted(node, login, why.getMessage()));
+            "%s is of another cluster, or its certificate has expired (%s): %s"
+                .formatted(node, login, why.getMessage()));
       }
       throw e;
     }

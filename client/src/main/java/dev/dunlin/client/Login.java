@@ -1,23 +1,24 @@
 package dev.dunlin.client;
 
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.security.GeneralSecurityException;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.Properties;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import javax.net.ssl.TrustManagerFactory;
-import java.security.cert.X509Certificate;
+
 /** Who a client is, and which cluster it trusts. It never shows its password. */
 public final class Login {
   /** The user whose password is part of a cluster's credentials. */
@@ -72,13 +73,18 @@ public final class Login {
       return folder.map(Login::admin);
     }
     Optional<Path> root =
-        folder.map(path -> path.resolve(ROOT_FILE)).or(() -> variable.apply("PGSSLROOTCERT").map(Path::of));
+        folder
+            .map(path -> path.resolve(ROOT_FILE))
+            .or(() -> variable.apply("PGSSLROOTCERT").map(Path::of));
     if (root.isEmpty()) {
       return Optional.empty();
     }
     String user = variable.apply("PGUSER").orElse(System.getProperty("user.name"));
     Path file =
-        variable.apply("PGPASSFILE").map(Path::of).orElse(Path.of(System.getProperty("user.home"), ".pgpass"));
+        variable
+            .apply("PGPASSFILE")
+            .map(Path::of)
+            .orElse(Path.of(System.getProperty("user.home"), ".pgpass"));
     String password =
         variable
             .apply("PGPASSWORD")
@@ -86,7 +92,10 @@ public final class Login {
             .orElseThrow(() ->
                 refusal(
                     "found no password of %s: set PGPASSWORD, or add a line to %s. For a cluster without credentials, unset %s"
-                        .formatted(user, file, folder.isPresent() ? "DUNLIN_CREDENTIALS" : "PGSSLROOTCERT")));
+                        .formatted(
+                            user,
+                            file,
+                            folder.isPresent() ? "DUNLIN_CREDENTIALS" : "PGSSLROOTCERT")));
     return Optional.of(new Login(user, password, root.get()));
   }
 

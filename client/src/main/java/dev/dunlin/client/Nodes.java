@@ -1,6 +1,5 @@
 package dev.dunlin.client;
 
-import java.util.Optional;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.SqlException;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,7 +28,7 @@ final class Nodes implements Connection.Watcher {
 
   private final ClientOptions options;
   private final Optional<Login> login;
-private final List<Place> places = new ArrayList<>();
+  private final List<Place> places = new ArrayList<>();
   private int nextStart;
   private long version;
   private long membersKnownAt;
@@ -41,8 +41,9 @@ private final List<Place> places = new ArrayList<>();
       throw new IllegalArgumentException("a client needs the address of at least one node");
     }
     this.options = options;
-login = options.login().or(() -> Login.find(addresses));
-    addresses.forEach(address -> places.add(new Place(address, true, login, options.silenceMax(), this)));
+    login = options.login().or(() -> Login.find(addresses));
+    addresses.forEach(
+        address -> places.add(new Place(address, true, login, options.silenceMax(), this)));
   }
 
   static InetSocketAddress parse(String address) {

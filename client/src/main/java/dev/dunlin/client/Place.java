@@ -1,8 +1,8 @@
 package dev.dunlin.client;
 
-import java.util.Optional;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A node as one client sees it. {@link Nodes} guards it. */
@@ -34,7 +34,7 @@ final class Place {
 
   private final InetSocketAddress address;
   private final Optional<Login> login;
-private final Duration silenceMax;
+  private final Duration silenceMax;
   private final Connection.Watcher watcher;
   private @Nullable Connection connection;
   private boolean isProven;
@@ -43,11 +43,16 @@ private final Duration silenceMax;
   private long sinceNanos = System.nanoTime();
   private long rosterNumber;
 
-  Place(String name, boolean isGiven, Optional<Login> login, Duration silenceMax, Connection.Watcher watcher) {
+  Place(
+      String name,
+      boolean isGiven,
+      Optional<Login> login,
+      Duration silenceMax,
+      Connection.Watcher watcher) {
     this.name = name;
     this.isGiven = isGiven;
     this.login = login;
-this.silenceMax = silenceMax;
+    this.silenceMax = silenceMax;
     this.watcher = watcher;
     address = Nodes.parse(name);
     isProven = isGiven;

@@ -1,9 +1,10 @@
 package dev.dunlin.client;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+
 /** The rule for a file that holds a key or a password. */
 public final class SecretFiles {
   private SecretFiles() {}
@@ -12,7 +13,8 @@ public final class SecretFiles {
   public static void checkPrivate(Path file) throws IOException {
     if (file.getFileSystem().supportedFileAttributeViews().contains("posix")
         && !PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
-      throw Login.refusal("others than its owner may use %s: run chmod 600 %s".formatted(file, file));
+      throw Login.refusal(
+          "others than its owner may use %s: run chmod 600 %s".formatted(file, file));
     }
   }
 }

@@ -1,11 +1,5 @@
 package dev.dunlin.client;
 
-import java.io.BufferedInputStream;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.io.InputStream;
-import java.net.ServerSocket;
-import java.net.Socket;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.protocol.Frames;
@@ -19,7 +13,13 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import java.io.*;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.*;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;

@@ -1,36 +1,37 @@
 package dev.dunlin.node;
 
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import java.math.BigInteger;
-import java.util.Collection;
-import java.util.Date;
-import java.time.Duration;
-import java.security.spec.ECGenParameterSpec;
-import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import java.security.GeneralSecurityException;
-import java.net.IDN;
+import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.time.Instant;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import java.math.BigInteger;
+import java.net.IDN;
+import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import io.netty.util.NetUtil;
-import org.bouncycastle.operator.OperatorCreationException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
-import javax.security.auth.x500.X500Principal;
 import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
 /** A cluster's certificate and its key, with which each node signs a certificate for itself. */
 record Authority(X509Certificate certificate, PrivateKey key) {
   private static final String SIGNATURE = "SHA256withECDSA";
@@ -44,7 +45,8 @@ record Authority(X509Certificate certificate, PrivateKey key) {
   /** A node's certificate, with a key that is never written down. */
   record Issued(X509Certificate certificate, PrivateKey key) {}
 
-  static Authority create(Instant now, Duration validity) throws GeneralSecurityException, IOException {
+  static Authority create(Instant now, Duration validity)
+      throws GeneralSecurityException, IOException {
     KeyPair keys = newKeys();
     X500Principal name = new X500Principal("CN=Dunlin cluster %016x".formatted(RANDOM.nextLong()));
     X509v3CertificateBuilder draft =
@@ -73,7 +75,8 @@ record Authority(X509Certificate certificate, PrivateKey key) {
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
-                new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
+                new JcaX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getPublicKey()));
     return new Issued(sign(draft, key), keys.getPrivate());
   }
 
@@ -111,9 +114,12 @@ record Authority(X509Certificate certificate, PrivateKey key) {
       X500Principal issuer, X500Principal subject, PublicKey key, Instant from, Instant until)
       throws GeneralSecurityException, IOException {
     BigInteger serial = new BigInteger(SERIAL_BITS, RANDOM);
-    return new JcaX509v3CertificateBuilder(issuer, serial, Date.from(from), Date.from(until), subject, key)
+    return new JcaX509v3CertificateBuilder(
+            issuer, serial, Date.from(from), Date.from(until), subject, key)
         .addExtension(
-            Extension.subjectKeyIdentifier, false, new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
   private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)

@@ -1,7 +1,5 @@
 package dev.dunlin.node;
 
-import java.util.Arrays;
-import java.util.Optional;
 import dev.dunlin.serve.ClientConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -19,6 +17,8 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,24 +33,24 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private static final System.Logger LOG = System.getLogger(ClientChannel.class.getName());
   private static final int WAITING_BYTES_MAX = 256 << 10;
   private static final int WAITING_BYTES_MAX_BEFORE_LOGIN = 16 << 10;
-private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
+  private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
   private static final int WRITE_BYTES_MAX = 512 << 10;
 
   private final Channel channel;
   private final InputStream input = new Input();
   private final Optional<byte[]> certificateHash;
-private final Lobby lobby;
-private final Buffer output = new Buffer();
+  private final Lobby lobby;
+  private final Buffer output = new Buffer();
 
   // Guarded by this.
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private int waitingBytes;
-private int waitingBytesMax = WAITING_BYTES_MAX_BEFORE_LOGIN;
+  private int waitingBytesMax = WAITING_BYTES_MAX_BEFORE_LOGIN;
   private boolean ended;
 
   ClientChannel(Channel channel, Optional<byte[]> certificateHash, Lobby lobby) {
-this.certificateHash = certificateHash;
-this.lobby = lobby;
+    this.certificateHash = certificateHash;
+    this.lobby = lobby;
     this.channel = channel;
     // A client that has sent its last byte may still want its answers.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -122,7 +122,10 @@ this.lobby = lobby;
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.log(Tls.failureOfConnection(cause).isPresent() ? Level.DEBUG : Level.ERROR, "a client failed", cause);
+    LOG.log(
+        Tls.failureOfConnection(cause).isPresent() ? Level.DEBUG : Level.ERROR,
+        "a client failed",
+        cause);
     context.close();
   }
 

@@ -1,35 +1,36 @@
 package dev.dunlin.node;
 
-import java.util.Base64;
-import java.security.cert.CertificateException;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dunlin.client.Login;
+import dev.dunlin.client.SecretFiles;
+import dev.dunlin.serve.login.Verifier;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Instant;
-import java.security.KeyFactory;
-import java.util.List;
-import java.security.spec.PKCS8EncodedKeySpec;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.PrivateKey;
-import dev.dunlin.client.SecretFiles;
-import java.security.SecureRandom;
-import java.util.stream.Stream;
-import java.io.StringReader;
-import java.io.StringWriter;
-import dev.dunlin.serve.login.Verifier;
-import java.security.cert.X509Certificate;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.dunlin.client.Login;
 
 /**
- * A cluster's credentials, as the files of one folder. Whoever has {@value #KEY_FILE} can be a node.
- * Each change replaces one file at a time, in an order after which a node can start.
+ * A cluster's credentials, as the files of one folder. Whoever has {@value #KEY_FILE} can be a
+ * node. Each change replaces one file at a time, in an order after which a node can start.
  */
 public final class Credentials {
   static final String KEY_FILE = "ca.key";
@@ -118,7 +119,8 @@ public final class Credentials {
       if (pem == null) {
         throw damaged(keyFile);
       }
-      PrivateKey key = KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(pem.getContent()));
+      PrivateKey key =
+          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(pem.getContent()));
       for (X509Certificate root : roots()) {
         Authority authority = new Authority(root, key);
         if (authority.isPair()) {
@@ -129,10 +131,12 @@ public final class Credentials {
       throw damaged(keyFile);
     }
     throw new NodeException(
-        "%s and %s in %s are of different clusters: copy both again".formatted(keyFile, Login.ROOT_FILE, folder));
+        "%s and %s in %s are of different clusters: copy both again"
+            .formatted(keyFile, Login.ROOT_FILE, folder));
   }
 
-  private X509Certificate newAuthority(String keyFile, Instant now, Duration validity) throws IOException {
+  private X509Certificate newAuthority(String keyFile, Instant now, Duration validity)
+      throws IOException {
     try {
       Authority authority = Authority.create(now, validity);
       write(keyFile, pem("PRIVATE KEY", authority.key().getEncoded()));
@@ -187,6 +191,7 @@ public final class Credentials {
   }
 
   private NodeException damaged(String name) {
-    return new NodeException(folder.resolve(name) + " is not as `dunlin init` wrote it: copy it again, unchanged");
+    return new NodeException(
+        folder.resolve(name) + " is not as `dunlin init` wrote it: copy it again, unchanged");
   }
 }

@@ -1,12 +1,6 @@
 package dev.dunlin.node;
 
-import java.time.Duration;
 import dev.dunlin.client.protocol.Frames;
-import java.net.InetSocketAddress;
-import javax.net.ssl.SSLHandshakeException;
-import io.netty.handler.ssl.SslHandler;
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.postgres.PostgresServer;
@@ -22,14 +16,17 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +43,8 @@ final class Doorway implements AutoCloseable {
 
   private final EventLoop loop = Transport.newLoop("clients");
   private final Lobby lobby = new Lobby(LOBBY_PLACES, LOGIN_TIME_MAX);
-private final Optional<Tls> tls;
-private volatile Supplier<Answer> introduction;
+  private final Optional<Tls> tls;
+  private volatile Supplier<Answer> introduction;
   private long refusalLoggedNanos = System.nanoTime() - REFUSAL_LOG_NANOS;
   private volatile @Nullable Services services;
 
@@ -84,9 +81,11 @@ private volatile Supplier<Answer> introduction;
                   @Override
                   protected void initChannel(Channel channel) {
                     if (channel.remoteAddress() instanceof InetSocketAddress caller) {
-      lobby.enter(channel, caller.getAddress());
-      channel.pipeline().addLast(new Sorter(Standing.PLAIN));
-    } else {channel.close();}
+                      lobby.enter(channel, caller.getAddress());
+                      channel.pipeline().addLast(new Sorter(Standing.PLAIN));
+                    } else {
+                      channel.close();
+                    }
                   }
                 })
             .bind(resolved)
@@ -121,7 +120,7 @@ private volatile Supplier<Answer> introduction;
 
   /** Tells peers from clients by their first 8 bytes, and then leaves the pipeline. */
   private final class Sorter extends ByteToMessageDecoder {
-private final Standing standing;
+    private final Standing standing;
     private boolean answered;
     private boolean hasDeclined;
 
@@ -172,7 +171,9 @@ private final Standing standing;
         in.skipBytes(Greeting.HEAD_BYTES);
         startTls(context, own.acceptPeer(context.channel()), Standing.PEER_TLS);
       } else if (code == Greeting.CODE) {
-        refuse(context, "the node called has credentials, and the caller has none: give both the same --credentials");
+        refuse(
+            context,
+            "the node called has credentials, and the caller has none: give both the same --credentials");
       } else {
         admitClient(context);
       }
@@ -199,7 +200,11 @@ private final Standing standing;
         context.close();
         return;
       }
-      ClientChannel client = new ClientChannel(context.channel(), tls.filter(_ -> standing != Standing.PLAIN).map(Tls::certificateHash), lobby);
+      ClientChannel client =
+          new ClientChannel(
+              context.channel(),
+              tls.filter(_ -> standing != Standing.PLAIN).map(Tls::certificateHash),
+              lobby);
       // The bytes read so far go on to the next handler.
       context.pipeline().addLast(client).remove(this);
       Thread.ofVirtual().name("client").start(() -> client.serveWith(ready.clients()));
@@ -224,22 +229,23 @@ private final Standing standing;
       } else {
         // The caller sends nothing more until it is welcomed, so no byte is lost in the move.
         lobby.leave(context.channel());
-context.pipeline().remove(this);
+        context.pipeline().remove(this);
         context.deregister().addListener(_ -> ready.links().adopt(link.from(), context.channel()));
       }
     }
 
     private void refuse(ChannelHandlerContext context, String reason) {
-noteRefusal(context, reason);
-answerAndClose(context, new Answer.Refused(reason));
-}
+      noteRefusal(context, reason);
+      answerAndClose(context, new Answer.Refused(reason));
+    }
 
-private void noteRefusal(ChannelHandlerContext context, String reason) {
+    private void noteRefusal(ChannelHandlerContext context, String reason) {
       if (System.nanoTime() - refusalLoggedNanos >= REFUSAL_LOG_NANOS) {
         refusalLoggedNanos = System.nanoTime();
         LOG.log(
             Level.WARNING,
-            "refused a peer at " + context.channel().remoteAddress() + ": " + reason); }
+            "refused a peer at " + context.channel().remoteAddress() + ": " + reason);
+      }
     }
 
     private void answerAndClose(ChannelHandlerContext context, Answer answer) {

@@ -5,20 +5,21 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.attribute.FileAttribute;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 
 /** Changes to files that survive a power cut. */
 public final class DurableFiles {
   private DurableFiles() {}
 
   /** After a crash, the file is all old or all new. */
-  public static void replace(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
+  public static void replace(Path file, byte[] content, FileAttribute<?>... attributes)
+      throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     Files.deleteIfExists(draft);
-Files.write(Files.createFile(draft, attributes), content);
+    Files.write(Files.createFile(draft, attributes), content);
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(requireNonNull(file.toAbsolutePath().getParent()));

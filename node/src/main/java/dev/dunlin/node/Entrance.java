@@ -1,6 +1,5 @@
 package dev.dunlin.node;
 
-import io.netty.channel.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.MalformedException;
@@ -8,10 +7,9 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
-import java.io.DataInputStream;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.net.Socket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +33,7 @@ import java.util.stream.Stream;
  */
 final class Entrance {
   private static final System.Logger LOG = System.getLogger(Entrance.class.getName());
-  
+
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration NOTICE_EVERY = Duration.ofSeconds(10);
 
@@ -69,7 +67,7 @@ final class Entrance {
 
   /** Waits for as long as it takes. */
   Identity enter(Optional<Tls> tls, EventLoop loop) throws InterruptedException {
-Greeting.Question question = new Greeting.Question(options.advertise().toString());
+    Greeting.Question question = new Greeting.Question(options.advertise().toString());
     Map<Address, Answer.Founder> heard = new HashMap<>();
     Map<Address, String> missing = new TreeMap<>();
     boolean isFounder = listed.isEmpty() || listed.contains(options.advertise());
@@ -79,7 +77,9 @@ Greeting.Question question = new Greeting.Question(options.advertise().toString(
       heard.put(options.advertise(), own);
       for (Address address : listed) {
         try {
-          switch (heard.containsKey(address) ? heard.get(address) : Inquiry.ask(address, question, tls, loop)) {
+          switch (heard.containsKey(address)
+              ? heard.get(address)
+              : Inquiry.ask(address, question, tls, loop)) {
             case Answer.Founded founded -> {
               seeds = Stream.concat(Stream.of(address), seeds.stream()).toList();
               return identityIn(founded.roster());

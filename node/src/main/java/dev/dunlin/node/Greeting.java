@@ -16,9 +16,9 @@ public sealed interface Greeting {
   int CODE = 0x44554E50;
 
   /** "DUNT", in a packet of 8 bytes. Mutual TLS follows at once, and the greeting inside it. */
-int TLS_CODE = 0x44554E54;
+  int TLS_CODE = 0x44554E54;
 
-/** Covers all that nodes send each other. */
+  /** Covers all that nodes send each other. */
   int WIRE_VERSION = 2;
 
   int HEAD_BYTES = 8;

@@ -7,7 +7,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.io.IOException;
 import java.util.function.BiConsumer;
 
 /**
@@ -46,7 +45,8 @@ final class InLink extends ChannelInboundHandlerAdapter {
     channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Welcome().packet()));
   }
 
-  void close() { Tls.abort(channel);
+  void close() {
+    Tls.abort(channel);
   }
 
   /** Says whether the link is still open. */

@@ -58,7 +58,7 @@ final class Links implements Environment.Network, OutLink.Listener {
   private final long cluster;
   private final LoopThread hub;
   private final Optional<Tls> tls;
-private final Limits limits;
+  private final Limits limits;
   private final Receiver receiver;
   private final Map<Lane, Map<String, OutLink>> outgoing = new HashMap<>();
   private final AtomicLong waitingBytes = new AtomicLong();
@@ -71,11 +71,17 @@ private final Limits limits;
 
   private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
 
-  Links(String address, long cluster, Optional<Tls> tls, LoopThread hub, Limits limits, Receiver receiver) {
+  Links(
+      String address,
+      long cluster,
+      Optional<Tls> tls,
+      LoopThread hub,
+      Limits limits,
+      Receiver receiver) {
     this.address = address;
     this.cluster = cluster;
     this.tls = tls;
-this.hub = hub;
+    this.hub = hub;
     this.limits = limits;
     this.receiver = receiver;
     hub.schedule(limits.sweepMillis(), this::sweep);
@@ -103,7 +109,8 @@ this.hub = hub;
     Map<String, OutLink> links = outgoing.computeIfAbsent(lane, _ -> new HashMap<>());
     OutLink link = links.get(to);
     if (link == null) {
-      link = new OutLink(new Greeting.Link(address, to, cluster, lane), tls, hub, this, waitingBytes);
+      link =
+          new OutLink(new Greeting.Link(address, to, cluster, lane), tls, hub, this, waitingBytes);
       links.put(to, link);
       Long broken = brokenAtMillis.get(to);
       hub.schedule(broken == null ? 0 : broken + REDIAL_MILLIS - hub.nowMillis(), link::dial);

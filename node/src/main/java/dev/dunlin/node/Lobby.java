@@ -1,23 +1,25 @@
 package dev.dunlin.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import java.net.InetAddress;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
-import java.time.Duration;
-import java.util.concurrent.Future;
 import java.util.HashMap;
-import java.net.InetAddress;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The connections that have not yet shown a right to be here. Each has little time. When there are
- * too many, the host that has the most loses its oldest, so a crowd pushes out only itself. It lives
- * on the port's loop.
+ * too many, the host that has the most loses its oldest, so a crowd pushes out only itself. It
+ * lives on the port's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from a failure to close.
 final class Lobby {
@@ -38,7 +40,9 @@ final class Lobby {
       Tls.abort(Collections.max(byHost.values(), Comparator.comparingInt(Set::size)).getFirst());
     }
     Future<?> timeout =
-        channel.eventLoop().schedule(() -> Tls.abort(channel), stayMax.toNanos(), TimeUnit.NANOSECONDS);
+        channel
+            .eventLoop()
+            .schedule(() -> Tls.abort(channel), stayMax.toNanos(), TimeUnit.NANOSECONDS);
     ChannelFutureListener onClose = _ -> leave(channel);
     guests.put(channel, new Guest(host, timeout, onClose));
     byHost.computeIfAbsent(host, _ -> new LinkedHashSet<>()).add(channel);

@@ -1,10 +1,10 @@
 package dev.dunlin.node;
 
-import java.util.stream.Stream;
 import dev.dunlin.engine.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * How to run one node. An option that is empty takes the value that the cluster was founded with,
@@ -30,11 +30,13 @@ public record NodeOptions(
     Optional<Integer> gridWidth,
     Optional<Boolean> standby,
     Optional<Long> diskReserveBytes,
-    Optional<Path> credentials, List<String> tlsNames, Settings settings) {
+    Optional<Path> credentials,
+    List<String> tlsNames,
+    Settings settings) {
 
   private static final String ANY_HOST = "[0.:]+";
 
-public NodeOptions {
+  public NodeOptions {
     if (cores < 1 || settings.epochMillis() < 1 || settings.checkpointMillis() < 1) {
       throw new NodeException("--cores, --epoch-millis and --checkpoint-millis must be at least 1");
     }
@@ -46,7 +48,9 @@ public NodeOptions {
 
   /** The hosts that this node's certificate names. */
   List<String> hosts() {
-    return Stream.concat(Stream.of(advertise.host(), listen.host(), "localhost", "127.0.0.1", "::1"), tlsNames.stream())
+    return Stream.concat(
+            Stream.of(advertise.host(), listen.host(), "localhost", "127.0.0.1", "::1"),
+            tlsNames.stream())
         .filter(host -> !host.matches(ANY_HOST))
         .distinct()
         .toList();

@@ -1,6 +1,5 @@
 package dev.dunlin.node;
 
-import java.util.Optional;
 import dev.dunlin.core.MalformedException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -11,9 +10,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +37,7 @@ final class OutLink extends ChannelInboundHandlerAdapter {
 
   private final Greeting.Link greeting;
   private final Optional<Tls> tls;
-private final LoopThread hub;
+  private final LoopThread hub;
   private final Listener listener;
   private final MessageReader reader = new MessageReader();
   private final MessageQueue queue;
@@ -52,11 +50,16 @@ private final LoopThread hub;
   private int silentSweeps;
   private int idleSweeps;
 
-  OutLink(Greeting.Link greeting, Optional<Tls> tls, LoopThread hub, Listener listener, AtomicLong waitingForAll) {
+  OutLink(
+      Greeting.Link greeting,
+      Optional<Tls> tls,
+      LoopThread hub,
+      Listener listener,
+      AtomicLong waitingForAll) {
     queue = new MessageQueue(waitingForAll);
     this.greeting = greeting;
     this.tls = tls;
-this.hub = hub;
+    this.hub = hub;
     this.listener = listener;
   }
 
@@ -117,7 +120,7 @@ this.hub = hub;
   @Override
   public void channelActive(ChannelHandlerContext context) {
     tls.ifPresent(own -> own.callPeer(context.channel()));
-context.writeAndFlush(Unpooled.wrappedBuffer(greeting.packet()), context.voidPromise());
+    context.writeAndFlush(Unpooled.wrappedBuffer(greeting.packet()), context.voidPromise());
   }
 
   @Override
@@ -147,7 +150,11 @@ context.writeAndFlush(Unpooled.wrappedBuffer(greeting.packet()), context.voidPro
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof MalformedException) { fail(String.valueOf(cause.getMessage())); } else { Tls.failureOfConnection(cause).ifPresentOrElse(this::fail, () -> hub.guard().fail(cause)); }
+    if (cause instanceof MalformedException) {
+      fail(String.valueOf(cause.getMessage()));
+    } else {
+      Tls.failureOfConnection(cause).ifPresentOrElse(this::fail, () -> hub.guard().fail(cause));
+    }
   }
 
   private void connect(InetSocketAddress resolved) {

@@ -1,6 +1,5 @@
 package dev.dunlin.node;
 
-import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
@@ -8,6 +7,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.serve.ClientServer;
+import dev.dunlin.serve.login.Verifier;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
@@ -169,13 +169,15 @@ public final class RunningNode implements AutoCloseable {
                 identity.address(),
                 identity.first().cluster(),
                 options.listen(),
-                Transport.name() + (tls.isPresent() ? ", TLS by " + Tls.engineName() : ", no credentials"),
+                Transport.name()
+                    + (tls.isPresent() ? ", TLS by " + Tls.engineName() : ", no credentials"),
                 options.cores(),
                 options.directory()));
     Memory memory =
         new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull);
     Links links =
-        startEngine(identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);
+        startEngine(
+            identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);
     doorway.serve(links, new ClientServer(database(), memory, admin)::serve);
   }
 
@@ -185,7 +187,8 @@ public final class RunningNode implements AutoCloseable {
     return known.number() > identity.first().number() ? known : identity.first();
   }
 
-  private Links startEngine(Origin origin, long cluster, Optional<Tls> tls, DataFolder folder, Memory memory)
+  private Links startEngine(
+      Origin origin, long cluster, Optional<Tls> tls, DataFolder folder, Memory memory)
       throws IOException, InterruptedException {
     LoopThread hub = new LoopThread("hub", guard);
     LoopThread keeper = new LoopThread("keeper", guard);

@@ -1,31 +1,32 @@
 package dev.dunlin.node;
 
-import io.netty.handler.ssl.ApplicationProtocolConfig;
+import com.ongres.scram.common.util.TlsServerEndpoint;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.ssl.ClientAuth;
-import java.util.Collection;
 import io.netty.handler.codec.DecoderException;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.time.Instant;
-import java.lang.System.Logger.Level;
-import java.util.List;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
-import java.util.Objects;
 import io.netty.handler.ssl.OpenSsl;
-import java.util.Optional;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLHandshakeException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import com.ongres.scram.common.util.TlsServerEndpoint;
-import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
+
 /** One node's TLS: mutual between peers, and with only the node's certificate for clients. */
 final class Tls {
   private static final System.Logger LOG = System.getLogger(Tls.class.getName());
@@ -45,7 +46,8 @@ final class Tls {
     Authority authority = credentials.authority();
     end = authority.end();
     if (end.isBefore(Instant.now())) {
-      throw new NodeException("the credentials expired at " + end + ": make new ones with `dunlin init`");
+      throw new NodeException(
+          "the credentials expired at " + end + ": make new ones with `dunlin init`");
     }
     List<X509Certificate> roots = credentials.roots();
     try {
@@ -80,12 +82,19 @@ final class Tls {
 
   /** Why a connection failed, if the fault is not this node's own. */
   static Optional<String> failureOfConnection(Throwable thrown) {
-    Throwable cause = thrown instanceof DecoderException && thrown.getCause() != null ? thrown.getCause() : thrown;
+    Throwable cause =
+        thrown instanceof DecoderException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown;
     return switch (cause) {
-      case NotSslRecordException _ -> Optional.of("it has no credentials, and this node has: give both the same --credentials");
+      case NotSslRecordException _ ->
+          Optional.of("it has no credentials, and this node has: give both the same --credentials");
       case SSLHandshakeException _ ->
-          Optional.of("the TLS handshake failed, as it does if the two nodes' credentials differ or have expired: " + cause.getMessage());
-      case IOException _ -> Optional.of(Objects.requireNonNullElse(cause.getMessage(), "the connection was lost"));
+          Optional.of(
+              "the TLS handshake failed, as it does if the two nodes' credentials differ or have expired: "
+                  + cause.getMessage());
+      case IOException _ ->
+          Optional.of(Objects.requireNonNullElse(cause.getMessage(), "the connection was lost"));
       default -> Optional.empty();
     };
   }
@@ -118,7 +127,9 @@ final class Tls {
 
   void warnOfExpiry() {
     if (end.minus(EXPIRY_NOTICE).isBefore(Instant.now())) {
-      LOG.log(Level.WARNING, "the credentials expire at " + end + ": replace them with `dunlin rotate`");
+      LOG.log(
+          Level.WARNING,
+          "the credentials expire at " + end + ": replace them with `dunlin rotate`");
     }
   }
 

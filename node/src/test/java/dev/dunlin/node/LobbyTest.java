@@ -1,14 +1,16 @@
 package dev.dunlin.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.channel.Channel;
-import java.time.Duration;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class LobbyTest {
   private final Lobby lobby = new Lobby(4, Duration.ofSeconds(10));
 
@@ -18,7 +20,8 @@ class LobbyTest {
     EmbeddedChannel admitted = enter("127.0.0.2");
     lobby.leave(admitted);
     List<EmbeddedChannel> crowd = Stream.generate(() -> enter("127.0.0.2")).limit(6).toList();
-    assertThat(crowd.stream().map(Channel::isOpen)).containsExactly(false, false, false, true, true, true);
+    assertThat(crowd.stream().map(Channel::isOpen))
+        .containsExactly(false, false, false, true, true, true);
     assertThat(List.of(patient, admitted)).allMatch(Channel::isOpen);
   }
 

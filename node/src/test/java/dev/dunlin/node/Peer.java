@@ -1,6 +1,5 @@
 package dev.dunlin.node;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.NodeId;
@@ -11,6 +10,7 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.serve.ClientConnection;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -34,7 +34,9 @@ final class Peer implements Links.Receiver, AutoCloseable {
 
   Peer(Address address, Links.Limits limits, Consumer<ClientConnection> clients) {
     links = new Links(address.toString(), CLUSTER, Optional.empty(), hub, limits, this);
-    doorway = new Doorway(address, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
+    doorway =
+        new Doorway(
+            address, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
     doorway.serve(links, clients);
   }
 

@@ -57,7 +57,9 @@ class StartingTest {
     Answer.Founder own = new Entrance(options).introduction();
     try (Doorway _ =
         new Doorway(
-            all.get(1), Optional.empty(), new Answer.Founder(own.founders(), new Layout(9, 32, false), "", ""))) {
+            all.get(1),
+            Optional.empty(),
+            new Answer.Founder(own.founders(), new Layout(9, 32, false), "", ""))) {
       assertRefused(options, "has --shards-per-node 9");
       assertRefused(options("n", all.getFirst(), all, ""), "give every founder the same list");
     }
@@ -126,7 +128,9 @@ class StartingTest {
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
-        Optional.empty(), List.of(), Settings.DEFAULT);
+        Optional.empty(),
+        List.of(),
+        Settings.DEFAULT);
   }
 
   private static RunningNode start(NodeOptions options) throws IOException, InterruptedException {

@@ -46,7 +46,7 @@ public final class TestCluster implements AutoCloseable {
 
   private Optional<Path> credentials = Optional.empty();
 
-private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
+  private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
     this.builds = builds;
     this.directory = directory;
     this.layout = layout;
@@ -69,7 +69,12 @@ private TestCluster(Path directory, int count, Layout layout, BuildSettings buil
   }
 
   public static TestCluster start(Path directory, int count, Path credentials) {
-    TestCluster cluster = new TestCluster(directory, count, new Layout(3, Layout.GRID_WIDTH_DEFAULT, false), BuildSettings.DEFAULT);
+    TestCluster cluster =
+        new TestCluster(
+            directory,
+            count,
+            new Layout(3, Layout.GRID_WIDTH_DEFAULT, false),
+            BuildSettings.DEFAULT);
     cluster.credentials = Optional.of(credentials);
     return start(cluster);
   }
@@ -122,7 +127,9 @@ private TestCluster(Path directory, int count, Layout layout, BuildSettings buil
         Optional.of(layout.gridWidth()),
         Optional.of(layout.standby()),
         Optional.ofNullable(diskReserves.get(node)),
-        credentials, List.of(), Settings.DEFAULT.withEpochMillis(5).withCheckpointMillis(200).withBuilds(builds));
+        credentials,
+        List.of(),
+        Settings.DEFAULT.withEpochMillis(5).withCheckpointMillis(200).withBuilds(builds));
   }
 
   /** Applies from the node's next start. */

@@ -1,9 +1,9 @@
 package dev.dunlin.serve;
 
-import java.util.Optional;
 import java.io.Closeable;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Optional;
 
 /**
  * A client's connection, from its first byte on. Both streams block and are buffered, so nothing

@@ -1,21 +1,22 @@
 package dev.dunlin.serve;
 
-import dev.dunlin.serve.room.ClientMemory;
-import java.io.DataInputStream;
+import dev.dunlin.client.protocol.Frames;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.serve.direct.DirectLogin;
 import dev.dunlin.serve.direct.DirectSession;
-import dev.dunlin.client.protocol.Frames;
+import dev.dunlin.serve.login.Logins;
+import dev.dunlin.serve.login.Principal;
+import dev.dunlin.serve.login.Verifier;
+import dev.dunlin.serve.postgres.PostgresServer;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.room.Seats;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import dev.dunlin.serve.login.Logins;
-import dev.dunlin.engine.api.Memory;
 import java.util.Optional;
-import dev.dunlin.serve.postgres.PostgresServer;
-import dev.dunlin.serve.login.Principal;
-import dev.dunlin.serve.room.Seats;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.serve.login.Verifier;
+
 /** Serves one node's clients, in whichever protocol their first 8 bytes name. */
 public final class ClientServer {
   private static final System.Logger LOG = System.getLogger(ClientServer.class.getName());

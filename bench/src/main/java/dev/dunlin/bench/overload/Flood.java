@@ -14,8 +14,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,7 +64,7 @@ final class Flood {
       socket.setSoTimeout(SILENCE_MILLIS_MAX);
       socket.setTcpNoDelay(true);
       Handshake.Streams streams = Handshake.open(socket, Login.find(List.of(address)));
-InputStream in = streams.input();
+      InputStream in = streams.input();
       CompletableFuture<List<Answer>> answers =
           CompletableFuture.supplyAsync(() -> readAll(in), task -> Thread.ofPlatform().start(task));
       OutputStream out = streams.output();

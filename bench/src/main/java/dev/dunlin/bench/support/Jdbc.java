@@ -1,12 +1,12 @@
 package dev.dunlin.bench.support;
 
-import java.util.List;
 import dev.dunlin.client.Login;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 
 /** Short ways to use JDBC. */
 public final class Jdbc {
@@ -22,7 +22,9 @@ public final class Jdbc {
 
   /** The same, with the driver's options as in a URL. It logs in as the environment says. */
   public static Connection connect(String address, String options) throws SQLException {
-    return DriverManager.getConnection("jdbc:postgresql://" + address + "/dunlin?" + options, Login.jdbcProperties(List.of(address)));
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + address + "/dunlin?" + options,
+        Login.jdbcProperties(List.of(address)));
   }
 
   public static void execute(Connection connection, String sql) throws SQLException {

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -212,8 +211,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   private Optional<String> flawKnownTo(int node) throws SQLException {
-    try (Connection connection =
-        Jdbc.connect(address(node), "socketTimeout=5")) {
+    try (Connection connection = Jdbc.connect(address(node), "socketTimeout=5")) {
       long known = Jdbc.number(connection, "SELECT count(*) FROM dunlin.nodes");
       long settled =
           Jdbc.number(connection, "SELECT count(*) FROM dunlin.nodes WHERE up AND NOT draining");

@@ -4,7 +4,6 @@ import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.chaos.history.Outcome;
 import dev.dunlin.core.SqlState;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Random;
@@ -44,7 +43,8 @@ final class Session implements AutoCloseable {
       node = random.nextInt(stage.addresses.size());
       try {
         connection =
-            Jdbc.connect(stage.addresses.get(node), "connectTimeout=2&socketTimeout=" + SILENCE_SECONDS_MAX);
+            Jdbc.connect(
+                stage.addresses.get(node), "connectTimeout=2&socketTimeout=" + SILENCE_SECONDS_MAX);
         Jdbc.execute(connection, "SET min_version = " + minVersion);
       } catch (SQLException e) {
         close();

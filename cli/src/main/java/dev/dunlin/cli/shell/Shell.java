@@ -1,12 +1,12 @@
 package dev.dunlin.cli.shell;
 
-import java.util.List;
 import dev.dunlin.client.Login;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.function.Supplier;

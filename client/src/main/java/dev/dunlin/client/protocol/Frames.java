@@ -1,12 +1,12 @@
 package dev.dunlin.client.protocol;
 
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.WireReader;
+import java.io.*;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import dev.dunlin.core.MalformedException;
-import dev.dunlin.core.WireReader;
-import java.io.*;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
 
@@ -35,9 +35,10 @@ public final class Frames {
   private Frames() {}
 
   public static void writeStart(OutputStream out) throws IOException {
- writeStart(START_CODE, out);}
+    writeStart(START_CODE, out);
+  }
 
- public static void writeStart(int code, OutputStream out) throws IOException {
+  public static void writeStart(int code, OutputStream out) throws IOException {
     out.write(ByteBuffer.allocate(START_BYTES).putInt(START_BYTES).putInt(code).array());
   }
 

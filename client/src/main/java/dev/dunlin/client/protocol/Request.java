@@ -55,8 +55,8 @@ public sealed interface Request {
     switch (this) {
       case Hello hello -> out.writeByte('H').writeInt(hello.version());
       case LogIn step -> out.writeByte('U').writeString(step.user()).writeString(step.text());
-case Status _ -> out.writeByte('T');
-case Members _ -> out.writeByte('M');
+      case Status _ -> out.writeByte('T');
+      case Members _ -> out.writeByte('M');
       case Ping _ -> out.writeByte('P');
       case Drain drain -> out.writeByte('L').writeInt(drain.node().number());
       case Remove remove ->
@@ -84,8 +84,8 @@ case Members _ -> out.writeByte('M');
         switch (tag) {
           case 'H' -> new Hello(in.readInt());
           case 'U' -> new LogIn(in.readString(), in.readString());
-case 'T' -> new Status();
-case 'M' -> new Members();
+          case 'T' -> new Status();
+          case 'M' -> new Members();
           case 'P' -> new Ping();
           case 'L' -> new Drain(new NodeId(in.readInt()));
           case 'R' -> new Remove(new NodeId(in.readInt()), in.readBoolean());

@@ -24,9 +24,9 @@ public sealed interface Response {
   record Failed(SqlException error) implements Response {}
 
   /** Answers a {@link Request.LogIn}. */
- record Challenge(String text) implements Response {}
+  record Challenge(String text) implements Response {}
 
-record Status(NodeInfo node) implements Response {}
+  record Status(NodeInfo node) implements Response {}
 
   /** Also sent unasked, as call 0, while a request is slow to arrive. */
   record Pong(boolean ready, long rosterNumber, long version) implements Response {}
@@ -48,7 +48,7 @@ record Status(NodeInfo node) implements Response {}
     switch (this) {
       case Failed failed -> failed.error().write(out.writeByte('E'));
       case Challenge challenge -> out.writeByte('U').writeString(challenge.text());
-case Status status -> writeNode(status.node(), out.writeByte('T'));
+      case Status status -> writeNode(status.node(), out.writeByte('T'));
       case Pong pong ->
           out.writeByte('O')
               .writeBoolean(pong.ready())
@@ -74,7 +74,7 @@ case Status status -> writeNode(status.node(), out.writeByte('T'));
         switch (tag) {
           case 'E' -> new Failed(SqlException.read(in));
           case 'U' -> new Challenge(in.readString());
-case 'T' -> new Status(readNode(in));
+          case 'T' -> new Status(readNode(in));
           case 'O' -> new Pong(in.readBoolean(), in.readLong(), in.readLong());
           case 'D' -> new Described(readRelation(in));
           case 'W' -> new Written(in.readLong(), readPositions(in));

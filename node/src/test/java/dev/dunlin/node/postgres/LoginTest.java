@@ -1,28 +1,29 @@
 package dev.dunlin.node.postgres;
 
-import java.io.BufferedReader;
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.dunlin.client.ClientOptions;
-import dev.dunlin.node.Credentials;
-import java.sql.DriverManager;
 import dev.dunlin.client.DunlinClient;
+import dev.dunlin.client.Login;
+import dev.dunlin.client.TableWriter;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.node.Credentials;
+import java.io.BufferedReader;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import dev.dunlin.client.Login;
 import java.util.Optional;
-import java.nio.file.Path;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import dev.dunlin.core.SqlState;
-import dev.dunlin.client.TableWriter;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.dunlin.node.postgres.SqlCluster.rows;
-import static dev.dunlin.node.postgres.SqlCluster.run;
-import java.sql.Connection;
-import java.sql.Statement;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Clients of a cluster with credentials: those that have the right ones, and those that do not. */
 @Timeout(120)
@@ -35,8 +36,14 @@ class LoginTest {
 
   @Test
   void jdbcLogsInWithAndWithoutBindingAndByEitherWayIntoTls() throws Exception {
-    for (String options : List.of("sslmode=verify-full", "channelBinding=disable", "sslNegotiation=direct", "gssEncMode=prefer")) {
-      try (Connection db = DriverManager.getConnection(url() + "?" + options, CLUSTER.admin().jdbcProperties())) {
+    for (String options :
+        List.of(
+            "sslmode=verify-full",
+            "channelBinding=disable",
+            "sslNegotiation=direct",
+            "gssEncMode=prefer")) {
+      try (Connection db =
+          DriverManager.getConnection(url() + "?" + options, CLUSTER.admin().jdbcProperties())) {
         assertThat(rows(db, "SELECT current_user")).containsExactly("admin");
       }
     }
@@ -48,46 +55,55 @@ class LoginTest {
       Login wrong = new Login(user, "wrong", CLUSTER.credentials().resolve(Login.ROOT_FILE));
       String refusal = "password authentication failed for user \"" + user + "\"";
       assertThatThrownBy(() -> CLUSTER.connect(0, wrong)).hasMessageContaining(refusal);
-      assertThatThrownBy(() -> DunlinClient.status(address(), Optional.of(wrong), WAIT)).hasMessage(refusal);
+      assertThatThrownBy(() -> DunlinClient.status(address(), Optional.of(wrong), WAIT))
+          .hasMessage(refusal);
     }
   }
 
   @Test
   void aClientWithoutTlsIsToldWhatItNeeds() {
-    assertThatThrownBy(() -> CLUSTER.connect(0, "&sslmode=disable")).hasMessageContaining("needs TLS and a password");
-    assertThatThrownBy(() -> DunlinClient.status(address(), Optional.empty(), WAIT)).hasMessageContaining("needs TLS and a password");
+    assertThatThrownBy(() -> CLUSTER.connect(0, "&sslmode=disable"))
+        .hasMessageContaining("needs TLS and a password");
+    assertThatThrownBy(() -> DunlinClient.status(address(), Optional.empty(), WAIT))
+        .hasMessageContaining("needs TLS and a password");
   }
 
   @Test
   void aClientDoesNotLogInToAnotherCluster() throws Exception {
     new Credentials(folder).create(Instant.now(), Duration.ofDays(1));
     Login other = Login.admin(folder);
-    assertThatThrownBy(() -> DunlinClient.status(address(), Optional.of(other), WAIT)).hasMessageContaining("is of another cluster");
+    assertThatThrownBy(() -> DunlinClient.status(address(), Optional.of(other), WAIT))
+        .hasMessageContaining("is of another cluster");
     assertThatThrownBy(() -> CLUSTER.connect(0, other)).hasMessageContaining("SSL error");
   }
 
   @Test
   void theJavaClientWritesManyRecordsOfTls() throws Exception {
     try (Connection db = CLUSTER.connect(1, CLUSTER.admin());
-        DunlinClient client = DunlinClient.connect(List.of(address()), ClientOptions.DEFAULT.withLogin(CLUSTER.admin()))) {
+        DunlinClient client =
+            DunlinClient.connect(
+                List.of(address()), ClientOptions.DEFAULT.withLogin(CLUSTER.admin()))) {
       run(db, "CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)");
       TableWriter notes = client.table("notes");
       for (int id = 0; id < 2000; id++) {
         var _ = notes.upsert(id, "x".repeat(id));
       }
       client.flush();
-      assertThat(rows(db, "SELECT count(*), sum(length(body)) FROM notes")).containsExactly("2000|1999000");
+      assertThat(rows(db, "SELECT count(*), sum(length(body)) FROM notes"))
+          .containsExactly("2000|1999000");
     }
   }
 
   @Test
   void psqlAndJdbcCancel() throws Exception {
-    try (Connection db = CLUSTER.connect(0, CLUSTER.admin()); Statement statement = db.createStatement()) {
+    try (Connection db = CLUSTER.connect(0, CLUSTER.admin());
+        Statement statement = db.createStatement()) {
       run(db, "CREATE TABLE watched (id INT PRIMARY KEY)");
       // psql holds its output back in a pipe, so the snapshot has to fill the buffer.
       run(db, "INSERT INTO watched SELECT * FROM generate_series(1, 2000)");
       statement.setQueryTimeout(1);
-      assertThat(SqlCluster.error(() -> statement.execute("SUBSCRIBE watched")).getSQLState()).isEqualTo(SqlState.CANCELED);
+      assertThat(SqlCluster.error(() -> statement.execute("SUBSCRIBE watched")).getSQLState())
+          .isEqualTo(SqlState.CANCELED);
     }
     Process psql = CLUSTER.client("psql", "-X", "-c", "COPY (SUBSCRIBE watched) TO STDOUT").start();
     try (BufferedReader output = psql.inputReader()) {

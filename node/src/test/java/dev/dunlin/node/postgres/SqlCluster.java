@@ -1,22 +1,22 @@
 package dev.dunlin.node.postgres;
 
-import dev.dunlin.node.Credentials;
-import java.time.Duration;
-import java.time.Instant;
-import dev.dunlin.client.Login;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.dunlin.client.Login;
 import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.node.Credentials;
 import dev.dunlin.node.TestCluster;
 import dev.dunlin.plan.Catalog;
 import java.io.File;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ import org.postgresql.util.ServerErrorMessage;
 final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
   private final BuildSettings builds;
   private boolean isSecured;
-private File folder;
+  private File folder;
   private TestCluster cluster;
 
   SqlCluster() {
@@ -70,7 +70,9 @@ private File folder;
   }
 
   Connection connect(int node, Login login) throws SQLException {
-    return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port(node) + "/shop?socketTimeout=60", login.jdbcProperties());
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port(node) + "/shop?socketTimeout=60",
+        login.jdbcProperties());
   }
 
   @Override

@@ -1,18 +1,19 @@
 package dev.dunlin.serve.direct;
 
-import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.client.protocol.Frames;
-import java.io.IOException;
-import dev.dunlin.serve.login.Logins;
-import dev.dunlin.core.MalformedException;
-import java.util.Optional;
-import dev.dunlin.serve.login.Principal;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
-import dev.dunlin.serve.login.ScramExchange;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.Logins;
+import dev.dunlin.serve.login.Principal;
+import dev.dunlin.serve.login.ScramExchange;
+import java.io.IOException;
+import java.util.Optional;
+
 /** The login of the Java client, between its start packet and its hello. */
 public final class DirectLogin {
   private DirectLogin() {}

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.direct;
 
-import dev.dunlin.serve.login.Principal;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.MemberInfo;
@@ -35,6 +34,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.room.Seats;
 import dev.dunlin.serve.session.Catalogs;
@@ -68,7 +68,7 @@ public final class DirectSession {
 
   private final Database database;
   private final Principal principal;
-private final ClientConnection connection;
+  private final ClientConnection connection;
   private final Seats seats;
   private final ClientMemory.Share reading;
   private final Outbox outbox;
@@ -82,20 +82,28 @@ private final ClientConnection connection;
   private volatile boolean ended;
 
   private DirectSession(
-      Database database, Principal principal, ClientConnection connection, ClientMemory memory, Seats seats) {
+      Database database,
+      Principal principal,
+      ClientConnection connection,
+      ClientMemory memory,
+      Seats seats) {
     this.seats = seats;
     this.memory = memory;
     reading = memory.open("this request");
     this.database = database;
     this.principal = principal;
-this.connection = connection;
+    this.connection = connection;
     outbox = new Outbox(connection.output());
     feeds = new Feeds(database, outbox);
   }
 
   /** Serves a connection whose client has logged in, until it ends. */
   public static void serve(
-      Database database, Principal principal, ClientConnection connection, ClientMemory memory, Seats seats) {
+      Database database,
+      Principal principal,
+      ClientConnection connection,
+      ClientMemory memory,
+      Seats seats) {
     new DirectSession(database, principal, connection, memory, seats).run();
   }
 
@@ -177,8 +185,10 @@ this.connection = connection;
                   + ", and this node "
                   + Frames.VERSION);
         }
-        if (first) {connection.admit();}
-handle(call, request);
+        if (first) {
+          connection.admit();
+        }
+        handle(call, request);
       }
     } catch (MalformedException e) {
       return new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed request: " + e.getMessage());
@@ -203,8 +213,8 @@ handle(call, request);
         case Request.Hello _ -> {}
         case Request.Status _ -> post(call, () -> outbox.send(call, status()));
         case Request.Members _ -> post(call, () -> outbox.send(call, status()));
-case Request.LogIn _ -> throw new MalformedException("a login comes before the hello");
-case Request.Ping _ -> post(call, () -> outbox.send(call, pong()));
+        case Request.LogIn _ -> throw new MalformedException("a login comes before the hello");
+        case Request.Ping _ -> post(call, () -> outbox.send(call, pong()));
         case Request.Drain drain -> {
           Departures.drain(database, drain.node());
           post(call, () -> outbox.send(call, status()));

@@ -1,9 +1,9 @@
 package dev.dunlin.serve.login;
 
-import java.util.Optional;
+import dev.dunlin.client.Login;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.client.Login;
+import java.util.Optional;
 
 /** Turns a client's claim into a {@link Principal}. Each refusal is an error for the client. */
 public final class Logins {
@@ -26,7 +26,8 @@ public final class Logins {
 
   /** Starts SCRAM on a TLS connection, with the client's first message. */
   public ScramExchange begin(String name, String mechanism, String first, byte[] certificateHash) {
-    return new ScramExchange(new Principal(name), verifier(name), mechanism, first, certificateHash);
+    return new ScramExchange(
+        new Principal(name), verifier(name), mechanism, first, certificateHash);
   }
 
   /** For a protocol that sends the password itself, inside TLS. It takes milliseconds of CPU. */

@@ -1,15 +1,17 @@
 package dev.dunlin.serve.login;
 
-import java.util.Base64;
-import java.io.ByteArrayOutputStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import java.security.SecureRandom;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.ByteArrayOutputStream;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** The node's side of one SCRAM-SHA-256 login (RFC 5802), in two steps. */
 public final class ScramExchange {
   public static final String BOUND = ScramMechanism.SCRAM_SHA_256_PLUS.getName();
@@ -35,7 +37,11 @@ public final class ScramExchange {
 
   /** {@code certificateHash} is that of the node's certificate on this connection. */
   ScramExchange(
-      Principal claimed, Verifier verifier, String mechanism, String first, byte[] certificateHash) {
+      Principal claimed,
+      Verifier verifier,
+      String mechanism,
+      String first,
+      byte[] certificateHash) {
     this.claimed = claimed;
     this.verifier = verifier;
     Matcher parts = parse(FIRST, first);
@@ -71,7 +77,8 @@ public final class ScramExchange {
     if (!ScramFunctions.verifyClientProof(Verifier.MECHANISM, proof, verifier.storedKey, signed)) {
       throw Logins.wrongPassword(claimed.name());
     }
-    byte[] signature = ScramFunctions.serverSignature(Verifier.MECHANISM, verifier.serverKey, signed);
+    byte[] signature =
+        ScramFunctions.serverSignature(Verifier.MECHANISM, verifier.serverKey, signed);
     return new Proven(claimed, "v=" + base64(signature));
   }
 

@@ -1,16 +1,18 @@
 package dev.dunlin.serve.login;
 
-import java.util.Arrays;
-import java.util.Base64;
-import java.util.regex.Matcher;
-import java.security.MessageDigest;
-import java.util.Optional;
-import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import java.security.SecureRandom;
 import com.ongres.scram.common.StringPreparation;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** What a node keeps of a password: enough to check it, and not enough to log in. */
 public final class Verifier {
   static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
@@ -27,7 +29,9 @@ public final class Verifier {
   private static final Pattern TEXT =
       Pattern.compile(
           "SCRAM-SHA-256\\$([1-9][0-9]{0,8}):((?:[A-Za-z0-9+/]{4}){2,32}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)\\$"
-              + KEY + ":" + KEY);
+              + KEY
+              + ":"
+              + KEY);
 
   final int iterations;
   final byte[] salt;
@@ -89,7 +93,11 @@ public final class Verifier {
   private static Verifier derive(String password, byte[] salt, int iterations) {
     byte[] salted =
         ScramFunctions.saltedPassword(
-            MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterations);
+            MECHANISM,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            iterations);
     return new Verifier(
         iterations,
         salt,

@@ -1,11 +1,11 @@
 package dev.dunlin.serve.postgres;
 
-import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.client.protocol.Frames;
-import dev.dunlin.serve.login.Logins;
-import dev.dunlin.serve.login.Principal;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.Logins;
+import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.room.Seats;
 import dev.dunlin.serve.session.Session;
@@ -15,7 +15,6 @@ import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Message;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,33 +25,32 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Takes PostgreSQL clients through start-up, and passes cancel requests on to their sessions. */
 public final class PostgresServer {
   /** Asks for GSSAPI encryption, which is always declined. */
-public static final int GSS_CODE = 80877104;
+  public static final int GSS_CODE = 80877104;
 
-private static final int CANCEL_CODE = 80877102;
-  
+  private static final int CANCEL_CODE = 80877102;
+
   private static final int VERSION_3_0 = 3 << 16;
   private static final int HEAD_BYTES = 8;
   private static final int START_UP_BYTES_MAX = 10_000;
 
   private final Database database;
   private final Logins logins;
-private final ClientMemory memory;
+  private final ClientMemory memory;
   private final Seats seats;
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
 
   public PostgresServer(Database database, Logins logins, ClientMemory memory, Seats seats) {
     this.logins = logins;
-this.memory = memory;
+    this.memory = memory;
     this.seats = seats;
     this.database = database;
   }
 
   /** Serves a client whose first length and code have been read, until it leaves. */
-  public void serve(
-      int length, int code, ClientConnection connection) throws IOException {
-DataInputStream input = new DataInputStream(connection.input());
-Backend backend = new Backend(connection.output());
+  public void serve(int length, int code, ClientConnection connection) throws IOException {
+    DataInputStream input = new DataInputStream(connection.input());
+    Backend backend = new Backend(connection.output());
     try {
       // A client asks for each kind of encryption once at most.
       for (int asked = 0; asked < 2 && (code == Frames.TLS_CODE || code == GSS_CODE); asked++) {
@@ -69,11 +67,12 @@ Backend backend = new Backend(connection.output());
         cancel(packet);
       } else {
         Map<String, String> parameters = readParameters(code, packet, backend);
-        Principal principal = SaslLogin.run(parameters.getOrDefault("user", "dunlin"), connection, backend, logins);
-try (Seats.Seat _ = seats.take();
+        Principal principal =
+            SaslLogin.run(parameters.getOrDefault("user", "dunlin"), connection, backend, logins);
+        try (Seats.Seat _ = seats.take();
             Frontend frontend = new Frontend(input, memory)) {
           connection.admit();
-converse(principal, parameters, frontend, backend);
+          converse(principal, parameters, frontend, backend);
         }
       }
     } catch (SqlException error) {
@@ -124,7 +123,7 @@ converse(principal, parameters, frontend, backend);
       sessionsByKey.put(key, session);
       backend.backendKeyData(key);
       session.ready();
-      
+
       new Conversation(session, frontend, backend, memory).run();
     } finally {
       sessionsByKey.remove(key);

@@ -1,18 +1,19 @@
 package dev.dunlin.serve.postgres;
 
-import dev.dunlin.serve.wire.Backend;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.dunlin.serve.ClientConnection;
-import java.io.DataInputStream;
-import dev.dunlin.serve.wire.Frontend;
-import java.io.IOException;
-import java.util.List;
 import dev.dunlin.serve.login.Logins;
-import java.util.Objects;
-import java.util.Optional;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.ScramExchange;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.dunlin.serve.wire.Backend;
+import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Message;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /** SCRAM in PostgreSQL's messages, between the start-up packet and the session. */
 final class SaslLogin {

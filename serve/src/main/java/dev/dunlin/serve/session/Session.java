@@ -1,9 +1,9 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.login.Principal;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.system.Login;
 import dev.dunlin.serve.wire.Backend;
@@ -19,7 +19,7 @@ public final class Session implements AutoCloseable {
 
   private final Database database;
   private final Principal principal;
-private final ClientMemory memory;
+  private final ClientMemory memory;
   private final Backend backend;
   private final int processId;
   private final Waiter waiter;
@@ -33,10 +33,15 @@ private final ClientMemory memory;
   private Login login = new Login("dunlin", "dunlin");
 
   public Session(
-      Database database, Principal principal, ClientMemory memory, Frontend frontend, Backend backend, int processId) {
+      Database database,
+      Principal principal,
+      ClientMemory memory,
+      Frontend frontend,
+      Backend backend,
+      int processId) {
     this.database = database;
     this.principal = principal;
-this.memory = memory;
+    this.memory = memory;
     this.backend = backend;
     this.processId = processId;
     statements = new Registry<>(memory, "prepared statement", "26000", "42P05", _ -> {});
