@@ -46,11 +46,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Epochs {
-  /** Epochs that may be closed and unfinished at once. Past it, the open epoch grows instead. */
+  /** Epochs that may be closed and unfinished at once. Past it, the open epoch grows. */
   private static final int UNFINISHED_MAX = 3;
 
-  /** A replay cannot make its epochs larger, so it overlaps more of them. */
-  private static final int UNFINISHED_IN_REPLAY_MAX = 32;
+  /**
+   * A replay cannot make its epochs larger, so it overlaps more of them. And while a storm holds up
+   * some routes, this many close at a falling pace, for the sake of the others.
+   */
+  private static final int OVERLAPPING_MAX = 32;
 
   private static final long MUSTER_EPOCH = 1;
 
@@ -329,8 +332,7 @@ public final class Epochs {
           }
         }
         case Entry.Close _ -> {
-          if (epoch - resident.finished()
-              > (epoch < start.firstLive() ? UNFINISHED_IN_REPLAY_MAX : UNFINISHED_MAX)) {
+          if (epoch - resident.finished() > OVERLAPPING_MAX) {
             return;
           }
           resident.close(rules, ledger.isCut(epoch));
@@ -392,7 +394,8 @@ public final class Epochs {
 
   private long closeIfDue() {
     long current = ledger.current();
-    if (current - residents.finished() > UNFINISHED_MAX) {
+    long unfinished = current - residents.finished();
+    if (unfinished > (isLive() && !headroom.isTight() ? OVERLAPPING_MAX : UNFINISHED_MAX)) {
       return Long.MAX_VALUE;
     }
     if (expiry.isForExpiry(current)) {
@@ -400,16 +403,17 @@ public final class Epochs {
     } else if (expiry.isDue()) {
       pace.want(current);
     }
-    boolean due = pace.isDue(current);
+    boolean isBehind = unfinished > UNFINISHED_MAX;
+    boolean due = pace.isDue(current, isBehind);
     for (ShardId id : shards.keySet()) {
       if (log.openEpoch(id) == current) {
         if (!due) {
-          return pace.dueAtMillis(current);
+          return pace.dueAtMillis(current, isBehind);
         }
         if (expiry.closeEpoch(id)) {
           pace.want(current + 1);
         }
-        pace.closed();
+        pace.closed(current);
       }
     }
     return Long.MAX_VALUE;

@@ -17,12 +17,18 @@ public final class Pace {
   private static final long UNSAFE_MILLIS_MAX = 20_000;
 
   private static final int HURRY_FACTOR = 4;
+  private static final double STRETCH = 1.5;
+
+  /** About how many epochs the usual length is an average of. */
+  private static final int USUAL_EPOCHS = 8;
 
   private final long epochMillis;
   private final long cutMillis;
   private final boolean isRearranging;
   private final Loop clock;
   private long closedAtMillis;
+  private long lastClosed;
+  private double usualMillis;
   private long cutAtMillis;
   private boolean hasInputSinceCut;
   private boolean isHurried;
@@ -53,18 +59,28 @@ public final class Pace {
     wantedAtOnce = Math.max(wantedAtOnce, epoch);
   }
 
-  long dueAtMillis(long epoch) {
-    return closedAtMillis
-        + (epoch <= wantedAtOnce
+  /**
+   * While the node {@code isBehind}, each epoch is longer than those before. A storm in some routes
+   * then barely delays the others, and if all routes are slow, epochs grow until they keep up.
+   */
+  long dueAtMillis(long epoch, boolean isBehind) {
+    long millis =
+        epoch <= wantedAtOnce
             ? 0
-            : epoch <= wanted || isRearranging ? epochMillis : IDLE_EPOCH_MILLIS);
+            : epoch <= wanted || isRearranging ? epochMillis : IDLE_EPOCH_MILLIS;
+    long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, epochMillis));
+    return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);
   }
 
-  boolean isDue(long epoch) {
-    return dueAtMillis(epoch) <= clock.nowMillis();
+  boolean isDue(long epoch, boolean isBehind) {
+    return dueAtMillis(epoch, isBehind) <= clock.nowMillis();
   }
 
-  void closed() {
+  void closed(long epoch) {
+    if (epoch > lastClosed) {
+      usualMillis += (clock.nowMillis() - closedAtMillis - usualMillis) / USUAL_EPOCHS;
+    }
+    lastClosed = epoch;
     closedAtMillis = clock.nowMillis();
   }
 
