@@ -59,7 +59,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "steady, hot-root, storm or churn. Default: steady.")
+      description = "steady, hot-root, drift, storm or churn. Default: steady.")
   String scenario = "steady";
 
   @Option(
@@ -134,6 +134,12 @@ final class BenchCommand implements Callable<Integer> {
   long history = Scale.FULL.history();
 
   @Option(
+      names = "--fleet-payments",
+      paramLabel = "N",
+      description = "Payments of the history that each fleet card has. Default: 20000 at full scale.")
+  @Nullable Long fleetPayments;
+
+  @Option(
       names = "--connect",
       paramLabel = "HOST:PORT",
       split = ",",
@@ -194,7 +200,7 @@ final class BenchCommand implements Callable<Integer> {
   private Bench readOptions() throws IOException {
     try {
       Workload workload =
-          new Workload(readQueries(), Scenario.named(scenario), new Scale(cards, history), seed);
+          new Workload(readQueries(), Scenario.named(scenario), fleetPayments == null ? new Scale(cards, history) : new Scale(cards, history, fleetPayments), seed);
       if (rate == null && !findRate) {
         throw new IllegalArgumentException("give a --rate, or --find-rate");
       }

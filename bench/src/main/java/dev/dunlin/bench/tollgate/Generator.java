@@ -31,6 +31,8 @@ public final class Generator {
   private static final Odds RUNNER_UP = Odds.zipf(2, TOP_MERCHANTS, 1);
   private static final Odds OTHER_MERCHANT = Odds.zipf(TOP_MERCHANTS + 1, Scale.MERCHANTS, 0.8);
   private static final long HOT_TURN_NANOS = Duration.ofSeconds(60).toNanos();
+  private static final double DRIFT_START_SHARE = 0.01;
+  private static final long DRIFT_NANOS = Duration.ofMinutes(2).toNanos();
   private static final double FLEET_SHARE = 0.0002;
 
   private static final long HISTORY_MICROS = Duration.ofHours(6).toNanos() / 1000;
@@ -171,9 +173,11 @@ public final class Generator {
     payment.card =
         dice.chance(FLEET_SHARE) ? 1 + dice.nextLong(Scale.FLEET_CARDS) : ordinaryCard(dice);
     payment.merchant =
-        workload.scenario() == Scenario.HOT_ROOT
-            ? skewedMerchant(dice, planned)
-            : usualMerchant(dice);
+        switch (workload.scenario()) {
+          case HOT_ROOT -> skewedMerchant(dice, planned);
+          case DRIFT -> driftingMerchant(dice, planned);
+          case STEADY, STORM, CHURN -> usualMerchant(dice);
+        };
     payment.timeMicros =
         stretch.startMicros()
             + planned / 1000
@@ -201,6 +205,13 @@ public final class Generator {
   private static long usualMerchant(Dice dice) {
     return dice.chance(TOP_SHARE)
         ? 1L + TOP_MERCHANT.draw(dice)
+        : TOP_MERCHANTS + 1L + OTHER_MERCHANT.draw(dice);
+  }
+
+  private static long driftingMerchant(Dice dice, long plannedNanos) {
+    double done = Math.min(1, (double) plannedNanos / DRIFT_NANOS);
+    return dice.chance(DRIFT_START_SHARE + done * (TOP_SHARE - DRIFT_START_SHARE))
+        ? Scale.MERCHANTS
         : TOP_MERCHANTS + 1L + OTHER_MERCHANT.draw(dice);
   }
 

@@ -9,6 +9,9 @@ public enum Scenario {
   /** One merchant makes a third of all events, and every minute another takes over. */
   HOT_ROOT,
 
+  /** One merchant's share of all events climbs from 1% to 35% in two minutes. */
+  DRIFT,
+
   /** Cards with many payments are corrected. */
   STORM,
 
@@ -22,7 +25,7 @@ public enum Scenario {
       }
     }
     throw new IllegalArgumentException(
-        "there is no scenario \"" + name + "\": choose steady, hot-root, storm or churn");
+        "there is no scenario \"" + name + "\": choose steady, hot-root, drift, storm or churn");
   }
 
   public String label() {
