@@ -136,7 +136,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--fleet-payments",
       paramLabel = "N",
-      description = "Payments of the history that each fleet card has. Default: 20000 at full scale.")
+      description =
+          "Payments of the history that each fleet card has. Default: 20000 at full scale.")
   @Nullable Long fleetPayments;
 
   @Option(
@@ -200,7 +201,13 @@ final class BenchCommand implements Callable<Integer> {
   private Bench readOptions() throws IOException {
     try {
       Workload workload =
-          new Workload(readQueries(), Scenario.named(scenario), fleetPayments == null ? new Scale(cards, history) : new Scale(cards, history, fleetPayments), seed);
+          new Workload(
+              readQueries(),
+              Scenario.named(scenario),
+              fleetPayments == null
+                  ? new Scale(cards, history)
+                  : new Scale(cards, history, fleetPayments),
+              seed);
       if (rate == null && !findRate) {
         throw new IllegalArgumentException("give a --rate, or --find-rate");
       }

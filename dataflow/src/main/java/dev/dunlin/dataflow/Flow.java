@@ -185,6 +185,14 @@ final class Flow implements ShardFlow {
     return bytes;
   }
 
+  /** By all its joins so far. */
+  long pairsTried() {
+    return plan.nodes().values().stream()
+        .map(node -> operators.get(node.operator().number()).holder)
+        .mapToLong(holder -> holder instanceof JoinHolder join ? join.pairsTried() : 0)
+        .sum();
+  }
+
   /**
    * Shards that ran one epoch before and after a split may have halted differently in it. Then no
    * version that they all have is known.

@@ -66,13 +66,15 @@ interface Holder {
     return 0;
   }
 
-  static Holder of(Operator operator, ShardFlow.Shard shard) {
+  static Holder of(Running running, ShardFlow.Shard shard) {
+    Operator operator = running.node.operator();
     List<Integer> arcColumns = operator.lineage().arcColumns();
     return switch (operator.step()) {
       case Step.Table table -> new Table(table.scan().relation(), arcColumns, shard);
       case Step.Constants constants ->
           new Constants(constants.values(), arcColumns, shard.holds(0));
-      case Step.Join join -> new JoinHolder(join, operator.lineage());
+      case Step.Join join ->
+          new JoinHolder(join, operator.lineage(), () -> running.node.columnsRead());
       case Step.Aggregate _ -> {
         Aggregation aggregation = ((Inlet.Partials) operator.inlets().getFirst()).atRoot();
         boolean holdsEmptyKey = shard.holds(Hashing.combine(0, operator.number()));

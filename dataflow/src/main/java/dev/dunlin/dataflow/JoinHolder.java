@@ -7,8 +7,11 @@ import dev.dunlin.operators.JoinState;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowMultimap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A join, whose even parts are its left side. */
 final class JoinHolder implements Multiplier {
@@ -16,13 +19,16 @@ final class JoinHolder implements Multiplier {
   private static final int ROW_BYTES = 1024;
 
   private final JoinState state;
+  private final Supplier<BitSet> read;
   private final Majority manySideKeys = new Majority();
   private final List<Integer> manySideKey;
   private final boolean arcsByLeft;
   private List<List<Batch>> sides = noInput();
   private boolean begun;
 
-  JoinHolder(Step.Join join, Lineage lineage) {
+  /** {@code read} gives the columns of its result that anything reads in the present epoch. */
+  JoinHolder(Step.Join join, Lineage lineage, Supplier<BitSet> read) {
+    this.read = read;
     arcsByLeft = lineage.arcsByLeft(join);
     manySideKey = arcsByLeft ? join.leftKey() : join.rightKey();
     state =
@@ -112,6 +118,11 @@ final class JoinHolder implements Multiplier {
 
   private void begin() {
     if (!begun) {
+      // Feeds that are being built go by all the columns of the many side.
+      int one = arcsByLeft ? 1 : 0;
+      if (!sides.get(one).isEmpty()) {
+        sides.set(one, state.withoutUnread(!arcsByLeft, sides.get(one), read.get()));
+      }
       state.begin(sides.getFirst(), sides.getLast());
       sides = noInput();
       begun = true;
@@ -119,6 +130,6 @@ final class JoinHolder implements Multiplier {
   }
 
   private static List<List<Batch>> noInput() {
-    return List.of(new ArrayList<>(), new ArrayList<>());
+    return Arrays.asList(new ArrayList<>(), new ArrayList<>());
   }
 }

@@ -1,9 +1,11 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.dataflow.match.Fanout;
+import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.store.Arc;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -24,6 +26,7 @@ final class Node {
   private final int viewCount;
   private @Nullable Fanout<Inlet> fanout;
   private @Nullable List<Bundle> bundles;
+  private @Nullable BitSet columnsRead;
 
   Node(Operator operator) {
     this(operator, new IntTrie<>(), new IntTrie<>(), 0);
@@ -127,6 +130,19 @@ final class Node {
       fanout = Feed.fanout(feeds.values());
     }
     return fanout;
+  }
+
+  /** The columns of its rows that any feed looks at. */
+  synchronized BitSet columnsRead() {
+    if (columnsRead == null) {
+      columnsRead = new BitSet();
+      for (Feed feed : allFeeds()) {
+        for (Term term : Step.concat(feed.conditions(), feed.columns())) {
+          columnsRead.or(term.expression().inputs());
+        }
+      }
+    }
+    return columnsRead;
   }
 
   synchronized List<Bundle> bundles() {

@@ -26,7 +26,7 @@ final class Running {
     this.node = node;
     this.firstEpoch = firstEpoch;
     number = node.operator().number();
-    holder = Holder.of(node.operator(), shard);
+    holder = Holder.of(this, shard);
     timeline = new Timeline(holder);
     scanned = node.operator().step().canBeScanned();
   }

@@ -174,7 +174,7 @@ final class StagePass {
 
   private void halt(Running operator) {
     if (!halts.has(operator.number) && !operator.scanned) {
-      operator.holder = Holder.of(operator.node.operator(), shard);
+      operator.holder = Holder.of(operator, shard);
     }
     halts.add(operator.number, epoch.number);
   }

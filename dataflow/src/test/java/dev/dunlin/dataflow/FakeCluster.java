@@ -138,6 +138,10 @@ final class FakeCluster {
     return shards.stream().mapToLong(shard -> shard.rowsTaken).toArray();
   }
 
+  long pairsTried() {
+    return shards.stream().mapToLong(shard -> ((Flow) shard.flow).pairsTried()).sum();
+  }
+
   long scannedRows() {
     return scannedRows;
   }

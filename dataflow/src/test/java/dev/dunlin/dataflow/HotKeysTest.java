@@ -151,6 +151,31 @@ class HotKeysTest {
     assertThat(run.finish()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+  void aRevisionOfAColumnThatNoViewReadsMeetsNoPartner(String join) {
+    add(TOTALS.replace("JOIN", join));
+    fillKeys();
+    append(50);
+    assertThat(workToRename("old", "new")).isEqualTo(2);
+    add("SELECT t.id, u.s FROM t " + join + " u ON u.id = t.a");
+    run.finish();
+    assertThat(workToRename("new", "newer")).isGreaterThan(EPOCH_ROWS / 2);
+  }
+
+  private long workToRename(String from, String to) {
+    long before = run.cluster().sentRows();
+    long pairs = run.cluster().pairsTried();
+    run.change(
+        U,
+        new BatchBuilder(RandomPlans.TABLE_TYPES, 2)
+            .add(-1, 1L, 0L, 1L, from)
+            .add(1, 1L, 0L, 1L, to)
+            .build());
+    run.finish();
+    return run.cluster().sentRows() - before + run.cluster().pairsTried() - pairs;
+  }
+
   private List<Integer> hotValues() {
     return run.cluster().surveys().stream()
         .flatMap(survey -> survey.values().stream())

@@ -13,7 +13,9 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.store.RowMultimap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One input of a join, and its stored rows. A row's note is the weight of the rows it matches. */
 final class JoinSide {
@@ -94,6 +96,14 @@ final class JoinSide {
       }
     }
     return count == kept.length ? changes : changes.gather(kept, 0, count);
+  }
+
+  /** The columns that decide which rows match, and some others. */
+  List<Integer> with(BitSet others) {
+    return Stream.of(key.stream(), Arrays.stream(conditionColumns).boxed(), others.stream().boxed())
+        .flatMap(columns -> columns)
+        .distinct()
+        .toList();
   }
 
   /** Appends this side's columns, all NULL. */

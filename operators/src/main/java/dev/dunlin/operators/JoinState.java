@@ -8,8 +8,10 @@ import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Folding;
+import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Evaluator;
@@ -111,6 +113,35 @@ public final class JoinState {
     enqueue(right, rightNet, 1);
     enqueue(right, rightNet, -1);
     enqueue(left, leftNet, 1);
+  }
+
+  /**
+   * Stores at once those of a side's revisions that change no column which matters, and gives the
+   * rest. Call it before {@link #begin}. The pairs that are left out would cancel in {@code read}:
+   * the columns of the join's result that anything reads.
+   */
+  public List<Batch> withoutUnread(boolean isLeft, List<Batch> changes, BitSet read) {
+    JoinSide side = isLeft ? left : right;
+    if (side.standsAlone
+        || existenceColumns != null
+        || changes.stream().noneMatch(Batch::hasDeletes)) {
+      return changes;
+    }
+    int first = isLeft ? 0 : left.types.size();
+    Batch rows = side.relevant(Batches.net(changes));
+    int[] alike =
+        Grouping.firstRows(
+            rows.columns(side.with(read.get(first, first + side.types.size()))), rows.size());
+    long[] totals = new long[rows.size()];
+    for (int row = 0; row < alike.length; row++) {
+      totals[alike[row]] += rows.weights()[row];
+    }
+    Buckets byEffect =
+        new Buckets(Arrays.stream(alike).map(row -> totals[row] == 0 ? 0 : 1).toArray(), 2);
+    if (byEffect.size(0) > 0) {
+      side.rows.add(byEffect.take(rows, 0), null);
+    }
+    return List.of(byEffect.take(rows, 1));
   }
 
   /**

@@ -21,7 +21,9 @@ public record Scale(long cards, long history, long fleetHistory) {
     }
     if (fleetHistory < 0 || fleetHistory > history / FLEET_CARDS) {
       throw new IllegalArgumentException(
-          "each fleet card can have from 0 to " + history / FLEET_CARDS + " payments of this history");
+          "each fleet card can have from 0 to "
+              + history / FLEET_CARDS
+              + " payments of this history");
     }
   }
 
