@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Recomputes a plan from scratch, in the plainest way. It shares only scalar expressions with the
@@ -230,6 +231,9 @@ final class Reference {
       sum = sum.add(value.multiply(BigDecimal.valueOf(entry.getValue())));
     }
     if (call.type().equals(Type.DOUBLE)) {
+      if (values.keySet().equals(Set.of(Double.doubleToLongBits(-0.0)))) {
+        return Double.doubleToLongBits(-0.0);
+      }
       boolean overflows = special == 0 && Double.isInfinite(sum.doubleValue());
       return overflows
           ? OUT_OF_RANGE

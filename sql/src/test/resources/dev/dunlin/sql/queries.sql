@@ -168,6 +168,9 @@ SELECT id, x > ALL (SELECT y FROM c) AS one, x <= ANY (SELECT x FROM b) AS two, 
 SELECT id, x <> ANY (SELECT x FROM b) AS one, x = ALL (SELECT x FROM b WHERE b.id = a.id) AS two, n >= ALL (SELECT n FROM c WHERE c.y = a.y) AS three, t < ANY (SELECT t FROM b) AS four, (x > 1) > ANY (SELECT y > 1 FROM b) AS five, 2 < ALL (SELECT 3) AS six, x > ANY (SELECT NULL::int) AS seven FROM a
 SELECT id FROM a WHERE x >= ALL (SELECT x FROM b WHERE x IS NOT NULL AND b.y = a.y) OR '2' > ANY (SELECT f FROM c WHERE c.id = a.id)
 SELECT x < ALL (SELECT x FROM b) AS c0, x < ALL (SELECT y FROM b) AS c1, x < ALL (SELECT id FROM b) AS c2, y < ALL (SELECT x FROM b) AS c3, y < ALL (SELECT y FROM b) AS c4, y < ALL (SELECT id FROM b) AS c5, x > ANY (SELECT x FROM c) AS c6, x > ANY (SELECT y FROM c) AS c7, y > ANY (SELECT x FROM c) AS c8, y > ANY (SELECT y FROM c) AS c9 FROM a
+SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM b WHERE b.x = a.x) AND x IN (SELECT max(y) FROM b WHERE b.x = a.x)
+SELECT id, x NOT IN (SELECT count(*) FROM b WHERE b.y = a.y) AS one, y > ALL (SELECT sum(x) FROM b WHERE b.id < a.id) AS two, (x, 0) IN (SELECT min(x), count(y) FROM b WHERE b.x = a.x) AS three, NOT EXISTS (SELECT max(x) FROM nothing WHERE nothing.x = a.x) AS four, (SELECT max(x) FROM c WHERE c.id = a.id) <= ANY (SELECT count(*) + a.x FROM b WHERE b.id = a.id) AS five FROM a
+SELECT k, sum(v)::text AS total, sum(v::real)::text AS narrow, avg(v)::text AS mean, var_pop(v)::text AS spread FROM (VALUES (1, '-0'::float8), (1, '-0'), (1, NULL), (2, '-0'), (2, 0), (3, -1), (3, 1), (3, '-0')) t (k, v) GROUP BY k
 SELECT id FROM a WHERE n IN (SELECT n FROM c)
 SELECT id FROM a WHERE x IN (SELECT b.y + a.y FROM b)
 SELECT id FROM a WHERE x NOT IN (SELECT 1)

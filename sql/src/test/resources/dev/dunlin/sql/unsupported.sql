@@ -65,7 +65,7 @@ SELECT t COLLATE "en_US" FROM a -- collation "en_US"
 SELECT B'101' -- bit string
 SELECT (SELECT max(b.id + a.y) FROM b WHERE b.x = a.x) FROM a -- outer column "a.y"
 SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE EXISTS (SELECT FROM c WHERE c.x = a.x)) -- outer column "a.x"
-SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM b WHERE b.x = a.x) -- correlated aggregate
+SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM b WHERE b.x = a.x LIMIT 1) -- correlated aggregate
 SELECT x FROM a ORDER BY x USING > -- USING
 SELECT round(v => 1) -- a named argument
 SELECT current_timestamp(0) -- a precision

@@ -47,7 +47,9 @@ final class SumReader implements CallReader {
   /** What a sum of this type adds up. */
   static List<Term> terms(Type argumentType) {
     return switch (argumentType.kind()) {
-      case REAL, DOUBLE -> List.of(Term.DECIMAL, Term.NAN, Term.INFINITY, Term.NEGATIVE_INFINITY);
+      case REAL, DOUBLE ->
+          List.of(
+              Term.DECIMAL, Term.NAN, Term.INFINITY, Term.NEGATIVE_INFINITY, Term.NEGATIVE_ZERO);
       case INTERVAL -> List.of(Term.MONTHS, Term.DAYS, Term.MICROS);
       default -> List.of(argumentType.heldAsLong() ? Term.LONG : Term.DECIMAL);
     };
@@ -119,6 +121,8 @@ final class SumReader implements CallReader {
       sum = Double.NaN;
     } else if (above || below) {
       sum = above ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+    } else if (totals.get(4).asLong(groups, id) == count.asLong(groups, id)) {
+      sum = -0.0;
     } else {
       BigDecimal exact = totals.getFirst().asDecimal(groups, id, 0);
       sum = type.kind() == Type.Kind.REAL ? exact.floatValue() : exact.doubleValue();

@@ -22,6 +22,7 @@ enum Term {
   NAN(Form.COUNTER),
   INFINITY(Form.COUNTER),
   NEGATIVE_INFINITY(Form.COUNTER),
+  NEGATIVE_ZERO(Form.COUNTER),
   LONG(Form.WIDE),
   MONTHS(Form.WIDE),
   DAYS(Form.WIDE),
@@ -49,6 +50,7 @@ enum Term {
       case NAN -> out.add(weightsOf(Double.NaN, values, weights));
       case INFINITY -> out.add(weightsOf(Double.POSITIVE_INFINITY, values, weights));
       case NEGATIVE_INFINITY -> out.add(weightsOf(Double.NEGATIVE_INFINITY, values, weights));
+      case NEGATIVE_ZERO -> out.add(weightsOf(-0.0, values, weights));
       case LONG -> addProducts(((LongColumn) values).values(), weights, out);
       case MONTHS -> addProducts(parts(values, Interval::months), weights, out);
       case DAYS -> addProducts(parts(values, Interval::days), weights, out);

@@ -119,8 +119,8 @@ abstract class SumTally extends Tally {
     private final Type result;
     private BigDecimal sum = BigDecimal.ZERO;
 
-    /** The sum of the floats that are not finite. */
-    private double special;
+    /** The sum of the floats that are not finite. It stays -0 only while every float is -0. */
+    private double special = -0.0;
 
     OfDecimals(Cells rows, int cell, Type result) {
       super(rows, cell);
@@ -130,7 +130,7 @@ abstract class SumTally extends Tally {
     @Override
     void clearValues() {
       sum = BigDecimal.ZERO;
-      special = 0;
+      special = -0.0;
     }
 
     @Override
@@ -138,7 +138,7 @@ abstract class SumTally extends Tally {
       BigDecimal value;
       if (Floats.isFloat(result)) {
         double number = Floats.value(rows.longCell(row, cell));
-        special += Double.isFinite(number) ? 0 : number;
+        special += Double.isFinite(number) && number != 0 ? 0 : number;
         value = Double.isFinite(number) ? new BigDecimal(number) : BigDecimal.ZERO;
       } else {
         value = (BigDecimal) requireNonNull(rows.objectCell(row, cell));
@@ -170,7 +170,7 @@ abstract class SumTally extends Tally {
       if (special == 0 && Double.isInfinite(rounded)) {
         out.addMark(OUT_OF_RANGE);
       } else {
-        out.addLong(Double.doubleToLongBits(special == 0 ? rounded : special));
+        out.addLong(Double.doubleToLongBits(special == 0 && rounded != 0 ? rounded : special));
       }
     }
   }

@@ -89,9 +89,12 @@ final class AggregateFormula {
   }
 
   private Expr average(Expr value) {
-    return isFloat(value)
-        ? apply("/", sum(Casts.explicit(value, Type.DOUBLE)), count(value))
-        : apply("/", exact(sum(value)), count(value));
+    if (!isFloat(value)) {
+      return apply("/", exact(sum(value)), count(value));
+    }
+    // PostgreSQL's total starts from 0 here, so an average is never -0.
+    Expr total = apply("+", sum(Casts.explicit(value, Type.DOUBLE)), Literals.bigint(0));
+    return apply("/", total, count(value));
   }
 
   /** From exact sums, because the difference of two rounded ones can lose every digit. */

@@ -49,8 +49,9 @@ final class Subqueries {
 
   static Expr exists(ExpressionBinder binder, QueryContext query) {
     Subqueries subquery = new Subqueries(binder, query);
-    subquery.block.correlation().requireAllRows("EXISTS");
-    return subquery.symbols.defer(Type.BOOLEAN, subquery.new Exists());
+    return subquery.isTotal()
+        ? Ops.TRUE
+        : subquery.symbols.defer(Type.BOOLEAN, subquery.new Exists());
   }
 
   /**
@@ -66,13 +67,17 @@ final class Subqueries {
       List<Expr> value,
       Function<List<Expr>, Expr> test) {
     Subqueries subquery = new Subqueries(binder, query);
-    subquery.block.correlation().requireAllRows("IN, ANY or ALL");
     List<Expr> row = new ArrayList<>(Outputs.typed(subquery.block.outputs(), binder.binding));
     if (row.size() != value.size()) {
       throw Errors.at(
           operator,
           SqlState.SYNTAX_ERROR,
           "subquery has too " + (row.size() > value.size() ? "many" : "few") + " columns");
+    }
+    if (subquery.isTotal()) {
+      Expr outcome = test.apply(row);
+      return subquery.symbols.defer(
+          Type.BOOLEAN, (outer, symbol) -> subquery.withScalar(outer, symbol, outcome));
     }
     Flow inner = subquery.block.flow().providing(row);
     for (int place = 0; place < row.size(); place++) {
@@ -103,10 +108,15 @@ final class Subqueries {
         value.type(), (outer, symbol) -> subquery.withScalar(outer, symbol, value));
   }
 
+  /** A correlated aggregate without GROUP BY has just one row for each outer row. */
+  private boolean isTotal() {
+    return !block.correlation().ofNoRows().isEmpty();
+  }
+
   private Flow withScalar(Flow outer, Expr symbol, Expr value) {
     Correlation correlation = block.correlation();
     List<Expr> on = correlation.conditions();
-    if (!correlation.ofNoRows().isEmpty()) {
+    if (isTotal()) {
       Flow totals = outer.join(Rel.JoinKind.LEFT, block.flow(), on);
       return totals.replacing(correlation.ofNoRows()).extend(symbol, value);
     }
