@@ -51,7 +51,7 @@ final class Acceptor {
     return true;
   }
 
-  private void saveAndAnswer(Pledge pledge, String proposer, Supplier<Message> answer) {
+  private void saveAndAnswer(Pledge pledge, String proposer, Supplier<Message.OfRoster> answer) {
     file.save(
         pledge,
         () -> {

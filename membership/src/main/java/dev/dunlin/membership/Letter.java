@@ -1,4 +1,5 @@
 package dev.dunlin.membership;
+import dev.dunlin.core.NodeId;
 
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
@@ -24,13 +25,17 @@ record Letter(long cluster, long rosterNumber, Message message) {
     PROMISE,
     ACCEPT,
     ACCEPTED,
-    OUTBID,
-    CHOSEN
-  }
+    OUTBID, CHOSEN, RELAY }
 
   void write(WireWriter out) {
     out.writeInt(FORMAT_VERSION).writeLong(cluster).writeLong(rosterNumber);
+    write(message, out);
+  }
+
+  private static void write(Message message, WireWriter out) {
     switch (message) {
+      case Message.Relay relay ->
+          write(relay.message(), out.writeEnum(Kind.RELAY).writeInt(relay.origin().number()).writeInts(relay.to().stream().map(NodeId::number).toList()));
       case Message.Ping ping -> out.writeEnum(Kind.PING).writeLong(ping.sentMillis());
       case Message.Pong pong ->
           out.writeEnum(Kind.PONG)
@@ -67,11 +72,20 @@ record Letter(long cluster, long rosterNumber, Message message) {
     if (version != FORMAT_VERSION) {
       throw new MalformedException("it has the unknown format version " + version);
     }
-    return new Letter(in.readLong(), in.readLong(), readMessage(in));
+    return new Letter(in.readLong(), in.readLong(), readMessage(in.readEnum(Kind.class), in));
+}
+
+  private static Message.OfRoster readRelayed(WireReader in) {
+    Kind kind = in.readEnum(Kind.class);
+    if (kind != Kind.RELAY && readMessage(kind, in) instanceof Message.OfRoster message) {
+      return message;
+    }
+    throw new MalformedException("only petitions and votes are relayed");
   }
 
-  private static Message readMessage(WireReader in) {
-    return switch (in.readEnum(Kind.class)) {
+  private static Message readMessage(Kind kind, WireReader in) {
+    return switch (kind) {
+      case RELAY -> new Message.Relay(new NodeId(in.readInt()), in.readInts().stream().map(NodeId::new).toList(), readRelayed(in));
       case PING -> new Message.Ping(in.readLong());
       case PONG -> new Message.Pong(in.readLong(), in.readLong(), in.readBytes());
       case COMPARE -> new Message.Compare();

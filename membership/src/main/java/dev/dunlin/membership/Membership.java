@@ -54,7 +54,8 @@ public final class Membership {
     void log(String line);
   }
 
-  private final Self self;
+  private final Tempo tempo;
+private final Self self;
   private final Outbox out;
   private final RosterFile file;
   private final Drafter drafter;
@@ -93,7 +94,8 @@ public final class Membership {
       BiFunction<Roster, Facts, Optional<Roster>> placement) {
     check(process != Member.DOWN, "a process needs a number");
     this.out = out;
-    self = new Self(origin, process, loop, random, this::post);
+    tempo = new Tempo(loop);
+self = new Self(origin, process, tempo, random, this::post);
     file = new RosterFile(disk, out::log);
     drafter = new Drafter(placement);
     watch = new Watch(self);
@@ -276,9 +278,10 @@ public final class Membership {
       case Message.Compare _ when isBehind ->
           send(from, new Message.Newest(sitting.view.roster, sitting.view.isInterim));
       case Message.OfRoster message when isLevel -> sitting.receive(from, message);
-      case Message.Plea _, Message.Prepare _, Message.Accept _ when isBehind ->
+      case Message.Relay relay when isLevel -> sitting.receive(from, relay);
+case Message.Plea _, Message.Prepare _, Message.Accept _, Message.Relay _ when isBehind ->
           send(from, new Message.Compare());
-      case Message.Compare _, Message.Newest _, Message.OfRoster _ -> {}
+      case Message.Compare _, Message.Newest _, Message.Relay _, Message.OfRoster _ -> {}
     }
   }
 
@@ -290,7 +293,8 @@ public final class Membership {
 
   /** It does not wait for the sync: until then the disk keeps the vote, as a majority's do. */
   private void adopt(Roster roster, boolean isInterim, Pledge pledge) {
-    View view = new View(self, roster, isInterim);
+    tempo.fitTo(roster.members().size());
+View view = new View(self, roster, isInterim, watch::hasFailed);
     Optional<NodeId> before = file.contents().flatMap(RosterFile.Contents::member);
     boolean isDropped = before.isPresent() && view.member(before.get()).isEmpty();
     isRemoved = isDropped && !isInterim;

@@ -1,4 +1,6 @@
 package dev.dunlin.membership;
+import java.util.List;
+import dev.dunlin.core.NodeId;
 
 import dev.dunlin.overlay.Roster;
 
@@ -22,7 +24,10 @@ sealed interface Message {
 
   record Newest(Roster roster, boolean isInterim) implements Message {}
 
-  record Plea(Petition petition) implements OfRoster {}
+  /** A message on its way through the grid, from one member to some others. */
+record Relay(NodeId origin, List<NodeId> to, OfRoster message) implements Message {}
+
+record Plea(Petition petition) implements OfRoster {}
 
   /** The candidate has a petition, and sees nothing to change. */
   record Noted() implements OfRoster {}

@@ -92,8 +92,7 @@ final class Petitioner {
     // An empty petition goes once, to withdraw the last.
     sent = petition.isEmpty() ? null : petition;
     sentMillis = now;
-    Message plea = new Message.Plea(petition.numbered(++sequence));
-    audience(view, now - heardMillis).forEach(address -> view.send(address, plea));
+    view.courier.send(audience(view, now - heardMillis), new Message.Plea(petition.numbered(++sequence)));
   }
 
   private Set<String> audience(View view, long unheardMillis) {

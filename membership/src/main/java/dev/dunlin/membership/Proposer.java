@@ -1,4 +1,8 @@
 package dev.dunlin.membership;
+import dev.dunlin.overlay.Member;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -11,6 +15,9 @@ import java.util.function.Consumer;
  */
 final class Proposer {
   private static final long RESEND_MILLIS = 250;
+
+  /** With each repeat, so many that have not answered through the grid are called directly. */
+  private static final int DIRECT_CALLS_MAX = 32;
 
   /** How long another's ballot is left alone. It grows with the round, in case disks are slow. */
   private static final long DEFER_MILLIS = 300;
@@ -63,8 +70,8 @@ final class Proposer {
       highestSeen = new Ballot(highestSeen.round() + 1, view.self.process());
       enter(new Preparing(highestSeen, new Quorum(view)));
     } else if (now - sentMillis >= RESEND_MILLIS) {
-      send();
-    }
+send(DIRECT_CALLS_MAX);
+}
     if (phase instanceof Preparing preparing) {
       proposeIfReady(preparing);
     }
@@ -145,17 +152,27 @@ final class Proposer {
 
   private void enter(Phase next) {
     phase = next;
-    send();
-  }
+send(0);
+}
 
-  private void send() {
+  private void send(int directCalls) {
     sentMillis = view.self.now();
     switch (phase) {
       case Idle _ -> {}
       // Those who have promised are asked again too, which keeps their petitions fresh.
       case Preparing preparing ->
-          view.sendToAll(new Message.Prepare(preparing.ballot, preparing.promises.isEnough()));
-      case Accepting accepting -> view.sendToAll(new Message.Accept(accepting.vote()));
+          ask(new Message.Prepare(preparing.ballot, preparing.promises.isEnough()), preparing.promises, directCalls);
+      case Accepting accepting -> ask(new Message.Accept(accepting.vote()), accepting.votes(), directCalls);
+    }
+  }
+
+  private void ask(Message.OfRoster question, Quorum answers, int directCalls) {
+    view.sendToAll(question);
+    if (view.courier.usesGrid()) {
+      List<String> silent = new ArrayList<>(view.candidates.stream().map(Member::address).toList());
+      silent.removeIf(answers::has);
+      Collections.shuffle(silent, view.self.random());
+      silent.stream().limit(directCalls).forEach(address -> view.sendDirectly(address, question));
     }
   }
 }

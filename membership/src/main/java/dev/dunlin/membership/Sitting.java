@@ -66,7 +66,19 @@ final class Sitting {
     }
   }
 
+  void receive(String from, Message.Relay relay) {
+    // It goes on first, since it may end this sitting.
+    if (view.memberAt(from).isPresent() && view.courier.passOn(relay)) {
+      view.member(relay.origin()).ifPresent(origin -> take(origin.address(), relay.message()));
+    }
+  }
+
   void receive(String from, Message.OfRoster message) {
+    view.courier.calledBy(from);
+    take(from, message);
+  }
+
+  private void take(String from, Message.OfRoster message) {
     // Outsiders may only ask to join.
     if (isOver || (view.memberAt(from).isEmpty() && !(message instanceof Message.Plea))) {
       return;
@@ -104,12 +116,12 @@ final class Sitting {
       calledMillis = view.self.now();
       view.candidates.stream()
           .skip(view.up.size())
-          .forEach(member -> view.send(member.address(), new Message.Compare()));
+          .forEach(member -> view.sendDirectly(member.address(), new Message.Compare()));
     }
   }
 
   private void announce(Amendment amendment) {
-    Message chosen = new Message.Chosen(amendment);
+    Message.Chosen chosen = new Message.Chosen(amendment);
     view.sendToAll(chosen);
     amendment.changed().members().stream()
         .filter(member -> view.member(member.id()).isEmpty())

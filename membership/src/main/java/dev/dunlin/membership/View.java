@@ -1,4 +1,5 @@
 package dev.dunlin.membership;
+import java.util.function.Predicate;
 
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.NodeId;
@@ -38,10 +39,12 @@ final class View {
   /** This node, if the roster names its process. */
   final Optional<Member> seat;
 
+  final Courier courier;
+
   private final Map<String, Member> byAddress = new HashMap<>();
   private final Map<NodeId, Member> byId = new HashMap<>();
 
-  View(Self self, Roster roster, boolean isInterim) {
+  View(Self self, Roster roster, boolean isInterim, Predicate<String> hasFailed) {
     this.isInterim = isInterim;
     this.self = self;
     this.roster = roster;
@@ -59,6 +62,7 @@ final class View {
             .toList();
     up = candidates.stream().filter(Member::isUp).toList();
     seat = memberAt(self.address()).filter(member -> member.process() == self.process());
+courier = new Courier(this, hasFailed);
   }
 
   Optional<Member> memberAt(String address) {
@@ -82,11 +86,15 @@ final class View {
     return roster.members().size() / 2 + 1;
   }
 
-  void send(String address, Message message) {
+  void send(String address, Message.OfRoster message) {
+    courier.send(List.of(address), message);
+  }
+
+  void sendDirectly(String address, Message message) {
     self.post().accept(address, new Letter(roster.cluster(), roster.number(), message));
   }
 
-  void sendToAll(Message message) {
-    roster.members().forEach(member -> send(member.address(), message));
+  void sendToAll(Message.OfRoster message) {
+courier.send(roster.members().stream().map(Member::address).toList(), message);
   }
 }

@@ -70,7 +70,7 @@ final class Watch {
         .removeIf(link -> link.everyMillis == Self.NEVER && link.trouble(awake).isEmpty());
     for (Link link : links.values()) {
       if (link.ping(awake)) {
-        view.send(link.peer.address(), new Message.Ping(now));
+        view.sendDirectly(link.peer.address(), new Message.Ping(now));
       }
     }
   }

@@ -1,4 +1,5 @@
 package dev.dunlin.overlay;
+import org.jspecify.annotations.Nullable;
 
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
@@ -28,6 +29,10 @@ final class Balance {
   private final Map<NodeId, Integer> willOwn;
 
   private final Set<Draft.Group> moving = new HashSet<>();
+
+  // Most groups need no step, and these show that without a look at every member for each.
+  private @Nullable NodeId owningLeast;
+  private @Nullable NodeId keepingLeast;
 
   Balance(Draft draft, Set<Facts.Replica> warm, Set<NodeId> interrupted) {
     this.draft = draft;
@@ -108,7 +113,7 @@ final class Balance {
     if (moving.contains(group) || !group.isSettled()) {
       return;
     }
-    NodeId heir = Collections.min(takers, Comparator.comparingInt(this::willOwn));
+    NodeId heir = owningLeast();
     if (!gains(group, heir) || group.nodes.contains(heir)) {
       return;
     }
@@ -131,7 +136,7 @@ final class Balance {
                 Comparator.comparing(draft::isDraining).thenComparingInt(draft::kept).reversed())
             .toList();
     for (NodeId leaving : followers) {
-      if (moving.contains(group) && leaving.equals(group.successor)) {
+      if ((moving.contains(group) && leaving.equals(group.successor)) || !mayMove(group, leaving)) {
         continue;
       }
       Optional<NodeId> newcomer =
@@ -140,9 +145,32 @@ final class Balance {
               .filter(node -> isWorthMoving(group, leaving, node));
       if (newcomer.isPresent()) {
         draft.replace(group, leaving, newcomer.get());
+keepingLeast = null;
         return;
       }
     }
+  }
+
+  private boolean mayMove(Draft.Group group, NodeId leaving) {
+    return draft.isDraining(leaving) || draft.machineClash(group, leaving, leaving) > 0 || evensOutKept(group, leaving, keepingLeast());
+  }
+
+  private boolean evensOutKept(Draft.Group group, NodeId giver, NodeId taker) {
+    return evensOut(group, draft.kept(giver), draft.kept(taker), Founding.GROUP_SIZE * totalWeight);
+  }
+
+  private NodeId owningLeast() {
+    if (owningLeast == null) {
+      owningLeast = Collections.min(takers, Comparator.comparingInt(this::willOwn));
+    }
+    return owningLeast;
+  }
+
+  private NodeId keepingLeast() {
+    if (keepingLeast == null) {
+      keepingLeast = Collections.min(takers, Comparator.comparingInt(draft::kept));
+    }
+    return keepingLeast;
   }
 
   private boolean isWorthMoving(Draft.Group group, NodeId leaving, NodeId newcomer) {
@@ -151,11 +179,7 @@ final class Balance {
     return draft.isDraining(leaving)
         || change < 0
         || (change == 0
-            && evensOut(
-                group,
-                draft.kept(leaving),
-                draft.kept(newcomer),
-                Founding.GROUP_SIZE * totalWeight));
+            && evensOutKept(group, leaving, newcomer));
   }
 
   private boolean keepsMachinesApart(Draft.Group group, NodeId leaving, NodeId newcomer) {
@@ -185,7 +209,8 @@ final class Balance {
 
   private void plan(Draft.Group group, NodeId heir) {
     moving.add(group);
-    group.successor = heir;
+owningLeast = null;
+group.successor = heir;
     willOwn.merge(group.owner(), -group.weight, Integer::sum);
     willOwn.merge(heir, group.weight, Integer::sum);
   }

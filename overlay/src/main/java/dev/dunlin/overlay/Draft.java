@@ -157,14 +157,7 @@ final class Draft {
 
   /** How much a node would have in common with a group's members, but for {@code leaving}. */
   int clash(Group group, @Nullable NodeId leaving, NodeId node) {
-    int clash = 0;
-    for (NodeId mate : group.nodes) {
-      if (!mate.equals(leaving)) {
-        clash += member(mate).machine().equals(member(node).machine()) ? SAME_MACHINE : 0;
-        clash += member(mate).zone().equals(member(node).zone()) ? 1 : 0;
-      }
-    }
-    return clash;
+    return clash(mates(group, leaving), member(node));
   }
 
   /** Three machines are a promise, and three zones only a wish. */
@@ -174,13 +167,19 @@ final class Draft {
 
   /** The best of some nodes to take a place in a group. A former has most of the data already. */
   Optional<NodeId> bestNewcomer(Group group, @Nullable NodeId leaving, List<NodeId> candidates) {
-    return candidates.stream()
-        .filter(node -> !group.nodes.contains(node))
-        .min(
-            Comparator.<NodeId>comparingInt(node -> machineClash(group, leaving, node))
-                .thenComparing(node -> !group.formers.contains(node))
-                .thenComparingInt(this::kept)
-                .thenComparingInt(node -> clash(group, leaving, node)));
+    List<Member> mates = mates(group, leaving);
+    NodeId best = null;
+    long bestCost = Long.MAX_VALUE;
+    for (NodeId node : candidates) {
+      long clash = clash(mates, member(node));
+      // By machines, then formers, then load, then zones. This runs for every member.
+      long cost = clash / SAME_MACHINE << 56 | (group.formers.contains(node) ? 0 : 1L << 48) | (long) kept(node) << 8 | clash;
+      if (cost < bestCost && !group.nodes.contains(node)) {
+        best = node;
+        bestCost = cost;
+      }
+    }
+    return Optional.ofNullable(best);
   }
 
   void replace(Group group, @Nullable NodeId leaving, NodeId newcomer) {
@@ -211,6 +210,19 @@ final class Draft {
         nextNodeNumber,
         before.places().fitTo(all, before.gridWidth()),
         before.shardsPerNode());
+  }
+
+  private List<Member> mates(Group group, @Nullable NodeId leaving) {
+    return group.nodes.stream().filter(mate -> !mate.equals(leaving)).map(this::member).toList();
+  }
+
+  private static int clash(List<Member> mates, Member member) {
+    int clash = 0;
+    for (Member mate : mates) {
+      clash += mate.machine().equals(member.machine()) ? SAME_MACHINE : 0;
+      clash += mate.zone().equals(member.zone()) ? 1 : 0;
+    }
+    return clash;
   }
 
   private void countKept() {

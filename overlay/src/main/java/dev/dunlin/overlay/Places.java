@@ -61,6 +61,16 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
     return new Places(List.copyOf(grown), List.copyOf(placed));
   }
 
+  /** A place, with the digit of one hop taken from another. */
+  public int withDigitOf(int place, int hop, int other) {
+    int stride = 1;
+    for (int radix : radices.subList(0, hop)) {
+      stride *= radix;
+    }
+    int radix = radices.get(hop);
+    return place + (other / stride % radix - place / stride % radix) * stride;
+  }
+
   private static int hopsFor(int memberCount, int width) {
     check(width >= 2, "a grid is at least 2 wide");
     int hops = 1;
