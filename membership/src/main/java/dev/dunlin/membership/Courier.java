@@ -37,7 +37,9 @@ final class Courier {
     this.view = view;
     this.hasFailed = hasFailed;
     grid = view.roster.places();
-    self = view.memberAt(view.self.address()).filter(_ -> view.roster.members().size() > DIRECT_MEMBERS_MAX);
+    self =
+        view.memberAt(view.self.address())
+            .filter(_ -> view.roster.members().size() > DIRECT_MEMBERS_MAX);
     for (int place = 0; self.isPresent() && place < grid.nodes().size(); place++) {
       places.put(grid.nodes().get(place), place);
     }
@@ -79,9 +81,11 @@ final class Courier {
     for (NodeId to : relay.to()) {
       view.member(to)
           .filter(_ -> !to.equals(here))
-          .ifPresent(end -> byNext.computeIfAbsent(next(here, end, firstHop), _ -> new ArrayList<>()).add(to));
+          .ifPresent(end ->
+              byNext.computeIfAbsent(next(here, end, firstHop), _ -> new ArrayList<>()).add(to));
     }
-    byNext.forEach((next, to) -> view.sendDirectly(next.address(), new Message.Relay(relay.origin(), to, relay.message())));
+    byNext.forEach((next, to) ->
+        view.sendDirectly(next.address(), new Message.Relay(relay.origin(), to, relay.message())));
     return relay.to().contains(here);
   }
 

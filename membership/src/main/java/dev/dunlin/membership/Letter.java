@@ -1,7 +1,7 @@
 package dev.dunlin.membership;
-import dev.dunlin.core.NodeId;
 
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.overlay.RosterCodec;
@@ -25,7 +25,10 @@ record Letter(long cluster, long rosterNumber, Message message) {
     PROMISE,
     ACCEPT,
     ACCEPTED,
-    OUTBID, CHOSEN, RELAY }
+    OUTBID,
+    CHOSEN,
+    RELAY
+  }
 
   void write(WireWriter out) {
     out.writeInt(FORMAT_VERSION).writeLong(cluster).writeLong(rosterNumber);
@@ -35,7 +38,11 @@ record Letter(long cluster, long rosterNumber, Message message) {
   private static void write(Message message, WireWriter out) {
     switch (message) {
       case Message.Relay relay ->
-          write(relay.message(), out.writeEnum(Kind.RELAY).writeInt(relay.origin().number()).writeInts(relay.to().stream().map(NodeId::number).toList()));
+          write(
+              relay.message(),
+              out.writeEnum(Kind.RELAY)
+                  .writeInt(relay.origin().number())
+                  .writeInts(relay.to().stream().map(NodeId::number).toList()));
       case Message.Ping ping -> out.writeEnum(Kind.PING).writeLong(ping.sentMillis());
       case Message.Pong pong ->
           out.writeEnum(Kind.PONG)
@@ -73,7 +80,7 @@ record Letter(long cluster, long rosterNumber, Message message) {
       throw new MalformedException("it has the unknown format version " + version);
     }
     return new Letter(in.readLong(), in.readLong(), readMessage(in.readEnum(Kind.class), in));
-}
+  }
 
   private static Message.OfRoster readRelayed(WireReader in) {
     Kind kind = in.readEnum(Kind.class);
@@ -85,7 +92,11 @@ record Letter(long cluster, long rosterNumber, Message message) {
 
   private static Message readMessage(Kind kind, WireReader in) {
     return switch (kind) {
-      case RELAY -> new Message.Relay(new NodeId(in.readInt()), in.readInts().stream().map(NodeId::new).toList(), readRelayed(in));
+      case RELAY ->
+          new Message.Relay(
+              new NodeId(in.readInt()),
+              in.readInts().stream().map(NodeId::new).toList(),
+              readRelayed(in));
       case PING -> new Message.Ping(in.readLong());
       case PONG -> new Message.Pong(in.readLong(), in.readLong(), in.readBytes());
       case COMPARE -> new Message.Compare();

@@ -55,7 +55,7 @@ public final class Membership {
   }
 
   private final Tempo tempo;
-private final Self self;
+  private final Self self;
   private final Outbox out;
   private final RosterFile file;
   private final Drafter drafter;
@@ -95,7 +95,7 @@ private final Self self;
     check(process != Member.DOWN, "a process needs a number");
     this.out = out;
     tempo = new Tempo(loop);
-self = new Self(origin, process, tempo, random, this::post);
+    self = new Self(origin, process, tempo, random, this::post);
     file = new RosterFile(disk, out::log);
     drafter = new Drafter(placement);
     watch = new Watch(self);
@@ -279,7 +279,7 @@ self = new Self(origin, process, tempo, random, this::post);
           send(from, new Message.Newest(sitting.view.roster, sitting.view.isInterim));
       case Message.OfRoster message when isLevel -> sitting.receive(from, message);
       case Message.Relay relay when isLevel -> sitting.receive(from, relay);
-case Message.Plea _, Message.Prepare _, Message.Accept _, Message.Relay _ when isBehind ->
+      case Message.Plea _, Message.Prepare _, Message.Accept _, Message.Relay _ when isBehind ->
           send(from, new Message.Compare());
       case Message.Compare _, Message.Newest _, Message.Relay _, Message.OfRoster _ -> {}
     }
@@ -294,7 +294,7 @@ case Message.Plea _, Message.Prepare _, Message.Accept _, Message.Relay _ when i
   /** It does not wait for the sync: until then the disk keeps the vote, as a majority's do. */
   private void adopt(Roster roster, boolean isInterim, Pledge pledge) {
     tempo.fitTo(roster.members().size());
-View view = new View(self, roster, isInterim, watch::hasFailed);
+    View view = new View(self, roster, isInterim, watch::hasFailed);
     Optional<NodeId> before = file.contents().flatMap(RosterFile.Contents::member);
     boolean isDropped = before.isPresent() && view.member(before.get()).isEmpty();
     isRemoved = isDropped && !isInterim;

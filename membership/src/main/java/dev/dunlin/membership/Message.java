@@ -1,8 +1,8 @@
 package dev.dunlin.membership;
-import java.util.List;
-import dev.dunlin.core.NodeId;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Roster;
+import java.util.List;
 
 /** What members say to each other. Each goes with the sender's cluster and newest roster number. */
 sealed interface Message {
@@ -25,9 +25,9 @@ sealed interface Message {
   record Newest(Roster roster, boolean isInterim) implements Message {}
 
   /** A message on its way through the grid, from one member to some others. */
-record Relay(NodeId origin, List<NodeId> to, OfRoster message) implements Message {}
+  record Relay(NodeId origin, List<NodeId> to, OfRoster message) implements Message {}
 
-record Plea(Petition petition) implements OfRoster {}
+  record Plea(Petition petition) implements OfRoster {}
 
   /** The candidate has a petition, and sees nothing to change. */
   record Noted() implements OfRoster {}

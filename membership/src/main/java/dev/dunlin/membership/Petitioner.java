@@ -92,7 +92,8 @@ final class Petitioner {
     // An empty petition goes once, to withdraw the last.
     sent = petition.isEmpty() ? null : petition;
     sentMillis = now;
-    view.courier.send(audience(view, now - heardMillis), new Message.Plea(petition.numbered(++sequence)));
+    view.courier.send(
+        audience(view, now - heardMillis), new Message.Plea(petition.numbered(++sequence)));
   }
 
   private Set<String> audience(View view, long unheardMillis) {

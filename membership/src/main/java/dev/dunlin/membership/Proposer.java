@@ -1,9 +1,9 @@
 package dev.dunlin.membership;
-import dev.dunlin.overlay.Member;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 
+import dev.dunlin.overlay.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -70,8 +70,8 @@ final class Proposer {
       highestSeen = new Ballot(highestSeen.round() + 1, view.self.process());
       enter(new Preparing(highestSeen, new Quorum(view)));
     } else if (now - sentMillis >= RESEND_MILLIS) {
-send(DIRECT_CALLS_MAX);
-}
+      send(DIRECT_CALLS_MAX);
+    }
     if (phase instanceof Preparing preparing) {
       proposeIfReady(preparing);
     }
@@ -152,8 +152,8 @@ send(DIRECT_CALLS_MAX);
 
   private void enter(Phase next) {
     phase = next;
-send(0);
-}
+    send(0);
+  }
 
   private void send(int directCalls) {
     sentMillis = view.self.now();
@@ -161,8 +161,12 @@ send(0);
       case Idle _ -> {}
       // Those who have promised are asked again too, which keeps their petitions fresh.
       case Preparing preparing ->
-          ask(new Message.Prepare(preparing.ballot, preparing.promises.isEnough()), preparing.promises, directCalls);
-      case Accepting accepting -> ask(new Message.Accept(accepting.vote()), accepting.votes(), directCalls);
+          ask(
+              new Message.Prepare(preparing.ballot, preparing.promises.isEnough()),
+              preparing.promises,
+              directCalls);
+      case Accepting accepting ->
+          ask(new Message.Accept(accepting.vote()), accepting.votes(), directCalls);
     }
   }
 

@@ -21,7 +21,8 @@ final class Tempo implements Loop {
   }
 
   void fitTo(int memberCount) {
-    int wanted = memberCount <= FULL_SPEED_MEMBERS_MAX ? 1 : memberCount <= HALF_SPEED_MEMBERS_MAX ? 2 : 3;
+    int wanted =
+        memberCount <= FULL_SPEED_MEMBERS_MAX ? 1 : memberCount <= HALF_SPEED_MEMBERS_MAX ? 2 : 3;
     if (wanted != slowdown) {
       changedMillis = nowMillis();
       changedRealMillis = real.nowMillis();

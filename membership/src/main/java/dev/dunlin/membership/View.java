@@ -1,5 +1,4 @@
 package dev.dunlin.membership;
-import java.util.function.Predicate;
 
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.NodeId;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** One roster as this process sees it. */
 final class View {
@@ -62,7 +62,7 @@ final class View {
             .toList();
     up = candidates.stream().filter(Member::isUp).toList();
     seat = memberAt(self.address()).filter(member -> member.process() == self.process());
-courier = new Courier(this, hasFailed);
+    courier = new Courier(this, hasFailed);
   }
 
   Optional<Member> memberAt(String address) {
@@ -95,6 +95,6 @@ courier = new Courier(this, hasFailed);
   }
 
   void sendToAll(Message.OfRoster message) {
-courier.send(roster.members().stream().map(Member::address).toList(), message);
+    courier.send(roster.members().stream().map(Member::address).toList(), message);
   }
 }

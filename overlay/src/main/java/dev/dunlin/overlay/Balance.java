@@ -1,5 +1,4 @@
 package dev.dunlin.overlay;
-import org.jspecify.annotations.Nullable;
 
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the next steps towards even loads, empty draining nodes, and no owner that is stopping. A
@@ -145,14 +145,16 @@ final class Balance {
               .filter(node -> isWorthMoving(group, leaving, node));
       if (newcomer.isPresent()) {
         draft.replace(group, leaving, newcomer.get());
-keepingLeast = null;
+        keepingLeast = null;
         return;
       }
     }
   }
 
   private boolean mayMove(Draft.Group group, NodeId leaving) {
-    return draft.isDraining(leaving) || draft.machineClash(group, leaving, leaving) > 0 || evensOutKept(group, leaving, keepingLeast());
+    return draft.isDraining(leaving)
+        || draft.machineClash(group, leaving, leaving) > 0
+        || evensOutKept(group, leaving, keepingLeast());
   }
 
   private boolean evensOutKept(Draft.Group group, NodeId giver, NodeId taker) {
@@ -178,8 +180,7 @@ keepingLeast = null;
         draft.machineClash(group, leaving, newcomer) - draft.machineClash(group, leaving, leaving);
     return draft.isDraining(leaving)
         || change < 0
-        || (change == 0
-            && evensOutKept(group, leaving, newcomer));
+        || (change == 0 && evensOutKept(group, leaving, newcomer));
   }
 
   private boolean keepsMachinesApart(Draft.Group group, NodeId leaving, NodeId newcomer) {
@@ -209,8 +210,8 @@ keepingLeast = null;
 
   private void plan(Draft.Group group, NodeId heir) {
     moving.add(group);
-owningLeast = null;
-group.successor = heir;
+    owningLeast = null;
+    group.successor = heir;
     willOwn.merge(group.owner(), -group.weight, Integer::sum);
     willOwn.merge(heir, group.weight, Integer::sum);
   }

@@ -6,7 +6,6 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -173,7 +172,11 @@ final class Draft {
     for (NodeId node : candidates) {
       long clash = clash(mates, member(node));
       // By machines, then formers, then load, then zones. This runs for every member.
-      long cost = clash / SAME_MACHINE << 56 | (group.formers.contains(node) ? 0 : 1L << 48) | (long) kept(node) << 8 | clash;
+      long cost =
+          clash / SAME_MACHINE << 56
+              | (group.formers.contains(node) ? 0 : 1L << 48)
+              | (long) kept(node) << 8
+              | clash;
       if (cost < bestCost && !group.nodes.contains(node)) {
         best = node;
         bestCost = cost;

@@ -1,6 +1,8 @@
 package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,7 +49,10 @@ public record Roster(
   }
 
   public Optional<Member> member(NodeId id) {
-    return members.stream().filter(member -> member.id().equals(id)).findFirst();
+    int index =
+        Collections.binarySearch(
+            members, new Member(id, "", "", ""), Comparator.comparing(Member::id));
+    return index < 0 ? Optional.empty() : Optional.of(members.get(index));
   }
 
   public Optional<Member> memberAt(String address) {

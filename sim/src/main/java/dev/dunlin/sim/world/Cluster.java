@@ -48,6 +48,7 @@ public final class Cluster {
     this.scheduler = scheduler;
     this.layout = layout;
     this.random = random;
+    scheduler.allowFor(layout.nodes());
     zoneCount = random.nextInt(1, 5);
     network = new Network(this, random.split());
     List<Member> members = new ArrayList<>();

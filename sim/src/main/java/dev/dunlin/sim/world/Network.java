@@ -58,10 +58,18 @@ public final class Network {
   private final List<Block> blocks = new ArrayList<>();
   private final List<Recorded> recorded = new ArrayList<>();
 
+  private @Nullable Traffic traffic;
+
   Network(Cluster cluster, RandomGenerator random) {
     this.cluster = cluster;
     scheduler = cluster.scheduler();
     this.random = random;
+  }
+
+  /** Counts all messages from now until the next call. */
+  public Traffic startCounting() {
+    traffic = new Traffic();
+    return traffic;
   }
 
   public void block(Block block) {
@@ -102,6 +110,9 @@ public final class Network {
     Machine to = cluster.machine(address);
     check(!to.equals(from.machine()), "a node sent a message to itself");
     scheduler.trace(Arrays.hashCode(message));
+    if (traffic != null) {
+      traffic.count(from.machine(), to, message.length);
+    }
     if (recorded.size() < RECORDED_MAX) {
       recorded.add(new Recorded(from.machine(), to, new Bytes(message)));
     } else if (random.nextInt(20) == 0) {

@@ -24,8 +24,11 @@ public final class Scheduler {
   /** A storm of messages, or a loop in which no time passes, must fail and not hang. */
   private static final long EVENTS_PER_SECOND_MAX = 3_000_000;
 
+  private static final int NODES_FOR_EACH_ALLOWANCE = 100;
+
   private final Optional<Consumer<String>> trace;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private long eventsPerSecondMax = EVENTS_PER_SECOND_MAX;
   private long nowMicros;
   private long eventCount;
   private long second;
@@ -40,6 +43,11 @@ public final class Scheduler {
   /** Adds a line to the trace, if one is kept. */
   public void note(Supplier<String> line) {
     trace.ifPresent(out -> out.accept("%9.3f %s".formatted(nowMicros / 1e6, line.get())));
+  }
+
+  /** A large cluster has more events without being in a storm. */
+  void allowFor(int nodes) {
+    eventsPerSecondMax = EVENTS_PER_SECOND_MAX * Math.max(1, nodes / NODES_FOR_EACH_ALLOWANCE);
   }
 
   public long nowMicros() {
@@ -113,6 +121,6 @@ public final class Scheduler {
       second = nowMicros / 1_000_000;
       eventsInSecond = 0;
     }
-    check(++eventsInSecond < EVENTS_PER_SECOND_MAX, "one second has had millions of events");
+    check(++eventsInSecond < eventsPerSecondMax, "one second has had millions of events");
   }
 }
