@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -53,6 +54,9 @@ abstract class SoloCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "S", description = "The seed of the data. Default: 1.")
   long seed = 1;
 
+@Option(names = "--rounds", paramLabel = "N", description = "Goes through the queries so often. In the first round the nodes still compile. Default: 1.")
+int rounds = 1;
+
   @Mixin ClusterOptions cluster;
 
   abstract Suite suite();
@@ -65,7 +69,7 @@ abstract class SoloCommand implements Callable<Integer> {
     boolean isRight = true;
     try (Scratch scratch = new Scratch(cluster.directory, spec.commandLine().getErr()::println)) {
       List<String> nodes = scratch.startCluster(cluster).addresses();
-      for (StandingQuery query : queries) {
+      for (StandingQuery query : Collections.nCopies(rounds, queries).stream().flatMap(List::stream).toList()) {
         SoloRun.Outcome outcome = solo.run(query, nodes, scratch.folder());
         out.println(JsonMapper.shared().writeValueAsString(outcome));
         out.flush();
@@ -78,8 +82,8 @@ abstract class SoloCommand implements Callable<Integer> {
   }
 
   private List<StandingQuery> readQueries() {
-    if (rate < 1) {
-      throw new ParameterException(spec.commandLine(), "the rate must be above zero");
+    if (rate < 1 || rounds < 1) {
+      throw new ParameterException(spec.commandLine(), "the rate must be above zero, and so must the rounds");
     }
     try {
       return suite().queries(names);

@@ -79,6 +79,9 @@ public final class PeersCommand implements Callable<Integer> {
   @Option(names = "--flink-java", split = " ", description = "The options of Flink's JVM.")
   private List<String> flinkJava = List.of("-XX:+UseParallelGC");
 
+@Option(names = "--dunlin", split = " ", description = "More options for Dunlin's cluster, such as --dunlin='--epoch-millis 200'.")
+private List<String> dunlinOptions = new ArrayList<>();
+
   @Option(names = "--port", description = "The first of six ports on loopback.")
   private int port = 19_092;
 
@@ -195,6 +198,7 @@ public final class PeersCommand implements Callable<Integer> {
                 port);
     List<String> arguments = new ArrayList<>(List.of((workload + options).split(" +", -1)));
     arguments.add(directory.toString());
+arguments.addAll(dunlinOptions);
     return arguments;
   }
 }
