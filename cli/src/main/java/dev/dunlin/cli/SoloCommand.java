@@ -54,8 +54,12 @@ abstract class SoloCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "S", description = "The seed of the data. Default: 1.")
   long seed = 1;
 
-@Option(names = "--rounds", paramLabel = "N", description = "Goes through the queries so often. In the first round the nodes still compile. Default: 1.")
-int rounds = 1;
+  @Option(
+      names = "--rounds",
+      paramLabel = "N",
+      description =
+          "Goes through the queries so often. In the first round the nodes still compile. Default: 1.")
+  int rounds = 1;
 
   @Mixin ClusterOptions cluster;
 
@@ -69,7 +73,8 @@ int rounds = 1;
     boolean isRight = true;
     try (Scratch scratch = new Scratch(cluster.directory, spec.commandLine().getErr()::println)) {
       List<String> nodes = scratch.startCluster(cluster).addresses();
-      for (StandingQuery query : Collections.nCopies(rounds, queries).stream().flatMap(List::stream).toList()) {
+      for (StandingQuery query :
+          Collections.nCopies(rounds, queries).stream().flatMap(List::stream).toList()) {
         SoloRun.Outcome outcome = solo.run(query, nodes, scratch.folder());
         out.println(JsonMapper.shared().writeValueAsString(outcome));
         out.flush();
@@ -83,7 +88,8 @@ int rounds = 1;
 
   private List<StandingQuery> readQueries() {
     if (rate < 1 || rounds < 1) {
-      throw new ParameterException(spec.commandLine(), "the rate must be above zero, and so must the rounds");
+      throw new ParameterException(
+          spec.commandLine(), "the rate must be above zero, and so must the rounds");
     }
     try {
       return suite().queries(names);

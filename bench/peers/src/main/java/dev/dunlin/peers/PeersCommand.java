@@ -77,10 +77,19 @@ public final class PeersCommand implements Callable<Integer> {
   private Map<String, String> flinkSettings = new HashMap<>();
 
   @Option(names = "--flink-java", split = " ", description = "The options of Flink's JVM.")
-  private List<String> flinkJava = List.of("-XX:+UseParallelGC");
+  private List<String> flinkJava =
+      List.of(
+          "-XX:+UseParallelGC",
+          "-XX:ParallelGCThreads=3",
+          "-XX:MaxTenuringThreshold=0",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+AlwaysPreTouch");
 
-@Option(names = "--dunlin", split = " ", description = "More options for Dunlin's cluster, such as --dunlin='--epoch-millis 200'.")
-private List<String> dunlinOptions = new ArrayList<>();
+  @Option(
+      names = "--dunlin",
+      split = " ",
+      description = "More options for Dunlin's cluster, such as --dunlin='--epoch-millis 200'.")
+  private List<String> dunlinOptions = new ArrayList<>();
 
   @Option(names = "--port", description = "The first of six ports on loopback.")
   private int port = 19_092;
@@ -198,7 +207,7 @@ private List<String> dunlinOptions = new ArrayList<>();
                 port);
     List<String> arguments = new ArrayList<>(List.of((workload + options).split(" +", -1)));
     arguments.add(directory.toString());
-arguments.addAll(dunlinOptions);
+    arguments.addAll(dunlinOptions);
     return arguments;
   }
 }
