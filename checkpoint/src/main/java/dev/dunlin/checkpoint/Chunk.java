@@ -4,7 +4,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
 
 /**
  * Weighted rows that entered one store of a shard's state. All chunks of a store have the same
@@ -19,9 +18,7 @@ public record Chunk(long store, int sumCount, Bytes encodedRows) {
   public static final long NOTICES = 0;
 
   public static Chunk of(long store, int sumCount, Batch rows) {
-    WireWriter out = new WireWriter();
-    BatchCodec.write(rows, out);
-    return new Chunk(store, sumCount, new Bytes(out.toBytes()));
+    return new Chunk(store, sumCount, BatchCodec.encode(rows));
   }
 
   public Batch rows() {

@@ -20,6 +20,7 @@ final class Host {
 
   private OptionalLong cluster = OptionalLong.empty();
   private long lastNumber;
+  private long saveFreeAtMillis = Long.MIN_VALUE;
   private double historyFreeAtMillis = Double.NEGATIVE_INFINITY;
 
   Host(Disk disk, Loop loop, Checkpoints.Outbox out, CheckpointSettings settings) {
@@ -63,6 +64,13 @@ final class Host {
 
   void send(NodeId to, ShardId shard, Message message) {
     out.send(to, wire -> message.write(wire.writeInt(shard.number())));
+  }
+
+  /** Books the node's next turn for saving a delta, and says when that is. */
+  long bookSave(long lengthMillis) {
+    long atMillis = Math.max(saveFreeAtMillis, loop.nowMillis());
+    saveFreeAtMillis = atMillis + lengthMillis;
+    return atMillis;
   }
 
   /** How long until more history may be copied. */

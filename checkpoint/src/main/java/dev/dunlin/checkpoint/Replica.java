@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * known, and one step then does whatever follows from that.
  */
 final class Replica {
-  private record Saved(long after, long through, List<Chunk> chunks) {}
+  private record Saved(long after, long through, List<Chunk> chunks, long dueAtMillis) {}
 
   final Chain chain;
   private final Host host;
@@ -102,9 +102,14 @@ final class Replica {
     chain.discard();
   }
 
-  void save(long after, long through, List<Chunk> chunks) {
-    unsafe.put(through, new Saved(after, through, chunks));
-    wake();
+  void save(long after, long through, List<Chunk> chunks, long dueAtMillis) {
+    unsafe.put(through, new Saved(after, through, chunks, dueAtMillis));
+    long waitMillis = dueAtMillis - host.loop.nowMillis();
+    if (waitMillis > 0) {
+      host.loop.schedule(waitMillis, this::wake);
+    } else {
+      wake();
+    }
   }
 
   void safe(long cut) {
@@ -184,7 +189,11 @@ final class Replica {
 
   private void writeSaved() {
     for (Saved saved : unsafe.values()) {
-      if (!chain.covers(saved.after(), saved.through()) && cutsBeingWritten.add(saved.through())) {
+      // One that is about to be let go of cannot wait for its turn.
+      boolean isDue = !isOwner || saved.through() <= safeCut || saved.dueAtMillis() <= host.loop.nowMillis();
+      if (isDue
+          && !chain.covers(saved.after(), saved.through())
+          && cutsBeingWritten.add(saved.through())) {
         DeltaWriter writer = new DeltaWriter(host, chain.files);
         saved.chunks().forEach(writer::add);
         writer.finish(

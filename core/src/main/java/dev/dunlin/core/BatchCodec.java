@@ -23,6 +23,10 @@ public final class BatchCodec {
 
   private BatchCodec() {}
 
+  public static Bytes encode(Batch batch) {
+    return new Bytes(WireWriter.encode(out -> write(batch, out)));
+  }
+
   public static void write(Batch batch, WireWriter out) {
     out.writeInt(batch.size()).writeInt(batch.width()).writePacked(batch.weights());
     for (Column column : batch.columns()) {

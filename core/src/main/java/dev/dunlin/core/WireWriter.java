@@ -7,13 +7,21 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes Dunlin's binary form, which {@link WireReader} reads. Numbers are zigzag varints. */
 public final class WireWriter {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int SCRATCH_BYTES_MAX = 2 << 20;
+
+  /** Empty while it is lent, so that a nested call makes its own. */
+  private static final ThreadLocal<@Nullable WireWriter> SCRATCH = new ThreadLocal<>();
 
   private byte[] bytes;
   private int size;
@@ -24,6 +32,22 @@ public final class WireWriter {
 
   public WireWriter(int expectedBytes) {
     bytes = new byte[expectedBytes];
+  }
+
+  /**
+   * What {@code body} writes, which must not keep the writer. It goes through a buffer that the
+   * thread keeps, since one that grows afresh leaves three times the result as garbage.
+   */
+  public static byte[] encode(Consumer<WireWriter> body) {
+    WireWriter out = Objects.requireNonNullElseGet(SCRATCH.get(), WireWriter::new);
+    SCRATCH.set(null);
+    out.size = 0;
+    body.accept(out);
+    // Each client has a virtual thread, so there may be thousands.
+    if (out.bytes.length <= SCRATCH_BYTES_MAX && !Thread.currentThread().isVirtual()) {
+      SCRATCH.set(out);
+    }
+    return out.toBytes();
   }
 
   public int size() {
@@ -132,7 +156,10 @@ public final class WireWriter {
 
   private void makeRoom(int more) {
     if (more > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+      int needed = Math.addExact(size, more);
+      // With room for a trailer, which would otherwise double what a long payload has just filled.
+      bytes =
+          Arrays.copyOf(bytes, Math.max(needed, Math.max(needed + needed / 8, bytes.length * 2)));
     }
   }
 }

@@ -29,10 +29,12 @@ enum Envelope {
 
   /** The message ends with a checksum, since TCP's own has only 16 bits. */
   byte[] seal(long roster, Consumer<WireWriter> body) {
-    WireWriter out = new WireWriter().writeByte(tag).writeLong(roster);
-    body.accept(out);
-    int length = out.size();
-    byte[] message = out.writeRaw(NO_CHECKSUM, 0, Integer.BYTES).toBytes();
+    byte[] message =
+        WireWriter.encode(out -> {
+          body.accept(out.writeByte(tag).writeLong(roster));
+          out.writeRaw(NO_CHECKSUM, 0, Integer.BYTES);
+        });
+    int length = message.length - Integer.BYTES;
     ByteBuffer.wrap(message).putInt(length, checksum(message, length));
     return message;
   }

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,9 @@ final class FileDisk implements Disk, AutoCloseable {
   private final Path folder;
   private final Executor caller;
   private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
+  private final Guard guard;
   private final Thread writer;
+  private final ExecutorService closer = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("disk-closer").factory());
 
   // The caller's. Sizes count the changes that are still queued.
   private final NavigableMap<String, Long> sizes = new TreeMap<>();
@@ -65,6 +69,7 @@ final class FileDisk implements Disk, AutoCloseable {
   FileDisk(Path folder, Executor caller, Guard guard) throws IOException {
     this.folder = folder;
     this.caller = caller;
+    this.guard = guard;
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         sizes.put(file.getFileName().toString(), Files.size(file));
@@ -151,6 +156,7 @@ final class FileDisk implements Disk, AutoCloseable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while closing " + folder);
     }
+    closer.close();
     closeReader();
     for (FileChannel channel : open.values()) {
       channel.close();
@@ -220,12 +226,24 @@ final class FileDisk implements Disk, AutoCloseable {
   }
 
   private void remove(String file) throws IOException {
-    FileChannel channel = open.remove(file);
-    if (channel != null) {
-      channel.close();
-    }
+    Path path = folder.resolve(file);
     unsynced.remove(file);
-    namesChanged |= Files.deleteIfExists(folder.resolve(file));
+    if (!Files.exists(path)) {
+      return;
+    }
+    // The last close frees a file's pages and blocks, which no sync should have to wait for.
+    FileChannel channel = open.containsKey(file) ? open.remove(file) : FileChannel.open(path);
+    Files.delete(path);
+    namesChanged = true;
+    closer.execute(() -> guard.run(() -> closeDeleted(channel)));
+  }
+
+  private void closeDeleted(FileChannel channel) {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw failure("delete from", e);
+    }
   }
 
   /** Also closes the files that have not changed since the last sync. */

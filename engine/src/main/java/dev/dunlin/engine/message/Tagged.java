@@ -20,9 +20,7 @@ import java.util.Optional;
  */
 public record Tagged(long tag, Bytes encodedRows, Optional<ShardId> maker) {
   public static Tagged of(long tag, Batch rows) {
-    WireWriter out = new WireWriter();
-    BatchCodec.write(rows, out);
-    return new Tagged(tag, new Bytes(out.toBytes()), Optional.empty());
+    return new Tagged(tag, BatchCodec.encode(rows), Optional.empty());
   }
 
   /**

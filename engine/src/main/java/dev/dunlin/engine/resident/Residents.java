@@ -326,6 +326,9 @@ public final class Residents {
     @Override
     public void cut(ShardId shard, long after, long through, List<Chunk> chunks) {
       resident(shard).cut(after, through, chunks);
+      if (listener != null) {
+        listener.queueTurn();
+      }
     }
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Delta {
   private static final int PILE_ROWS_MAX = 4096;
   private static final long PILE_BYTES_MAX = 1 << 20;
-  private static final int TURN_ROWS = 16_384;
+  private static final int TURN_ROWS = 4096;
 
   /** What a step costs before its first row, counted in rows. */
   private static final int STEP_COST_ROWS = 16;

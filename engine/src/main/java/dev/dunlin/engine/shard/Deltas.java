@@ -42,7 +42,12 @@ final class Deltas {
     return deltas.stream().mapToLong(Delta::bytes).sum();
   }
 
-  void removeOldest() {
-    deltas.removeFirst();
+  /** Takes, in order, those that have ended by a finished epoch and have no work left. */
+  List<Delta> removeEncoded(long finished) {
+    List<Delta> encoded = new ArrayList<>();
+    while (deltas.getFirst().through <= finished && !deltas.getFirst().hasWork()) {
+      encoded.add(deltas.removeFirst());
+    }
+    return encoded;
   }
 }

@@ -62,7 +62,7 @@ final class Sent {
   }
 
   private static final Batch NO_ROWS = Batch.empty(List.of());
-  private static final int TURN_ROWS = 16_384;
+  private static final int TURN_ROWS = 4096;
 
   /** What a section takes on top of its rows. */
   private static final int SECTION_BYTES = 96;

@@ -59,8 +59,8 @@ public final class ShardWorker {
     void finished(ShardId shard, long epoch);
 
     /**
-     * What entered the shard's state in the epochs after {@code after}, up to a cut. It comes just
-     * before that cut's {@link #finished}.
+     * What entered the shard's state in the epochs after {@code after}, up to a cut. No epoch waits
+     * for it.
      */
     void cut(ShardId shard, long after, long through, List<Chunk> chunks);
   }
@@ -105,9 +105,6 @@ public final class ShardWorker {
 
   private @Nullable Rules flowedRules;
 
-  /** The last epoch that the hub was told is finished. A cut waits until its delta is encoded. */
-  private long reported;
-
   private boolean advanceQueued;
   private boolean tidyQueued;
   private volatile boolean abandoned;
@@ -135,8 +132,9 @@ public final class ShardWorker {
    */
   public void load(long through, Rules rules, List<Chunk> chunks, Runnable done) {
     submit(() -> check(through > finished, "cut %d is loaded after %d", through, finished));
-    queueLoad(
-        new Restorer(tables, flow, history, new ShardSieve(shard, rules, 0, 0), chunks), done);
+    submit(() ->
+        queueLoad(
+            new Restorer(tables, flow, history, new ShardSieve(shard, rules, 0, 0), chunks), done));
   }
 
   /**
@@ -154,7 +152,6 @@ public final class ShardWorker {
       flowed = through;
       flowedRules = rules;
       finished = through;
-      reported = through;
       finishedRules = rules;
       footprint.weighState();
     });
@@ -344,6 +341,10 @@ public final class ShardWorker {
     worker.execute(() -> run(task));
   }
 
+  private void addSlice(Runnable slice) {
+    worker.addSlice(() -> run(slice));
+  }
+
   private void run(Runnable task) {
     if (abandoned) {
       return;
@@ -357,7 +358,7 @@ public final class ShardWorker {
   }
 
   private void queueLoad(Restorer restorer, Runnable done) {
-    submit(() -> {
+    addSlice(() -> {
       if (restorer.advance()) {
         queueLoad(restorer, done);
       } else {
@@ -366,20 +367,16 @@ public final class ShardWorker {
     });
   }
 
-  /**
-   * Each slice of work goes to the back of the queue, so writes and other shards get their turn.
-   */
   private void queueAdvance() {
     if (advanceQueued) {
       return;
     }
     advanceQueued = true;
-    submit(() -> {
+    addSlice(() -> {
       advanceQueued = false;
       if (flow.advance()) {
         queueAdvance();
       }
-      report();
       answerWaiting();
       queueTidy();
     });
@@ -387,40 +384,31 @@ public final class ShardWorker {
 
   /** Encodes what is kept for recovery, after the rows themselves have gone on. */
   private void queueTidy() {
-    if (tidyQueued || (!sent.hasWork() && deltas.busy() == null)) {
-      return;
+    if (!tidyQueued && (sent.hasWork() || deltas.busy() != null)) {
+      tidyQueued = true;
+      worker.addChore(() -> run(this::tidy));
     }
-    tidyQueued = true;
-    submit(() -> {
-      tidyQueued = false;
-      sent.advance();
-      Delta busy = deltas.busy();
-      if (busy != null) {
-        busy.advance();
-        report();
-      }
-      queueTidy();
-    });
+  }
+
+  private void tidy() {
+    tidyQueued = false;
+    sent.advance();
+    Delta busy = deltas.busy();
+    if (busy != null) {
+      busy.advance();
+      reportCuts();
+    }
+    queueTidy();
   }
 
   private void countInFlow(long epoch, Batch rows) {
     footprint.addChanges(epoch + ShardFlow.FORGET_DELAY_EPOCHS, RowBytes.onHeap(rows));
   }
 
-  private void report() {
-    while (reported < finished) {
-      long epoch = reported + 1;
-      Delta delta = deltas.of(epoch);
-      if (delta.through == epoch) {
-        if (delta.hasWork()) {
-          return;
-        }
-        List<Chunk> chunks = delta.chunks();
-        deltas.removeOldest();
-        forHub.add(() -> hub.cut(shard.id(), delta.after, epoch, chunks));
-      }
-      reported = epoch;
-      forHub.add(() -> hub.finished(shard.id(), epoch));
+  private void reportCuts() {
+    for (Delta delta : deltas.removeEncoded(finished)) {
+      List<Chunk> chunks = delta.chunks();
+      forHub.add(() -> hub.cut(shard.id(), delta.after, delta.through, chunks));
     }
   }
 
@@ -488,7 +476,10 @@ public final class ShardWorker {
       Delta delta = deltas.of(finished);
       if (delta.through == finished) {
         delta.end(rules);
+        reportCuts();
       }
+      long epoch = finished;
+      forHub.add(() -> hub.finished(shard.id(), epoch));
     }
   }
 

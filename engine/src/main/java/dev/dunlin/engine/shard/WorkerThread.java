@@ -1,13 +1,28 @@
 package dev.dunlin.engine.shard;
 
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
-/** The thread of some shards. It runs tasks in order, but lets a brief one pass those that wait. */
+/**
+ * The thread of some shards. It runs tasks in order, but lets a brief one pass those that wait.
+ *
+ * <p>Long work comes in slices, which together hold one place in the queue. So a write waits for
+ * one slice at most, however many shards are busy.
+ */
 public final class WorkerThread implements Executor {
+  /** After this many slices with no pause, chores get their turns too, or they would pile up. */
+  private static final int PATIENCE_SLICES = 64;
+
   private final Executor thread;
   private final Queue<Runnable> express = new ConcurrentLinkedQueue<>();
+
+  // The thread's own.
+  private final Queue<Runnable> slices = new ArrayDeque<>();
+  private final Queue<Runnable> chores = new ArrayDeque<>();
+  private boolean turnQueued;
+  private int slicesSincePause;
 
   public WorkerThread(Executor thread) {
     this.thread = thread;
@@ -25,6 +40,40 @@ public final class WorkerThread implements Executor {
   void executeNext(Runnable task) {
     express.add(task);
     thread.execute(this::runExpress);
+  }
+
+  /** Queues a slice of work that somebody waits for. Call on the thread. */
+  void addSlice(Runnable slice) {
+    slices.add(slice);
+    queueTurn();
+  }
+
+  /** Queues a slice of work that can wait for a pause. Call on the thread. */
+  void addChore(Runnable chore) {
+    chores.add(chore);
+    queueTurn();
+  }
+
+  private void queueTurn() {
+    if (!turnQueued && !(slices.isEmpty() && chores.isEmpty())) {
+      turnQueued = true;
+      execute(this::turn);
+    }
+  }
+
+  private void turn() {
+    if (slices.isEmpty()) {
+      slicesSincePause = 0;
+      chores.remove().run();
+    } else {
+      slices.remove().run();
+      slicesSincePause = chores.isEmpty() ? 0 : slicesSincePause + 1;
+      if (slicesSincePause > PATIENCE_SLICES) {
+        slices.add(chores.remove());
+      }
+    }
+    turnQueued = false;
+    queueTurn();
   }
 
   /** Only those that are there now, so that a flood of them cannot starve the rest. */
