@@ -16,12 +16,16 @@ import org.jspecify.annotations.Nullable;
  * The synced deltas that a node has of one shard: at most one base, and later ones, with any gaps.
  */
 final class Chain {
+  /** How much of the chain up to a cut is still needed. */
+  record Judged(long cut, long liveBytes) {}
+
   final ShardFiles files;
   private final Runnable changed;
   private @Nullable Delta base;
   private final NavigableMap<Long, Delta> byAfter = new TreeMap<>();
   private final NavigableMap<Long, Long> runs = new TreeMap<>();
   private long laterBytes;
+  private Judged spared = new Judged(0, 0);
 
   /** Files with bad bytes. One may be the last copy of something, so they stay for a while. */
   private final List<String> suspects = new ArrayList<>();
@@ -99,6 +103,16 @@ final class Chain {
 
   long baseBytes() {
     return base == null ? 0 : base.label().length();
+  }
+
+  /** A compaction up to this cut would have kept so much that it was not made. */
+  void spare(long cut, long liveBytes) {
+    spared = new Judged(cut, liveBytes);
+  }
+
+  /** The last compaction, whether it was made or spared. */
+  Judged judged() {
+    return spared.cut() > baseCut() ? spared : new Judged(baseCut(), baseBytes());
   }
 
   /** The length of the deltas between the base and a cut, with a charge for each. */

@@ -29,7 +29,12 @@ final class Compaction {
    */
   private static final int LEISURELY_REST = 7;
 
+  /** A chain is left as it is unless a compaction would keep at most this share of it. */
+  private static final double KEPT_SHARE_MAX = 2.0 / 3;
+
   private enum Phase {
+    /** Folds a sample, to learn whether the rest is worth doing. */
+    SAMPLING,
     /** Reads the indexes, to learn how many partitions each store needs. */
     MEASURING,
     /** Reads the chunks into piles. Those that don't fold go straight to the new base. */
@@ -48,6 +53,9 @@ final class Compaction {
   private final LongPredicate isLiveStore;
   private final Runnable ended;
   private final List<Delta> inputs;
+  private final long inputWeight;
+  private final Sample sample;
+  private final ChunkScan sampleScan;
   private final ChunkScan scan;
   private final DeltaWriter output;
   private final String spillFile;
@@ -55,7 +63,7 @@ final class Compaction {
   private final int restFactor;
   private final NavigableMap<Long, Pile> piles = new TreeMap<>();
   private final Deque<Pile> spilled = new ArrayDeque<>();
-  private Phase phase = Phase.MEASURING;
+  private Phase phase;
   private int measuredCount;
   private long heldBytes;
   private long syncedBytes;
@@ -70,6 +78,10 @@ final class Compaction {
     chain = replica.chain;
     inputs = chain.pin(0, cut);
     scan = new ChunkScan(host.disk, inputs, isLiveStore, 0);
+    inputWeight = chain.baseBytes() + chain.weightThrough(cut, host.settings.deltaChargeBytes());
+    sample = new Sample(sieve, Math.ceilDiv(inputWeight + 1, host.settings.partitionBytes()));
+    sampleScan = new ChunkScan(host.disk, inputs, isLiveStore, 0);
+    phase = isMixed(chain, cut) ? Phase.MEASURING : Phase.SAMPLING;
     output = new DeltaWriter(host, chain.files);
     spillFile = chain.files.create(ShardFiles.Kind.SPILL);
     restFactor = timesDue(chain, cut, host.settings) >= 2 ? 1 : LEISURELY_REST;
@@ -84,14 +96,19 @@ final class Compaction {
     if (cut <= chain.baseCut() || !chain.covers(0, cut) || chain.hides(cut)) {
       return false;
     }
+    return isMixed(chain, cut) || timesDue(chain, cut, settings) >= 1;
+  }
+
+  private static boolean isMixed(Chain chain, long cut) {
     long mixedThrough = chain.mixedThrough();
-    return (0 < mixedThrough && mixedThrough <= cut) || timesDue(chain, cut, settings) >= 1;
+    return 0 < mixedThrough && mixedThrough <= cut;
   }
 
   private static long timesDue(Chain chain, long cut, CheckpointSettings settings) {
-    return chain.weightThrough(cut, settings.deltaChargeBytes())
-        / Math.max(
-            settings.compactionFloorBytes(), settings.compactionGrowth() * chain.baseBytes());
+    Chain.Judged last = chain.judged();
+    long charge = settings.deltaChargeBytes();
+    return (chain.weightThrough(cut, charge) - chain.weightThrough(last.cut(), charge))
+        / Math.max(settings.compactionFloorBytes(), settings.compactionGrowth() * last.liveBytes());
   }
 
   void step() {
@@ -103,6 +120,7 @@ final class Compaction {
     Phase before = phase;
     try {
       switch (phase) {
+        case SAMPLING -> sample();
         case MEASURING -> measure();
         case SORTING -> sort();
         case EMPTYING -> empty();
@@ -124,6 +142,22 @@ final class Compaction {
       host.disk.sync(() -> host.loop.schedule(restMillis, this::step));
     } else {
       host.loop.schedule(restMillis, this::step);
+    }
+  }
+
+  private void sample() throws Delta.DamagedException {
+    List<Chunk> chunks = new ArrayList<>();
+    sampleScan.next(host.settings.pieceBytes(), chunks);
+    chunks.forEach(sample::add);
+    if (!sampleScan.isDone()) {
+      return;
+    }
+    long keptBytes = sample.keptBytes();
+    if ((double) keptBytes <= KEPT_SHARE_MAX * (double) inputWeight) {
+      phase = Phase.MEASURING;
+    } else {
+      chain.spare(cut, Math.min(keptBytes, inputWeight));
+      abandon();
     }
   }
 

@@ -190,7 +190,8 @@ final class Replica {
   private void writeSaved() {
     for (Saved saved : unsafe.values()) {
       // One that is about to be let go of cannot wait for its turn.
-      boolean isDue = !isOwner || saved.through() <= safeCut || saved.dueAtMillis() <= host.loop.nowMillis();
+      boolean isDue =
+          !isOwner || saved.through() <= safeCut || saved.dueAtMillis() <= host.loop.nowMillis();
       if (isDue
           && !chain.covers(saved.after(), saved.through())
           && cutsBeingWritten.add(saved.through())) {

@@ -53,7 +53,8 @@ final class FileDisk implements Disk, AutoCloseable {
   private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
   private final Guard guard;
   private final Thread writer;
-  private final ExecutorService closer = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("disk-closer").factory());
+  private final ExecutorService closer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("disk-closer").factory());
 
   // The caller's. Sizes count the changes that are still queued.
   private final NavigableMap<String, Long> sizes = new TreeMap<>();
