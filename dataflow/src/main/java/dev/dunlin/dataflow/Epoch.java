@@ -14,6 +14,7 @@ final class Epoch {
   final SharedPlan plan;
   final Watchers watchers;
   private final Fills fillsBefore;
+  private final int firstNewOperator;
   private final Map<Integer, List<Handout>> handoutsByStage;
   final Map<RelationId, Batch> tableChanges;
 
@@ -35,6 +36,7 @@ final class Epoch {
     this.plan = plan;
     this.watchers = watchers;
     fillsBefore = before.fills();
+    firstNewOperator = before.nextOperator();
     handoutsByStage = Handout.between(before, plan);
     this.tableChanges = tableChanges;
     delivered = (List<Section>[]) new List<?>[plan.stageLimit()];
@@ -49,6 +51,10 @@ final class Epoch {
 
   List<Handout> handouts(int stage) {
     return handoutsByStage.getOrDefault(stage, List.of());
+  }
+
+  boolean isFirstOf(int operator) {
+    return operator >= firstNewOperator;
   }
 
   /** Whether a build may bring an operator rows in this epoch. */

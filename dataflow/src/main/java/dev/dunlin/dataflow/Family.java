@@ -1,8 +1,9 @@
 package dev.dunlin.dataflow;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
-import dev.dunlin.core.Grouping;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Arm;
@@ -49,14 +50,30 @@ record Family(
   /** Splits a family's rows, each of which starts with its operator's number. */
   static void forEachMember(Batch tagged, MemberRows out) {
     long[] tags = ((LongColumn) tagged.column(0)).values();
-    Batch rows = tagged.withColumns(tagged.columns().subList(1, tagged.width()));
-    int[] first = Grouping.firstRows(tagged.columns().subList(0, 1), tags.length);
-    Buckets buckets = new Buckets(first, tags.length);
+    Batch rows = untagged(tagged);
+    IntIntHashMap members = new IntIntHashMap();
+    IntArrayList numbers = new IntArrayList();
+    int[] memberOfRow = new int[tags.length];
+    int member = 0;
     for (int row = 0; row < tags.length; row++) {
-      if (first[row] == row) {
-        out.accept((int) tags[row], rows, buckets.rows(row));
+      // A member's rows come in runs.
+      if (row == 0 || tags[row] != tags[row - 1]) {
+        member = members.getOrDefault((int) tags[row], numbers.size());
+        if (member == numbers.size()) {
+          members.put((int) tags[row], member);
+          numbers.add((int) tags[row]);
+        }
       }
+      memberOfRow[row] = member;
     }
+    Buckets buckets = new Buckets(memberOfRow, numbers.size());
+    for (member = 0; member < numbers.size(); member++) {
+      out.accept(numbers.get(member), rows, buckets.rows(member));
+    }
+  }
+
+  static Batch untagged(Batch tagged) {
+    return tagged.withColumns(tagged.columns().subList(1, tagged.width()));
   }
 
   static Family ofRows(int stage, List<Type> types, int keyCount) {

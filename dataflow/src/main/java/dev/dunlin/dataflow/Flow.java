@@ -33,7 +33,7 @@ final class Flow implements ShardFlow {
   private final List<Epoch> open = new ArrayList<>();
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
   private final Map<RelationId, Running> tables = new TreeMap<>();
-  private final Sweeper sweeper = new Sweeper();
+  private final Sweeper sweeper = new Sweeper(operators);
   private final Halts halts = new Halts();
   private final HotValues hotValues = new HotValues();
   private SharedPlan plan = new Graph().plan();
@@ -278,6 +278,7 @@ final class Flow implements ShardFlow {
                 add(after, epoch);
               } else {
                 operators.get(after.operator().number()).node = after;
+                sweeper.review(after);
               }
             });
     plan = next;
@@ -286,6 +287,7 @@ final class Flow implements ShardFlow {
   private void add(Node node, long epoch) {
     Running operator = new Running(node, epoch, shard);
     operators.put(operator.number, operator);
+    sweeper.review(node);
     if (node.operator().step() instanceof Step.Table table) {
       tables.put(table.scan().relation(), operator);
     }

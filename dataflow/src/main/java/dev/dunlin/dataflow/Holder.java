@@ -197,6 +197,12 @@ interface Holder {
     }
 
     @Override
+    public void absorb() {
+      loadInput();
+      state.loaded();
+    }
+
+    @Override
     void flush(Consumer<Batch> changes) {
       state.flush(changes);
     }

@@ -22,6 +22,9 @@ final class Running {
   /** Whether the sweeper has it. */
   boolean tracked;
 
+  /** The last epoch of its family's {@link Backlog} from which it has taken its rows. */
+  long takenThrough;
+
   Running(Node node, long firstEpoch, ShardFlow.Shard shard) {
     this.node = node;
     this.firstEpoch = firstEpoch;

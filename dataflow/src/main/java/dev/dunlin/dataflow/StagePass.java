@@ -143,7 +143,7 @@ final class StagePass {
 
   private boolean hasReaders(Running operator) {
     return operator.node.feedsAnyRowsAt(epoch.plan.fills().cursorOf(operator.number))
-        || !epoch.watchers.of(operator.number).isEmpty();
+        || epoch.watchers.watches(operator.number);
   }
 
   /** No view of a new operator, or of one that lacked input, exists at an earlier version. */
@@ -200,7 +200,8 @@ final class StagePass {
     if (inlet instanceof Inlet.JoinSide side) {
       add(operators.get(side.join()), side.side(), rows);
     } else {
-      split(rows, section.lane() - inlet.firstLane());
+      Batch urgent = sweeper.putOff(epoch.number, inlet, section.withRows(rows), this::canWait);
+      split(urgent, section.lane() - inlet.firstLane());
     }
   }
 
@@ -220,29 +221,23 @@ final class StagePass {
         tagged,
         (number, rows, places) -> {
           Running operator = operators.get(number);
-          if (canWait(operator)) {
-            operator.timeline.postpone(epoch.number, part, rows, places);
-            sweeper.track(operator);
-          } else {
-            sweeper.catchUp(operator, epoch.number - 1);
-            add(
-                operator,
-                part,
-                places.length == rows.size() ? rows : rows.gather(places, 0, places.length));
-          }
+          sweeper.catchUp(operator, epoch.number - 1);
+          add(
+              operator,
+              part,
+              places.length == rows.size() ? rows : rows.gather(places, 0, places.length));
         });
   }
 
   /**
    * The answer is the same for all of an operator's parts, so an epoch waits whole or not at all.
-   * Rows from a build, or from a join that multiplies, could pile up to a long stall.
+   * Rows from a build could pile up to a long stall.
    */
-  private boolean canWait(Running operator) {
-    return operator.firstEpoch < epoch.number
-        && !operator.node.hasFeeds()
-        && !hasReaders(operator)
-        && !operator.node.operator().lineage().amplified()
-        && !epoch.fills(operator.number);
+  private boolean canWait(int operator) {
+    return sweeper.mayWait(operator)
+        && !epoch.watchers.watches(operator)
+        && !epoch.isFirstOf(operator)
+        && !epoch.fills(operator);
   }
 
   private void enqueue(Running operator) {

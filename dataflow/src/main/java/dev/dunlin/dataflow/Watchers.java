@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.RelationId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +13,8 @@ final class Watchers {
   private final SharedPlan plan;
   private final Set<RelationId> watched;
   private final IntObjectHashMap<List<ViewPlan>> byOperator = new IntObjectHashMap<>();
+
+  private final BitSet operators = new BitSet();
 
   Watchers(SharedPlan plan, Set<RelationId> watched) {
     this.plan = plan;
@@ -24,6 +27,7 @@ final class Watchers {
           byOperator.put(operator, new ArrayList<>());
         }
         byOperator.get(operator).add(view);
+        operators.set(operator);
       }
     }
   }
@@ -35,6 +39,10 @@ final class Watchers {
 
   boolean includes(RelationId view) {
     return watched.contains(view);
+  }
+
+  boolean watches(int operator) {
+    return operators.get(operator);
   }
 
   List<ViewPlan> of(int operator) {

@@ -85,16 +85,19 @@ public final class AggregateState {
     arrived.release();
   }
 
-  /** Adds a part that was flushed before, and computes no result. {@link #loaded} must follow. */
+  /**
+   * Adds a part whose changes nobody wants, and computes no result. {@link #loaded} must follow.
+   */
   public void load(int partNumber, Batch rows) {
     int[] ids = groups.findOrAdd(rows.columns().subList(0, keyCount), rows.size());
+    groups.add(partNumber, rows, ids);
+    // Only a group that has no rows, now or after a later part, can be empty in the end.
     for (int id : ids) {
-      if (!groups.isTouched(id)) {
+      if (!groups.hasRows(id) && !groups.isTouched(id)) {
         groups.setTouched(id, true);
         arrived.add(id);
       }
     }
-    groups.add(partNumber, rows, ids);
   }
 
   /** Ends a load, which leaves the state as if it had been flushed. */
