@@ -2,7 +2,6 @@ package dev.dunlin.dataflow;
 
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.LongColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,16 +20,13 @@ final class Backlog {
   private static final int DEALT_ROWS_MAX = 32_768;
 
   /** In place of an operator's number, for a row that it has taken. */
-  private static final long TAKEN = -1;
+  private static final int TAKEN = -1;
 
   private final Deque<Entry> entries = new ArrayDeque<>();
 
-  /** Each row starts with its operator's number, in a column that only this entry has. */
-  private record Entry(long epoch, int part, Batch tagged) {
-    long[] tags() {
-      return ((LongColumn) tagged.column(0)).values();
-    }
-  }
+  /** Some {@link Packed} rows, and the number of the operator that each is for. */
+  @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
+  private record Entry(long epoch, int part, int[] operators, byte[] rows) {}
 
   boolean isEmpty() {
     return entries.isEmpty();
@@ -42,7 +38,9 @@ final class Backlog {
 
   /** Copies the rows at the first {@code count} of some places of a section. */
   void add(long epoch, int part, Batch tagged, int[] places, int count) {
-    entries.addLast(new Entry(epoch, part, tagged.gather(places, 0, count)));
+    Batch own = count == tagged.size() ? tagged : tagged.gather(places, 0, count);
+    entries.addLast(
+        new Entry(epoch, part, Family.operators(own), Packed.pack(Family.untagged(own))));
   }
 
   /** Gives an operator all its rows. It looks only at the epochs since it last did. */
@@ -56,7 +54,7 @@ final class Backlog {
     }
     IntArrayList places = new IntArrayList();
     for (Entry entry : unseen) {
-      long[] tags = entry.tags();
+      int[] tags = entry.operators();
       for (int row = 0; row < tags.length; row++) {
         if (tags[row] == operator.number) {
           tags[row] = TAKEN;
@@ -64,8 +62,8 @@ final class Backlog {
         }
       }
       if (!places.isEmpty()) {
-        Batch rows = Family.untagged(entry.tagged());
-        operator.timeline.postpone(entry.epoch(), entry.part(), rows, places.toArray());
+        Batch rows = Packed.unpack(entry.rows()).gather(places.buffer, 0, places.size());
+        operator.timeline.postpone(entry.epoch(), entry.part(), rows);
         places.clear();
       }
       operator.takenThrough = entry.epoch();
@@ -79,26 +77,30 @@ final class Backlog {
    * @param receivers the timeline of each operator that is still there
    */
   long deal(long version, IntFunction<@Nullable Timeline> receivers) {
-    Map<Integer, List<Batch>> byPart = new TreeMap<>();
+    Map<Integer, List<Entry>> byPart = new TreeMap<>();
     long rowCount = 0;
     long epoch = 0;
     // An epoch leaves whole, so that no state takes some of its parts without the others.
     while (hasRowsThrough(rowCount < DEALT_ROWS_MAX ? version : epoch)) {
       Entry entry = entries.removeFirst();
-      byPart.computeIfAbsent(entry.part(), _ -> new ArrayList<>()).add(entry.tagged());
-      rowCount += entry.tagged().size();
+      byPart.computeIfAbsent(entry.part(), _ -> new ArrayList<>()).add(entry);
+      rowCount += entry.operators().length;
       epoch = entry.epoch();
     }
     long last = epoch;
-    byPart.forEach((part, batches) ->
-        Family.forEachMember(
-            Batch.concat(batches),
-            (number, rows, places) -> {
-              Timeline timeline = number == TAKEN ? null : receivers.apply(number);
-              if (timeline != null) {
-                timeline.postpone(last, part, rows, places);
-              }
-            }));
+    byPart.forEach((part, some) -> {
+      IntArrayList operators = new IntArrayList();
+      some.forEach(entry -> operators.add(entry.operators()));
+      Family.forEachMember(
+          operators.toArray(),
+          Batch.concat(some.stream().map(entry -> Packed.unpack(entry.rows())).toList()),
+          (number, rows) -> {
+            Timeline timeline = number == TAKEN ? null : receivers.apply(number);
+            if (timeline != null) {
+              timeline.postpone(last, part, rows);
+            }
+          });
+    });
     return rowCount;
   }
 }

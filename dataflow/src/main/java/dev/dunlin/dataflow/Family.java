@@ -42,15 +42,17 @@ record Family(
     ROWS
   }
 
-  /** Takes one member's rows: those at some places of a batch without the operators' numbers. */
+  /** Takes one member's rows, without the operator's number. */
   interface MemberRows {
-    void accept(int operator, Batch rows, int[] places);
+    void accept(int operator, Batch rows);
   }
 
   /** Splits a family's rows, each of which starts with its operator's number. */
   static void forEachMember(Batch tagged, MemberRows out) {
-    long[] tags = ((LongColumn) tagged.column(0)).values();
-    Batch rows = untagged(tagged);
+    forEachMember(operators(tagged), untagged(tagged), out);
+  }
+
+  static void forEachMember(int[] tags, Batch rows, MemberRows out) {
     IntIntHashMap members = new IntIntHashMap();
     IntArrayList numbers = new IntArrayList();
     int[] memberOfRow = new int[tags.length];
@@ -58,18 +60,27 @@ record Family(
     for (int row = 0; row < tags.length; row++) {
       // A member's rows come in runs.
       if (row == 0 || tags[row] != tags[row - 1]) {
-        member = members.getOrDefault((int) tags[row], numbers.size());
+        member = members.getOrDefault(tags[row], numbers.size());
         if (member == numbers.size()) {
-          members.put((int) tags[row], member);
-          numbers.add((int) tags[row]);
+          members.put(tags[row], member);
+          numbers.add(tags[row]);
         }
       }
       memberOfRow[row] = member;
     }
     Buckets buckets = new Buckets(memberOfRow, numbers.size());
     for (member = 0; member < numbers.size(); member++) {
-      out.accept(numbers.get(member), rows, buckets.rows(member));
+      out.accept(numbers.get(member), buckets.take(rows, member));
     }
+  }
+
+  static int[] operators(Batch tagged) {
+    long[] tags = ((LongColumn) tagged.column(0)).values();
+    int[] operators = new int[tags.length];
+    for (int row = 0; row < tags.length; row++) {
+      operators[row] = (int) tags[row];
+    }
+    return operators;
   }
 
   static Batch untagged(Batch tagged) {

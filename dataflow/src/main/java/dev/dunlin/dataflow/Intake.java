@@ -127,14 +127,7 @@ public final class Intake {
       sink.accept(store(side.join(), lane.part), lane.sumCount, rows);
     } else {
       Family.forEachMember(
-          rows,
-          (operator, untagged, places) ->
-              sink.accept(
-                  store(operator, lane.part),
-                  lane.sumCount,
-                  places.length == untagged.size()
-                      ? untagged
-                      : untagged.gather(places, 0, places.length)));
+          rows, (operator, own) -> sink.accept(store(operator, lane.part), lane.sumCount, own));
     }
     return all.size();
   }

@@ -219,13 +219,10 @@ final class StagePass {
   private void split(Batch tagged, int part) {
     Family.forEachMember(
         tagged,
-        (number, rows, places) -> {
+        (number, rows) -> {
           Running operator = operators.get(number);
           sweeper.catchUp(operator, epoch.number - 1);
-          add(
-              operator,
-              part,
-              places.length == rows.size() ? rows : rows.gather(places, 0, places.length));
+          add(operator, part, rows);
         });
   }
 

@@ -1,9 +1,6 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Column;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.dataflow.match.ColumnFiller;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
@@ -27,11 +24,10 @@ final class Timeline {
   private final Deque<Change> changes = new ArrayDeque<>(1);
   private final Deque<Input> waiting = new ArrayDeque<>(1);
 
-  private record Change(long epoch, Batch rows) {}
+  @SuppressWarnings("ArrayRecordComponent") // Changes are never compared.
+  private record Change(long epoch, byte[] rows) {}
 
-  /** The rows at some places of a section, which all the operators in it share. */
-  @SuppressWarnings("ArrayRecordComponent") // Inputs are never compared.
-  private record Input(long epoch, int part, Batch section, int[] places) {}
+  private record Input(long epoch, int part, Batch rows) {}
 
   Timeline(Holder holder) {
     this.holder = holder;
@@ -42,11 +38,11 @@ final class Timeline {
   }
 
   void addChange(long epoch, Batch rows) {
-    changes.addLast(new Change(epoch, rows));
+    changes.addLast(new Change(epoch, Packed.pack(rows)));
   }
 
-  void postpone(long epoch, int part, Batch section, int[] places) {
-    waiting.addLast(new Input(epoch, part, section, places));
+  void postpone(long epoch, int part, Batch rows) {
+    waiting.addLast(new Input(epoch, part, rows));
   }
 
   /** Applies the waiting input up to an epoch, and keeps what each epoch changed. */
@@ -87,7 +83,7 @@ final class Timeline {
       if (change.epoch() <= version) {
         return;
       }
-      rows.accept(change.rows().negate());
+      rows.accept(Packed.unpack(change.rows()).negate());
     }
   }
 
@@ -96,38 +92,14 @@ final class Timeline {
     if (waiting.isEmpty() || waiting.getFirst().epoch() > through) {
       return 0;
     }
-    Map<Integer, List<Input>> byPart = new TreeMap<>();
+    Map<Integer, List<Batch>> byPart = new TreeMap<>();
+    long rowCount = 0;
     while (!waiting.isEmpty() && waiting.getFirst().epoch() <= through) {
       Input input = waiting.removeFirst();
-      byPart.computeIfAbsent(input.part(), _ -> new ArrayList<>()).add(input);
+      byPart.computeIfAbsent(input.part(), _ -> new ArrayList<>()).add(input.rows());
+      rowCount += input.rows().size();
     }
-    long rowCount = 0;
-    for (List<Input> inputs : byPart.values()) {
-      Batch rows = gather(inputs);
-      holder.add(inputs.getFirst().part(), rows);
-      rowCount += rows.size();
-    }
-
+    byPart.forEach((part, batches) -> holder.add(part, Batch.concat(batches)));
     return rowCount;
-  }
-
-  private static Batch gather(List<Input> inputs) {
-    int size = 0;
-    for (Input input : inputs) {
-      size += input.places().length;
-    }
-    List<Column> columns = new ArrayList<>();
-    for (Column like : inputs.getFirst().section().columns()) {
-      ColumnFiller filler = new ColumnFiller(like instanceof LongColumn, size);
-      for (Input input : inputs) {
-        filler.gather(input.section().column(columns.size()), input.places());
-      }
-      columns.add(filler.column());
-    }
-    ColumnFiller weights = new ColumnFiller(true, size);
-    for (Input input : inputs) {
-      weights.gather(new LongColumn(input.section().weights()), input.places());
-    }
-    return new Batch(columns, ((LongColumn) weights.column()).values());
   }
 }

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Fills a column of a known size with runs of cells. */
-public final class ColumnFiller {
+final class ColumnFiller {
   private static final long[] NO_LONGS = {};
   private static final Object[] NO_OBJECTS = {};
 
@@ -19,7 +19,7 @@ public final class ColumnFiller {
   private byte @Nullable [] marks;
   private int filled;
 
-  public ColumnFiller(boolean heldAsLong, int size) {
+  ColumnFiller(boolean heldAsLong, int size) {
     this.heldAsLong = heldAsLong;
     this.size = size;
     longs = heldAsLong ? new long[size] : NO_LONGS;
@@ -37,7 +37,7 @@ public final class ColumnFiller {
     filled += count;
   }
 
-  public void gather(Column source, int[] rows) {
+  void gather(Column source, int[] rows) {
     int at = filled;
     if (source instanceof LongColumn column) {
       long[] values = column.values();
@@ -60,7 +60,7 @@ public final class ColumnFiller {
     filled += rows.length;
   }
 
-  public Column column() {
+  Column column() {
     return heldAsLong ? new LongColumn(longs, marks) : new ObjectColumn(objects, marks);
   }
 
