@@ -10,6 +10,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.operators.Floors;
 import dev.dunlin.store.Probe;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flow implements ShardFlow {
   private static final int TURN_ROWS = 16_384;
+  private static final int OPERATORS_PER_WEIGHING = 256;
+  private static final int WEIGHING_TURNS_MAX = 8;
+  private static final long SMALL_BYTES_MAX = 1 << 20;
 
   private final Shard shard;
   private final List<Epoch> open = new ArrayList<>();
@@ -43,6 +47,7 @@ final class Flow implements ShardFlow {
   private @Nullable Watchers watchers;
   private long lastOpened;
   private int turn;
+  private long weighings;
 
   /** Where one stage has got to. */
   private static final class Cursor {
@@ -178,9 +183,20 @@ final class Flow implements ShardFlow {
 
   @Override
   public long bytes() {
+    // Reaching a small state costs far more than it could have grown by, so those take turns.
+    int turns = Math.min(1 + operators.size() / OPERATORS_PER_WEIGHING, WEIGHING_TURNS_MAX);
+    weighings++;
+    plan.fills().filling().forEach(number -> operators.get(number).mayLeap = true);
     long bytes = 0;
-    for (ObjectCursor<Running> operator : operators.values()) {
-      bytes += operator.value.holder.bytes();
+    for (ObjectCursor<Running> each : operators.values()) {
+      Running operator = each.value;
+      if ((operator.number + weighings) % turns == 0
+          || operator.bytes > SMALL_BYTES_MAX
+          || operator.mayLeap) {
+        operator.bytes = operator.holder.bytes();
+        operator.mayLeap = operator.node.operator().lineage().amplified();
+      }
+      bytes += operator.bytes;
     }
     return bytes;
   }
@@ -277,17 +293,34 @@ final class Flow implements ShardFlow {
               } else if (before == null) {
                 add(after, epoch);
               } else {
-                operators.get(after.operator().number()).node = after;
-                sweeper.review(after);
+                update(operators.get(after.operator().number()), after);
+              }
+            });
+    next.views()
+        .compareWith(
+            plan.views(),
+            (_, view) -> {
+              if (view != null) {
+                Running operator = operators.get(view.tail().source());
+                int keyCount = operator.node.operator().step().keyTypes().size();
+                operator.holder.want(Floors.of(view.tail().conditions(), keyCount));
               }
             });
     plan = next;
   }
 
+  private void update(Running operator, Node node) {
+    operator.node = node;
+    sweeper.review(node);
+    if (node.hasFeeds()) {
+      operator.holder.want(Floors.NONE);
+    }
+  }
+
   private void add(Node node, long epoch) {
     Running operator = new Running(node, epoch, shard);
     operators.put(operator.number, operator);
-    sweeper.review(node);
+    update(operator, node);
     if (node.operator().step() instanceof Step.Table table) {
       tables.put(table.scan().relation(), operator);
     }

@@ -8,6 +8,7 @@ import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.AggregateState;
 import dev.dunlin.operators.Aggregation;
+import dev.dunlin.operators.Floors;
 import dev.dunlin.operators.OneOff;
 import dev.dunlin.operators.PartitionedState;
 import dev.dunlin.plan.Rel;
@@ -28,6 +29,9 @@ interface Holder {
    * from takes the whole epoch in one call, so a scan never sees half of one.
    */
   boolean advance(Consumer<Batch> changes);
+
+  /** A reader has come. From the first on, it may leave out the rows that none has ever wanted. */
+  default void want(Floors floors) {}
 
   /** As {@link #advance} of state that views are read from, if nobody wants the changes. */
   default void absorb() {
@@ -186,6 +190,7 @@ interface Holder {
   /** An aggregate's groups. */
   final class Groups extends Buffered {
     private final AggregateState state;
+    private @Nullable Floors wanted;
 
     Groups(AggregateState state) {
       this.state = state;
@@ -205,6 +210,12 @@ interface Holder {
     @Override
     void flush(Consumer<Batch> changes) {
       state.flush(changes);
+    }
+
+    @Override
+    public void want(Floors floors) {
+      wanted = wanted == null ? floors : wanted.or(floors);
+      state.showOnly(wanted);
     }
 
     @Override

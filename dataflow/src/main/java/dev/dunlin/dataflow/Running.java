@@ -25,6 +25,12 @@ final class Running {
   /** The last epoch of its family's {@link Backlog} from which it has taken its rows. */
   long takenThrough;
 
+  /** Its state's size when it was last weighed. */
+  long bytes;
+
+  /** Whether that size may be far off, since it is new, is being built or follows a multiplier. */
+  boolean mayLeap = true;
+
   Running(Node node, long firstEpoch, ShardFlow.Shard shard) {
     this.node = node;
     this.firstEpoch = firstEpoch;

@@ -95,7 +95,7 @@ public interface ShardFlow {
   /** No version below this one will be scanned again. */
   void forgetBefore(long version);
 
-  /** About how much memory the operators' state holds. It visits them all. */
+  /** About how much memory the operators' state holds. Small states may be a few calls late. */
   long bytes();
 
   /**

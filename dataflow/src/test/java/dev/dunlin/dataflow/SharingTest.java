@@ -57,6 +57,34 @@ class SharingTest {
   }
 
   @Test
+  void viewsWithEverLowerThresholdsFindTheGroupsThatEarlierOnesPassedOver() {
+    String groups = "SELECT a, count(*), sum(b) FROM t GROUP BY a";
+    for (String having :
+        List.of("count(*) >= 9", "sum(b) > 7.5", "3 < count(*)", "sum(b) >= -2", "count(*) < 2")) {
+      add(groups + " HAVING " + having);
+      add("SELECT count(DISTINCT a), sum(10 / b) FROM t HAVING " + having);
+      add("SELECT s, a FROM t GROUP BY s, a HAVING " + having.replace("(b)", "(0.25 * (10 / b))"));
+      revise(6);
+    }
+    RelationId high = add("SELECT b, count(*) AS n FROM t GROUP BY b HAVING count(*) > 8");
+    revise(3);
+    add("SELECT n, count(*) FROM (SELECT count(*) AS n FROM t GROUP BY b) g GROUP BY n");
+    run.remove(high);
+    revise(3);
+  }
+
+  @Test
+  void waitingRowsAreAppliedOnceWhetherTheyAreReadOrGrowOld() {
+    for (int bound = 0; bound < 12; bound++) {
+      add(
+          "SELECT a, count(*), max(b), count(DISTINCT s) FROM t WHERE id > "
+              + bound
+              + " GROUP BY a");
+    }
+    revise(4 * Sweeper.ROUND_EPOCHS);
+  }
+
+  @Test
   void laterCountsOverTheSameGroupsJoinTheStateThatIsThere() {
     for (String counted : List.of("b > 1", "s = 'a'", "b IS NULL", "10 / b > 2")) {
       add("SELECT a, count(*) FILTER (WHERE " + counted + ") FROM t WHERE id > 3 GROUP BY a");

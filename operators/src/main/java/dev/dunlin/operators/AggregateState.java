@@ -5,6 +5,7 @@ import static dev.dunlin.core.Invariants.check;
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.operators.aggregate.Floor;
 import dev.dunlin.operators.aggregate.Groups;
 import dev.dunlin.store.Arc;
 import java.util.ArrayList;
@@ -36,6 +37,8 @@ public final class AggregateState {
 
   private int[] lastIds = {};
 
+  private Floor[] floors = {};
+
   AggregateState(Groups groups, int keyCount, boolean showsWhenEmpty) {
     this.groups = groups;
     this.keyCount = keyCount;
@@ -45,6 +48,11 @@ public final class AggregateState {
       groups.setTouched(only, true);
       arrived.add(only);
     }
+  }
+
+  /** Between epochs. From now on, changes and snapshots may lack the groups below these floors. */
+  public void showOnly(Floors wanted) {
+    floors = groups.floors(wanted.byCall());
   }
 
   /** Adds one {@link Aggregation.Part}, folded or not. */
@@ -134,7 +142,7 @@ public final class AggregateState {
   }
 
   private boolean isShown(int id) {
-    return showsWhenEmpty || groups.hasRows(id);
+    return (showsWhenEmpty || groups.hasRows(id)) && groups.mayReach(id, floors);
   }
 
   private void emitShown(int[] ids, Consumer<Batch> out) {
@@ -198,7 +206,7 @@ public final class AggregateState {
   private void settle(int[] ids) {
     for (int id : ids) {
       groups.setTouched(id, false);
-      if (!isShown(id)) {
+      if (!showsWhenEmpty && !groups.hasRows(id)) {
         groups.removeIfEmpty(id);
       }
     }

@@ -104,7 +104,7 @@ public final class AggregateLayout {
                   sortedBag(operand, Bag.Content.VALUES, argumentType),
                   call.kind() == AggregateCall.Kind.MAX);
         };
-    return CallReader.unlessError(value, sortedBag(operand, Bag.Content.ERRORS, Type.BIGINT));
+    return new CallReader.UnlessError(value, sortedBag(operand, Bag.Content.ERRORS, Type.BIGINT));
   }
 
   private CallReader orderedReader(AggregateCall call) {

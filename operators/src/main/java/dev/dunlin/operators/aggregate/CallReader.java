@@ -8,13 +8,33 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
+import java.math.BigDecimal;
+import java.util.Optional;
 
 /** Computes one call's result from what groups hold. */
 interface CallReader {
   Column read(Groups groups, int[] ids);
 
+  /** A test that every group passes whose result is at least this, if there is a cheap one. */
+  default Optional<Floor> floor(BigDecimal least) {
+    return Optional.empty();
+  }
+
   static CallReader counter(int number) {
-    return (groups, ids) -> new LongColumn(groups.store.numbers(ids, number));
+    return new Counter(number);
+  }
+
+  /** A count that a group holds as one number. */
+  record Counter(int number) implements CallReader {
+    @Override
+    public Column read(Groups groups, int[] ids) {
+      return new LongColumn(groups.store.numbers(ids, number));
+    }
+
+    @Override
+    public Optional<Floor> floor(BigDecimal least) {
+      return Optional.of(Floor.of(number, false, least, 0));
+    }
   }
 
   /** The highest or lowest value of a sorted bag, or NULL. */
@@ -43,8 +63,14 @@ interface CallReader {
   }
 
   /** Another reader's result, except in a group that has errors. */
-  static CallReader unlessError(CallReader reader, Bag errors) {
-    return (groups, ids) -> {
+  record UnlessError(CallReader reader, Bag errors) implements CallReader {
+    @Override
+    public Optional<Floor> floor(BigDecimal least) {
+      return reader.floor(least);
+    }
+
+    @Override
+    public Column read(Groups groups, int[] ids) {
       Column values = reader.read(groups, ids);
       SortedRows marks = groups.sorted(errors);
       if (marks == null || marks.rows().size() == 0) {
@@ -60,6 +86,6 @@ interface CallReader {
         }
       }
       return column.build();
-    };
+    }
   }
 }

@@ -13,8 +13,10 @@ import dev.dunlin.store.RowBag;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,23 @@ public final class Groups {
 
   public boolean hasRows(int id) {
     return store.number(id, ROW_COUNT) != 0;
+  }
+
+  /** The tests for some calls' floors, or none if one of those calls has no cheap test. */
+  public Floor[] floors(Map<Integer, BigDecimal> byCall) {
+    List<Floor> floors = new ArrayList<>();
+    byCall.forEach((call, least) -> layout.readers.get(call).floor(least).ifPresent(floors::add));
+    return floors.size() == byCall.size() ? floors.toArray(Floor[]::new) : new Floor[0];
+  }
+
+  /** Whether a group may have reached one of some floors, or there are none. */
+  public boolean mayReach(int id, Floor[] floors) {
+    for (Floor floor : floors) {
+      if (floor.mayBeReached(store, id)) {
+        return true;
+      }
+    }
+    return floors.length == 0;
   }
 
   public boolean isTouched(int id) {

@@ -13,6 +13,7 @@ import dev.dunlin.store.SortedRows;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns exact totals into a SUM's type. This is the one place where a sum rounds or overflows. */
@@ -70,6 +71,14 @@ final class SumReader implements CallReader {
       }
     }
     return column.build();
+  }
+
+  @Override
+  public Optional<Floor> floor(BigDecimal least) {
+    Total total = totals.getFirst();
+    return total.term() == Term.LONG && scaleOf(argumentType) == scaleOf(type)
+        ? Optional.of(Floor.of(total.place(), true, least, scaleOf(type)))
+        : Optional.empty();
   }
 
   private void addExact(Groups groups, int id, ColumnBuilder column) {
