@@ -77,7 +77,7 @@ class SharingTest {
   void waitingRowsAreAppliedOnceWhetherTheyAreReadOrGrowOld() {
     for (int bound = 0; bound < 12; bound++) {
       add(
-          "SELECT a, count(*), max(b), count(DISTINCT s) FROM t WHERE id > "
+          "SELECT a, count(*), max(b), count(DISTINCT s) AS d FROM t WHERE id > "
               + bound
               + " GROUP BY a");
     }
