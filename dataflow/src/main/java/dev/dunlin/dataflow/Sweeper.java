@@ -86,9 +86,11 @@ final class Sweeper {
 
   /** Notes whether an operator's input must be applied at once, whatever is watched. */
   void review(Node node) {
-    // Rows from a join that multiplies could pile up to a long stall.
+    // Rows from a join that multiplies could pile up to a long stall. Those of a split aggregate
+    // would wait in several backlogs, and leave them out of step.
+    Operator operator = node.operator();
     neverWaiting.set(
-        node.operator().number(), node.hasFeeds() || node.operator().lineage().amplified());
+        operator.number(), node.hasFeeds() || operator.lineage().amplified() || operator.isSplit());
   }
 
   boolean mayWait(int operator) {
