@@ -160,6 +160,15 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public SlicedScan scanInSlices(RelationId view, long version) {
+    ViewPlan viewPlan = plan.views().get(view.number());
+    Running operator = operators.get(viewPlan.tail().source());
+    checkReadable(viewPlan, version);
+    sweeper.catchUp(operator, version);
+    return new SlicedScan(viewPlan, operator, version);
+  }
+
+  @Override
   public boolean isSuspended(RelationId view) {
     return plan.suspension(view).isPresent();
   }

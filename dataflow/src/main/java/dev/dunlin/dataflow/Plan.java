@@ -31,6 +31,8 @@ public interface Plan {
   /** Whether new views take a table's rows a slice at a time. */
   boolean isLarge(RelationId table);
 
+  boolean readsLargeTable(RelationId view);
+
   /** The scans that builds wait for, but for those of operators that are still being built. */
   List<Scan> scans();
 

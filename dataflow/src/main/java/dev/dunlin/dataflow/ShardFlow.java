@@ -87,6 +87,9 @@ public interface ShardFlow {
   /** The same, but only for some keys of the view's {@link ViewIndex} if any are given. */
   boolean scan(RelationId view, long version, Optional<Probe> keys, Consumer<Batch> rows);
 
+  /** Begins a {@link #scan} of a view that is there. */
+  SlicedScan scanInSlices(RelationId view, long version);
+
   boolean isSuspended(RelationId view);
 
   /** As of the last epoch that has finished. It has bytes only if it is to {@code measure}. */

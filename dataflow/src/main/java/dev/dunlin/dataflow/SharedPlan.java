@@ -73,6 +73,11 @@ record SharedPlan(
   }
 
   @Override
+  public boolean readsLargeTable(RelationId view) {
+    return nodes.get(tailOf(view)).operator().lineage().tables().stream().anyMatch(this::isLarge);
+  }
+
+  @Override
   public List<Scan> scans() {
     List<Scan> scans = new ArrayList<>();
     fills

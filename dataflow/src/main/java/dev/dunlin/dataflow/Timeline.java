@@ -78,6 +78,12 @@ final class Timeline {
     undoAfter(version, changed -> rows.accept(probe.select(changed, key)));
   }
 
+  /** The same for the keys that hash onto an arc. */
+  void scanKeys(long version, Arc arc, List<Integer> key, Consumer<Batch> rows) {
+    holder.lookUp(version, arc, rows);
+    undoAfter(version, changed -> rows.accept(arc.select(changed, key)));
+  }
+
   private void undoAfter(long version, Consumer<Batch> rows) {
     for (Change change : changes.reversed()) {
       if (change.epoch() <= version) {

@@ -361,7 +361,7 @@ final class Run implements Cluster, Residents.Listener {
 
     @Override
     public void deliver(int route, long epoch, Trees.Delivery delivery) {
-      if (route >= 0 || route == Routes.SWITCH) {
+      if (route >= 0 || Routes.isOfSwitch(route)) {
         int index = 0;
         for (ShardWorker worker : residents.ownedWorkers()) {
           worker.deliver(route, epoch, delivery.byShard().get(index++));

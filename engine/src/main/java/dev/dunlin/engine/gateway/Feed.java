@@ -72,6 +72,12 @@ final class Feed {
     subscribers.forEach(subscriber -> subscriber.label(versions));
   }
 
+  /** The newest version that it follows comes by another route, and only that one. */
+  void divert(long onlyVersion, int route) {
+    routes.put(onlyVersion + 1, routes.lastEntry().getValue());
+    routes.put(onlyVersion, route);
+  }
+
   void attachAll(Cluster cluster) {
     if (flowing) {
       subscribers.forEach(

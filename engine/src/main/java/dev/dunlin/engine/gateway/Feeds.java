@@ -11,6 +11,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Watches;
+import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,7 +86,11 @@ final class Feeds {
       Optional<Suspension> suspension = cluster.rules().plan().suspension(live.id());
       suspension.ifPresent(
           ended -> feed.endAfter(ended.lastVersion(), () -> ended.error(live.name())));
-      feed.follow(version, Routes.feedOf(watched.stage()), catalog.queryVersions(live));
+      QueryVersions versions = catalog.queryVersions(live);
+      feed.follow(version, Routes.feedOf(watched.stage()), versions);
+      if (versions.switchesAt(version) && !live.id().equals(origin)) {
+        feed.divert(version, Routes.feedOf(Routes.SWITCH_STAGE));
+      }
       if (starts && suspension.isEmpty()) {
         feed.start(version, cluster);
       }

@@ -8,8 +8,13 @@ public final class Routes {
   /** Carries what each shard has, once at the start of a roster. */
   public static final int MUSTER = -2;
 
-  /** Carries the rows of replaced views between the shards, in the epoch of their switch. */
-  public static final int SWITCH = -3;
+  /** The rows of replaced views go between the shards in this many rounds at most. */
+  public static final int SWITCH_ROUNDS_MAX = 32;
+
+  /**
+   * Stands in for a view's stage in the epoch of its switch, so that no other view waits for it.
+   */
+  public static final int SWITCH_STAGE = -2;
 
   /**
    * Stands in for a stage where tables are watched. It finishes when the shard closes the epoch.
@@ -19,6 +24,15 @@ public final class Routes {
   private static final int FIRST_STAGE_FEED = -5;
 
   private Routes() {}
+
+  /** The route of one round of a switch. */
+  public static int switchRound(int round) {
+    return Integer.MIN_VALUE + round;
+  }
+
+  public static boolean isOfSwitch(int route) {
+    return route < switchRound(SWITCH_ROUNDS_MAX);
+  }
 
   /** The route that takes a stage's changes to the nodes with subscribers. */
   public static int feedOf(int stage) {

@@ -4,13 +4,11 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Tagged;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -40,23 +38,21 @@ final class Difference {
     }
   }
 
-  /** The rows that do not cancel, unless they would take more than so many bytes of the heap. */
-  Optional<Batch> finish(long bytesMax) {
+  /**
+   * Gives up the rows that do not cancel in one of so many parts, by hash. All must have been
+   * added.
+   */
+  Batch take(int part, int parts) {
     encodePile();
     List<Batch> left = new ArrayList<>(List.of(Batch.empty(types)));
-    long bytes = 0;
-    for (List<Tagged> bucket : buckets) {
+    for (List<Tagged> bucket :
+        buckets.subList(part * BUCKETS / parts, (part + 1) * BUCKETS / parts)) {
       if (!bucket.isEmpty()) {
         left.add(Folding.consolidate(Batch.concat(bucket.stream().map(Tagged::rows).toList())));
         bucket.clear();
-        bytes += RowBytes.of(left.getLast());
-        if (bytes > bytesMax) {
-          buckets.forEach(List::clear);
-          return Optional.empty();
-        }
       }
     }
-    return Optional.of(Batch.concat(left));
+    return Batch.concat(left);
   }
 
   private void encodePile() {

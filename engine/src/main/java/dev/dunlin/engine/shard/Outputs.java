@@ -31,11 +31,16 @@ final class Outputs {
     RelationId origin = rules.catalog().find(relation).map(Relation::origin).orElse(relation);
     Watches.Watched watched = rules.watches().byRelation().get(origin);
     if (watched != null) {
-      gathering
-          .computeIfAbsent(new StageEpoch(watched.stage(), epoch), _ -> new TreeMap<>())
-          .computeIfAbsent(origin, _ -> new ArrayList<>())
-          .add(changes);
+      add(watched.stage(), origin, epoch, changes);
     }
+  }
+
+  /** The relation of that origin is watched. */
+  void add(int stage, RelationId origin, long epoch, Batch changes) {
+    gathering
+        .computeIfAbsent(new StageEpoch(stage, epoch), _ -> new TreeMap<>())
+        .computeIfAbsent(origin, _ -> new ArrayList<>())
+        .add(changes);
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */

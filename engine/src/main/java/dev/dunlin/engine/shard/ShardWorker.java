@@ -32,8 +32,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -245,8 +243,8 @@ public final class ShardWorker {
   /** Takes a route's rows. A repeat is ignored, and so is anything for a finished epoch. */
   public void deliver(int route, long epoch, List<Section> sections) {
     submit(() -> {
-      if (route == Routes.SWITCH) {
-        endSwitches(epoch, sections);
+      if (Routes.isOfSwitch(route)) {
+        endSwitches(epoch, switches.receive(route, epoch, sections));
       } else {
         sections.forEach(section -> countInFlow(epoch, section.rows()));
         flow.deliver(route, epoch, sections);
@@ -374,7 +372,8 @@ public final class ShardWorker {
     advanceQueued = true;
     addSlice(() -> {
       advanceQueued = false;
-      if (flow.advance()) {
+      boolean flows = flow.advance();
+      if (switches.advance(this::exchange) || flows) {
         queueAdvance();
       }
       answerWaiting();
@@ -429,7 +428,7 @@ public final class ShardWorker {
     List<Section> sections = outputs.finish(stage, epoch, watches, deltas.of(epoch));
     if (connection != null
         && epoch >= connection.firstFeedEpoch
-        && watches.feeds().contains(Routes.feedOf(stage))) {
+        && (stage == Routes.SWITCH_STAGE || watches.feeds().contains(Routes.feedOf(stage)))) {
       send(connection, Routes.feedOf(stage), epoch, sections);
     }
   }
@@ -448,18 +447,11 @@ public final class ShardWorker {
     }
   }
 
-  private void endSwitches(long epoch, List<Section> sections) {
-    if (switches.areUnderWay(epoch)) {
-      check(epoch <= flowed, "the switch of epoch %d came in epoch %d", epoch, flowed);
-      Set<Integer> stages = new TreeSet<>();
-      switches.receive(
-          epoch,
-          sections,
-          (view, stage, difference) -> {
-            outputs.add(view.id(), epoch, difference, rulesOf(epoch));
-            stages.add(stage);
-          });
-      stages.forEach(stage -> feed(stage, epoch));
+  private void endSwitches(long epoch, List<Switch> ended) {
+    if (!ended.isEmpty()) {
+      ended.forEach(
+          one -> outputs.add(Routes.SWITCH_STAGE, one.live.origin(), epoch, one.difference()));
+      feed(Routes.SWITCH_STAGE, epoch);
       finishFlowed();
     }
   }
@@ -548,9 +540,8 @@ public final class ShardWorker {
 
     @Override
     public void stageFinished(int stage, long epoch) {
-      if (!switches.takeRows(stage, epoch)) {
-        feed(stage, epoch);
-      }
+      switches.stageFinished(stage, epoch);
+      feed(stage, epoch);
     }
 
     @Override
@@ -559,9 +550,6 @@ public final class ShardWorker {
       footprint.publish(sent.bytes() + deltas.bytes());
       flowed = epoch;
       flowedRules = rulesOf(epoch);
-      if (switches.areUnderWay(epoch)) {
-        exchange(Routes.SWITCH, epoch, switches.sections(epoch));
-      }
       enterNextEpoch(epoch + 1);
       finishFlowed();
     }

@@ -1,64 +1,43 @@
 package dev.dunlin.engine.shard;
 
-import static dev.dunlin.core.Invariants.check;
-import static java.util.Objects.requireNonNull;
-
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.Folding;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
-import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.ShardFlow;
-import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * Finds what subscribers get where a query version takes over: all its rows, less all those of the
  * last one. The two versions hold one row on different shards. So the shards exchange their parts
  * by the hash of the whole row, and only what does not cancel then goes to subscribers and into the
- * history.
+ * history. Large views are read in slices and exchanged in rounds, while later epochs go on.
  */
 final class Switches {
   /** A small view may have all its rows on one shard. */
   private static final long BYTES_MIN = 1 << 20;
 
-  /** Takes this shard's part of one view's difference. */
-  interface Sink {
-    void accept(Relation view, int stage, Batch difference);
+  /** Sends to the other shards. */
+  interface Exchange {
+    void send(int route, long epoch, List<Section> sections);
   }
 
-  private static final class Switch {
-    final Relation live;
-    final int stage;
-    final Difference difference;
-
-    /** A view that has run away lacks a version, and so its subscribers cannot cross the switch. */
-    boolean isLacking;
-
-    Switch(Relation live, int stage) {
-      this.live = live;
-      this.stage = stage;
-      difference = new Difference(live.types());
-    }
-
-    /** The next lane carries the sign that there will be no difference. */
-    int lane() {
-      return 2 * live.origin().number();
-    }
+  /** The switches of one epoch. Every shard has the same ones, and as many rounds. */
+  private static final class OfEpoch {
+    final List<Switch> all = new ArrayList<>();
+    final BitSet received = new BitSet();
+    int rounds = 1;
+    int sent;
   }
 
   private final ShardFlow flow;
-  private final Map<Long, List<Switch>> byEpoch = new HashMap<>();
+  private final Map<Long, OfEpoch> byEpoch = new TreeMap<>();
   private volatile long sentBytesMax = Long.MAX_VALUE;
   private volatile long leftBytesMax = Long.MAX_VALUE;
 
@@ -84,16 +63,16 @@ final class Switches {
       Relation live = rules.catalog().findByOrigin(origin).orElseThrow();
       Relation last = before.catalog().findByOrigin(origin).orElse(live);
       if (!last.id().equals(live.id())) {
-        Switch one = new Switch(live, rules.plan().stageOf(live.id()));
-        byEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(one);
-        scan(last, epoch - 1, Batch::negate, one);
+        OfEpoch switches = byEpoch.computeIfAbsent(epoch, _ -> new OfEpoch());
+        switches.all.add(new Switch(last, live, rules.plan().stageOf(live.id()), epoch, flow));
+        if (before.plan().readsLargeTable(last.id()) || rules.plan().readsLargeTable(live.id())) {
+          switches.rounds = Routes.SWITCH_ROUNDS_MAX;
+        }
       }
     }
   }
 
-  /**
-   * Whether an epoch has a switch whose difference is not known yet. Every shard has the same ones.
-   */
+  /** Whether an epoch has a switch whose difference is not known yet. */
   boolean areUnderWay(long epoch) {
     return byEpoch.containsKey(epoch);
   }
@@ -103,62 +82,57 @@ final class Switches {
     return in(epoch).stream().anyMatch(one -> one.live.id().equals(view));
   }
 
-  /** Takes the rows of a finished stage's new versions, and says whether it has any. */
-  boolean takeRows(int stage, long epoch) {
-    List<Switch> own = in(epoch).stream().filter(one -> one.stage == stage).toList();
-    own.forEach(one -> scan(one.live, epoch, UnaryOperator.identity(), one));
-    return !own.isEmpty();
+  void stageFinished(int stage, long epoch) {
+    in(epoch).stream()
+        .filter(one -> one.stage == stage)
+        .forEach(one -> one.stageFinished(epoch, flow));
+  }
+
+  /** Reads one slice or sends one round, and says whether there was any to do. */
+  boolean advance(Exchange exchange) {
+    for (Map.Entry<Long, OfEpoch> entry : byEpoch.entrySet()) {
+      OfEpoch switches = entry.getValue();
+      for (Switch one : switches.all) {
+        if (one.read()) {
+          return true;
+        }
+      }
+      if (switches.sent < switches.rounds && switches.all.stream().allMatch(Switch::isRead)) {
+        int round = switches.sent++;
+        exchange.send(
+            Routes.switchRound(round),
+            entry.getKey(),
+            switches.all.stream()
+                .map(one -> one.send(round, switches.rounds, sentBytesMax))
+                .filter(section -> !section.rows().isEmpty())
+                .toList());
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
-   * What to send once all stages have finished. A replay may have other limits, and so send rows
-   * where the sign was sent. But every shard gets one or the other.
+   * Takes what all shards have sent to this one in a round. If that was the last to come, it gives
+   * the epoch's switches, which have ended. A repeat is ignored.
    */
-  List<Section> sections(long epoch) {
-    List<Section> sections = new ArrayList<>();
-    for (Switch one : in(epoch)) {
-      Optional<Batch> rows = one.difference.finish(sentBytesMax).filter(_ -> !one.isLacking);
-      if (rows.isEmpty()) {
-        sections.add(
-            new Section(
-                one.lane() + 1, new Section.EveryShard(), 0, Suspension.sign(one.live.types())));
-      } else if (!rows.get().isEmpty()) {
-        Section.Target wholeRow =
-            new Section.ByKey(IntStream.range(0, rows.get().width()).boxed().toList());
-        sections.add(new Section(one.lane(), wholeRow, Section.NO_FOLD, rows.get()));
-      }
+  List<Switch> receive(int route, long epoch, List<Section> sections) {
+    OfEpoch switches = byEpoch.get(epoch);
+    int round = route - Routes.switchRound(0);
+    if (switches == null || switches.received.get(round)) {
+      return List.of();
     }
-    return sections;
-  }
-
-  /** Takes what all shards have sent to this one, which ends an epoch's switches. */
-  void receive(long epoch, List<Section> sections, Sink sink) {
-    for (Switch one : requireNonNull(byEpoch.remove(epoch))) {
-      List<Batch> parts = new ArrayList<>(List.of(Batch.empty(one.live.types())));
-      sections.stream()
-          .filter(section -> section.lane() == one.lane())
-          .forEach(section -> parts.add(section.rows()));
-      Batch left = Folding.consolidate(Batch.concat(parts));
-      boolean isWhole =
-          sections.stream().noneMatch(section -> section.lane() == one.lane() + 1)
-              && RowBytes.of(left) <= leftBytesMax;
-      sink.accept(one.live, one.stage, isWhole ? left : Suspension.sign(one.live.types()));
+    switches.received.set(round);
+    switches.all.forEach(one -> one.receive(sections, leftBytesMax));
+    if (switches.received.cardinality() < switches.rounds) {
+      return List.of();
     }
+    byEpoch.remove(epoch);
+    return switches.all;
   }
 
   private List<Switch> in(long epoch) {
-    return byEpoch.getOrDefault(epoch, List.of());
-  }
-
-  private void scan(Relation view, long version, UnaryOperator<Batch> signed, Switch into) {
-    try {
-      check(
-          flow.scan(view.id(), version, rows -> into.difference.add(signed.apply(rows))),
-          "view %d is not there at version %d",
-          view.id().number(),
-          version);
-    } catch (SqlException _) {
-      into.isLacking = true;
-    }
+    OfEpoch switches = byEpoch.get(epoch);
+    return switches == null ? List.of() : switches.all;
   }
 }

@@ -17,7 +17,7 @@ class DifferenceTest {
 
   @Test
   void onlyWhatDiffersIsLeftOfLargeResults() {
-    Batch left = between(key -> key % 40_000 == 1 ? "new" : "old").finish(1 << 16).orElseThrow();
+    Batch left = between(key -> key % 40_000 == 1 ? "new" : "old").take(0, 1);
     assertThat(
             IntStream.range(0, left.size())
                 .mapToObj(row -> left.row(row) + " x " + left.weights()[row]))
@@ -31,9 +31,11 @@ class DifferenceTest {
   }
 
   @Test
-  void oneThatIsTooLargeIsNotGiven() {
-    assertThat(between(_ -> "new").finish(1 << 20)).isEmpty();
-    assertThat(between(_ -> "new").finish(Long.MAX_VALUE).orElseThrow().size()).isEqualTo(2 * ROWS);
+  void aLargeOneComesInEvenParts() {
+    Difference difference = between(_ -> "new");
+    int[] sizes = IntStream.range(0, 16).map(part -> difference.take(part, 16).size()).toArray();
+    assertThat(IntStream.of(sizes).sum()).isEqualTo(2 * ROWS);
+    assertThat(IntStream.of(sizes).max().orElseThrow()).isLessThan(2 * ROWS / 15);
   }
 
   /** The two results come in batches of different sizes. */

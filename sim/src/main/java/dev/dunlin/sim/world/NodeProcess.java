@@ -72,6 +72,7 @@ public final class NodeProcess {
   private long disturbedMicros;
   private long rosterNumber;
   private long linkBacklogBytes;
+  private long workerLagMicros;
   private boolean isAlive = true;
 
   NodeProcess(Machine machine, Origin origin, Cluster cluster, SplittableRandom random) {
@@ -86,7 +87,7 @@ public final class NodeProcess {
     background.add(keeper);
     List<Executor> workers = new ArrayList<>();
     for (int count = random.nextInt(layout.workersMax()) + 1; count > 0; count--) {
-      background.add(thread());
+      background.add(new Lane(() -> layout.task().draw(random) + workerLagMicros));
       workers.add(background.getLast());
     }
     mount(machine.roster(), hub);
@@ -160,6 +161,11 @@ public final class NodeProcess {
   public void stallOneThread(long micros) {
     Lane lane = background.get(random.nextInt(background.size()));
     lane.lastMicros = Math.max(lane.lastMicros, scheduler.nowMicros() + micros);
+  }
+
+  /** Each task of a worker comes this much later, so work of many turns takes long. */
+  public void setWorkerLag(long micros) {
+    workerLagMicros = micros;
   }
 
   /** What the engine is told waits for its links. They deliver as fast as before. */

@@ -1,0 +1,116 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.Section;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.dataflow.ShardFlow;
+import dev.dunlin.dataflow.SlicedScan;
+import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One view's part in {@link Switches}, on one shard. */
+final class Switch {
+  private record Scan(SlicedScan slices, boolean isOld) {}
+
+  final Relation live;
+  final int stage;
+
+  private final Deque<Scan> scans = new ArrayDeque<>();
+  private final Difference own;
+  private final List<Batch> left = new ArrayList<>();
+  private boolean awaitsStage = true;
+  private long sentBytes;
+  private long leftBytes;
+
+  /** Its rows are too many, or it has run away and lacks a version, so no subscriber can cross. */
+  private boolean cannotSend;
+
+  private boolean isWhole = true;
+
+  /** The flow still has the plan of the epoch before. */
+  Switch(Relation last, Relation live, int stage, long epoch, ShardFlow flow) {
+    this.live = live;
+    this.stage = stage;
+    own = new Difference(live.types());
+    left.add(Batch.empty(live.types()));
+    scan(last, epoch - 1, true, flow);
+  }
+
+  void stageFinished(long epoch, ShardFlow flow) {
+    awaitsStage = false;
+    scan(live, epoch, false, flow);
+  }
+
+  /** Reads a slice of either version, or says that there is none to read now. */
+  boolean read() {
+    Scan scan = scans.peekFirst();
+    if (scan == null) {
+      return false;
+    }
+    scan.slices().advance(rows -> own.add(scan.isOld() ? rows.negate() : rows));
+    if (scan.slices().isDone()) {
+      scans.removeFirst();
+    }
+    return true;
+  }
+
+  boolean isRead() {
+    return !awaitsStage && scans.isEmpty();
+  }
+
+  /**
+   * What to send in one of so many rounds. A replay may have other limits, and so send rows where
+   * the sign was sent. But in each round every shard gets one or the other.
+   */
+  Section send(int round, int rounds, long bytesMax) {
+    Batch rows = own.take(round, rounds);
+    sentBytes += RowBytes.of(rows);
+    cannotSend |= sentBytes > bytesMax;
+    if (cannotSend) {
+      return new Section(lane() + 1, new Section.EveryShard(), 0, Suspension.sign(live.types()));
+    }
+    Section.Target wholeRow = new Section.ByKey(IntStream.range(0, rows.width()).boxed().toList());
+    return new Section(lane(), wholeRow, Section.NO_FOLD, rows);
+  }
+
+  /** Takes one round. Equal rows come in the same one. */
+  void receive(List<Section> sections, long bytesMax) {
+    List<Batch> parts = new ArrayList<>(List.of(Batch.empty(live.types())));
+    for (Section section : sections) {
+      if (section.lane() == lane()) {
+        parts.add(section.rows());
+      }
+      isWhole &= section.lane() != lane() + 1;
+    }
+    if (isWhole) {
+      left.add(Folding.consolidate(Batch.concat(parts)));
+      leftBytes += RowBytes.of(left.getLast());
+      isWhole = leftBytes <= bytesMax;
+    }
+  }
+
+  /** This shard's part of it, or the sign that there is none. */
+  Batch difference() {
+    return isWhole ? Batch.concat(left) : Suspension.sign(live.types());
+  }
+
+  private void scan(Relation view, long version, boolean isOld, ShardFlow flow) {
+    try {
+      scans.add(new Scan(flow.scanInSlices(view.id(), version), isOld));
+    } catch (SqlException _) {
+      cannotSend = true;
+    }
+  }
+
+  /** The next lane carries the sign. */
+  private int lane() {
+    return 2 * live.origin().number();
+  }
+}
