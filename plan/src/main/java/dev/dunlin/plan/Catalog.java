@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.plan.access.Access;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import java.util.List;
@@ -14,7 +15,10 @@ public interface Catalog {
   /** In the order of their creation. */
   List<Relation> relations();
 
-  /** The version of a relation that is live now, unless its columns or key have changed since. */
+  /** The users and their grants. */
+default Access access() {return Access.NONE;}
+
+/** The version of a relation that is live now, unless its columns or key have changed since. */
   default Optional<Relation> findByOrigin(RelationId origin) {
     return find(origin);
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.core.RelationId;
 import java.util.List;
 
@@ -23,7 +24,10 @@ public sealed interface Definition {
   /** ALTER TABLE: all of the actions, or none. */
   record Alter(String table, boolean ifExists, List<Alteration> actions) implements Definition {}
 
-  /** Drops all of the relations, or none. */
+  /** A statement on users or grants. */
+record ChangeAccess(AccessChange change) implements Definition {}
+
+/** Drops all of the relations, or none. */
   record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)
       implements Definition {}
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
@@ -16,7 +17,8 @@ public final class DefinitionCodec {
   private static final byte CREATE_VIEW = 2;
   private static final byte DROP = 3;
   private static final byte ALTER = 20;
-  private static final byte REPLACE = 4;
+  private static final byte ACCESS = 30;
+private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
 
@@ -50,7 +52,8 @@ public final class DefinitionCodec {
               .writeString(alter.table())
               .writeBoolean(alter.ifExists())
               .writeList(alter.actions(), Alteration::write);
-      case Definition.Drop drop ->
+      case Definition.ChangeAccess(AccessChange change) -> change.write(out.writeByte(ACCESS));
+case Definition.Drop drop ->
           out.writeByte(DROP)
               .writeList(drop.names(), (name, to) -> to.writeString(name))
               .writeString(drop.kind().name())
@@ -71,7 +74,8 @@ public final class DefinitionCodec {
       case REPLACE_PLAIN -> new Definition.ReplacePlain(readPlain(in));
       case ALTER ->
           new Definition.Alter(in.readString(), in.readBoolean(), in.readList(Alteration::read));
-      case DROP ->
+      case ACCESS -> new Definition.ChangeAccess(AccessChange.read(in));
+case DROP ->
           new Definition.Drop(
               in.readList(WireReader::readString),
               Relation.Kind.valueOf(in.readString()),

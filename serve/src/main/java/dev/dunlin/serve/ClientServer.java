@@ -34,7 +34,7 @@ public final class ClientServer {
 
   public ClientServer(Database database, Memory memory, Optional<Verifier> admin) {
     this.database = database;
-    logins = new Logins(admin);
+    logins = new Logins(database, admin);
     clientMemory = new ClientMemory(memory.clientBytesMax());
     directSeats = new Seats(memory.clientsMax());
     postgres = new PostgresServer(database, logins, clientMemory, new Seats(memory.clientsMax()));

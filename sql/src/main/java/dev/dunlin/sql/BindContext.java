@@ -1,5 +1,8 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.plan.Relation;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.access.User;
 import dev.dunlin.core.Field;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
@@ -66,6 +69,15 @@ public interface BindContext {
   default Optional<UUID> uuidStandIn() {
     return Optional.empty();
   }
+
+  /** Throws unless the session may read a relation that the statement's own text names. */
+  default void checkRead(Relation relation) {}
+
+  /** The session's user. */
+  default String user() {return User.ADMIN.name();}
+
+  /** What is logged in place of a password that is not empty. */
+  default String verifier(String password) {throw SqlException.notSupported("a password");}
 
   /** Constant rows of boxed cells. */
   record VirtualRelation(List<Field> fields, List<List<@Nullable Object>> rows) {}

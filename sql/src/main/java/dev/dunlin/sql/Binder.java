@@ -1,5 +1,7 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.sql.grammar.SqlParser.AccessContext;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -82,7 +84,8 @@ public final class Binder {
           new TableBinder(table, binding).bindAs();
       case DefinitionContext definition ->
           new Statement.Define(Definitions.bind(definition, binding));
-      case WriteContext write -> new WriteBinder(write, binding).bind();
+      case AccessContext access -> new Statement.Define(new Definition.ChangeAccess(new AccessBinder(binding.context()).bind(access)));
+case WriteContext write -> new WriteBinder(write, binding).bind();
       case CopyContext copy -> Copies.bind(copy, binding);
       case DeclareContext declare -> Sources.declare(declare, binding);
       case ExplainContext explain -> explain(explain, binding);

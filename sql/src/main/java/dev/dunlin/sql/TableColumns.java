@@ -31,7 +31,7 @@ final class TableColumns {
   private TableColumns() {}
 
   static Relation.Table target(NameContext name, Binding binding) {
-    Relation relation = binding.relation(name);
+    Relation relation = binding.target(name);
     if (relation instanceof Relation.Table table) {
       return Defaults.resolve(table, binding);
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.api;
 
+import dev.dunlin.plan.access.User;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
@@ -27,8 +28,16 @@ public interface Database {
   /** The catalog, once every shard's owner has shown that this node is not cut off. */
   CompletableFuture<Catalog> confirmCatalog();
 
-  /** Completes once the definition governs on every node, and a new view is live. */
-  CompletableFuture<Defined> define(Definition definition);
+  /**
+   * Completes once the definition governs on every node, and a new view is live. Fails unless the
+   * user whose id is {@code author} may make it.
+   */
+  CompletableFuture<Defined> define(Definition definition, long author);
+
+  /** The same, by the administrator. */
+  default CompletableFuture<Defined> define(Definition definition) {
+    return define(definition, User.ADMIN.id());
+  }
 
   /**
    * Asks that what {@link #define} began be given up. Its future then fails as canceled, unless the

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -97,7 +98,8 @@ final class Definitions {
           case Definition.Create create -> create.relation().name();
           case Definition.Replace replace -> replace.views().getFirst().name();
           case Definition.ReplacePlain replace -> replace.view().name();
-          case Definition.Alter alter -> alter.table();
+          case Definition.ChangeAccess(AccessChange change) -> change.tag();
+case Definition.Alter alter -> alter.table();
           case Definition.Drop drop -> drop.names().getFirst();
         };
     Pending entry =

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
@@ -89,11 +90,12 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public CompletableFuture<Defined> define(Definition definition) {
+  public CompletableFuture<Defined> define(Definition definition, long author) {
     return request(result -> {
-      Definitions.vet(definition, rules());
+      Authorship.check(definition, author, rules().catalog());
+Definitions.vet(definition, rules());
       long ticket = desk.newTicket();
-      Bytes command = new Bytes(new Command.Define(ticket, definition).encode());
+      Bytes command = new Bytes(new Command.Define(ticket, author, definition).encode());
       desk.hub.execute(() -> definitions.start(ticket, definition, command, result));
     });
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.message;
 
+import dev.dunlin.plan.access.User;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
@@ -108,7 +109,10 @@ public sealed interface Command {
   sealed interface Notice extends Command {}
 
   /** A change to the catalog. One ticket counts once. */
-  record Define(long ticket, Definition definition) implements Notice {}
+  record Define(long ticket, long author, Definition definition) implements Notice {
+    /** By the administrator. */
+    public Define(long ticket, Definition definition) {this(ticket, User.ADMIN.id(), definition);}
+  }
 
   /** A step of a build, or the end of a runaway. */
   record Build(BuildOrder order) implements Notice {}
@@ -172,7 +176,7 @@ public sealed interface Command {
       }
       case Define define ->
           DefinitionCodec.write(
-              define.definition(), out.writeByte(DEFINE).writeLong(define.ticket()));
+              define.definition(), out.writeByte(DEFINE).writeLong(define.ticket()).writeLong(define.author()));
       case Forget forget ->
           out.writeByte(FORGET).writeLong(forget.through()).writeInt(forget.producersMax());
       case Cut _ -> out.writeByte(CUT);
@@ -215,7 +219,7 @@ public sealed interface Command {
               WriteId.read(in),
               new ShardId(in.readInt()),
               SqlException.read(in));
-      case DEFINE -> new Define(in.readLong(), DefinitionCodec.read(in));
+      case DEFINE -> new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
       case FORGET -> new Forget(in.readLong(), in.readInt());
       case CUT -> new Cut();
       case RECAP -> new Recap();

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.access.Access;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
@@ -21,7 +22,7 @@ import java.util.TreeMap;
 /** The catalog after some number of definitions. */
 public final class CatalogVersion implements Catalog {
   public static final CatalogVersion EMPTY =
-      new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), 0, TableDates.NONE);
+      new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), 0, TableDates.NONE, Access.NONE);
 
   private record Entry(Relation relation, QueryVersions versions) {}
 
@@ -31,12 +32,14 @@ public final class CatalogVersion implements Catalog {
   private final Map<String, Relation> byName;
   private final int lastNumber;
   private final TableDates tableDates;
+private final Access access;
 
   private CatalogVersion(
       Map<RelationId, Entry> byId,
       Map<String, Relation> byName,
       int lastNumber,
-      TableDates tableDates) {
+      TableDates tableDates, Access access) {
+this.access = access;
     this.byId = byId;
     this.byName = byName;
     this.lastNumber = lastNumber;
@@ -82,7 +85,10 @@ public final class CatalogVersion implements Catalog {
         .toList();
   }
 
-  /** The relation, or an error for the client if it has been dropped or replaced. */
+  @Override
+public Access access() {return access;}
+
+/** The relation, or an error for the client if it has been dropped or replaced. */
   public Relation require(RelationId id) {
     return entry(id).relation();
   }
@@ -120,7 +126,7 @@ public final class CatalogVersion implements Catalog {
     PastVersions old =
         PastVersions.beyondLimits(relations().stream().map(this::queryVersions).toList());
     CatalogVersion next =
-        new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), lastNumber, tableDates);
+        new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), lastNumber, tableDates, access);
     relations()
         .forEach(relation ->
             next.put(
@@ -138,6 +144,7 @@ public final class CatalogVersion implements Catalog {
             new TreeMap<>(tableDates.retainedFrom()),
             RelationId::write,
             (from, to) -> to.writeLong(from));
+access.write(out);
     out.writeList(
         relations(),
         (relation, to) -> {
@@ -152,7 +159,7 @@ public final class CatalogVersion implements Catalog {
             new LinkedHashMap<>(),
             new HashMap<>(),
             in.readInt(),
-            new TableDates(in.readLong(), in.readMap(RelationId::read, WireReader::readLong)));
+            new TableDates(in.readLong(), in.readMap(RelationId::read, WireReader::readLong)), Access.read(in));
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
     return catalog;
@@ -161,7 +168,7 @@ public final class CatalogVersion implements Catalog {
   /** This catalog, in which the numbers up to that of a relation are taken. */
   CatalogVersion reserving(Relation numbered) {
     return new CatalogVersion(
-        byId, byName, Math.max(lastNumber, numbered.id().number()), tableDates);
+        byId, byName, Math.max(lastNumber, numbered.id().number()), tableDates, access);
   }
 
   /** With a relation, which if it is a later query version takes the place of the last. */
@@ -186,14 +193,16 @@ public final class CatalogVersion implements Catalog {
     return next.with(tableDates.with(table, version).alteredAt(version));
   }
 
-  private CatalogVersion with(TableDates dates) {
-    return new CatalogVersion(byId, byName, lastNumber, dates);
+  CatalogVersion with(Access other) {return new CatalogVersion(byId, byName, lastNumber, tableDates, other);}
+
+private CatalogVersion with(TableDates dates) {
+    return new CatalogVersion(byId, byName, lastNumber, dates, access);
   }
 
   CatalogVersion without(Collection<Relation> dropped) {
     CatalogVersion next =
         new CatalogVersion(
-            new LinkedHashMap<>(byId), new HashMap<>(byName), lastNumber, tableDates);
+            new LinkedHashMap<>(byId), new HashMap<>(byName), lastNumber, tableDates, access);
     TableDates dates = tableDates;
     for (Relation relation : dropped) {
       next.byId.remove(relation.id());

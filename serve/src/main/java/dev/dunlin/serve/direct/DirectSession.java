@@ -1,5 +1,8 @@
 package dev.dunlin.serve.direct;
 
+import java.util.Arrays;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Privilege;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.MemberInfo;
@@ -94,7 +97,7 @@ public final class DirectSession {
     this.principal = principal;
     this.connection = connection;
     outbox = new Outbox(connection.output());
-    feeds = new Feeds(database, outbox);
+    feeds = new Feeds(database, principal, outbox);
   }
 
   /** Serves a connection whose client has logged in, until it ends. */
@@ -161,7 +164,7 @@ public final class DirectSession {
   }
 
   /**
-   * Returns only if the client breaks the protocol or there is no room for it, with what to tell
+   * Returns only if the client breaks the protocol, is shut out or finds no room, with what to tell
    * it.
    */
   private SqlException readAll() throws IOException, InterruptedException {
@@ -188,7 +191,9 @@ public final class DirectSession {
         if (first) {
           connection.admit();
         }
-        handle(call, request);
+        Optional<SqlException> shutOut = principal.whyEnded();
+if (shutOut.isPresent()) {return shutOut.get();}
+handle(call, request);
       }
     } catch (MalformedException e) {
       return new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed request: " + e.getMessage());
@@ -202,7 +207,7 @@ public final class DirectSession {
     if (budget.tryAcquire(REQUEST_COST_BYTES)) {
       outbox.post(() -> {
         budget.release(REQUEST_COST_BYTES);
-        outbox.send(0, pong());
+        outbox.send(0, NodeReports.pong(database.status()));
       });
     }
   }
@@ -211,17 +216,21 @@ public final class DirectSession {
     try {
       switch (request) {
         case Request.Hello _ -> {}
-        case Request.Status _ -> post(call, () -> outbox.send(call, status()));
-        case Request.Members _ -> post(call, () -> outbox.send(call, status()));
+        case Request.Status _ -> {
+principal.checkAdministers("to see a node's status");
+post(call, () -> outbox.send(call, NodeReports.status(database.status())));}
+        case Request.Members _ -> post(call, () -> outbox.send(call, NodeReports.members(database.status())));
         case Request.LogIn _ -> throw new MalformedException("a login comes before the hello");
-        case Request.Ping _ -> post(call, () -> outbox.send(call, pong()));
+        case Request.Ping _ -> post(call, () -> outbox.send(call, NodeReports.pong(database.status())));
         case Request.Drain drain -> {
-          Departures.drain(database, drain.node());
-          post(call, () -> outbox.send(call, status()));
+          principal.checkAdministers("to drain a node");
+Departures.drain(database, drain.node());
+          post(call, () -> outbox.send(call, NodeReports.status(database.status())));
         }
         case Request.Remove remove -> {
-          Departures.remove(database, remove.node(), remove.force());
-          post(call, () -> outbox.send(call, status()));
+          principal.checkAdministers("to remove a node");
+Departures.remove(database, remove.node(), remove.force());
+          post(call, () -> outbox.send(call, NodeReports.status(database.status())));
         }
         case Request.Describe describe -> {
           Response described = describe(describe.name());
@@ -278,14 +287,15 @@ public final class DirectSession {
             .subList(
                 0, Math.clamp(sent.width(), AddedColumns.firstWidth(table), table.fields().size()));
     int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
-    Mutation put = new Mutation.Put(normalizeJson(table, sent));
+    checkMayWrite(table, sent);
+Mutation put = new Mutation.Put(normalizeJson(table, sent));
     ClientMemory.Share positions = memory.open("this write");
     positions.take((long) Long.BYTES * sent.size());
     unacknowledged.add(positions);
     spend(cost);
     var _ =
         database
-            .write(new Database.Write(Optional.of(request.id()), table, put, false))
+            .write(new Database.Write(Optional.of(principal.scoped(request.id())), table, put, false))
             .whenComplete((saved, error) ->
                 outbox.post(() -> {
                   budget.release(cost);
@@ -297,6 +307,18 @@ public final class DirectSession {
                           ? new Response.Written(saved.version(), saved.positions())
                           : failure(error, SqlState.OUTCOME_UNKNOWN));
                 }));
+  }
+
+  /** A row of positive weight may replace a stored one. */
+  private void checkMayWrite(Relation.Table table, Batch rows) {
+    if (principal.user().has(Power.WRITE_ALL)) {return;}
+    if (rows.isEmpty() || Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight > 0)) {
+      principal.check(Privilege.INSERT, table);
+      principal.check(Privilege.UPDATE, table);
+    }
+    if (Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight <= 0)) {
+      principal.check(Privilege.DELETE, table);
+    }
   }
 
   /** A JSONB cell is text in one normal form, which only the parser knows. */
@@ -317,49 +339,6 @@ public final class DirectSession {
     return rows.withColumns(columns);
   }
 
-  private Response pong() {
-    NodeStatus status = database.status();
-    // Clients leave a node that is about to lose its shards while it can still answer them.
-    boolean isLeaving = status.roster().member(status.node()).filter(Member::isLeaving).isPresent();
-    return new Response.Pong(
-        status.ready() && !isLeaving, status.roster().number(), status.version());
-  }
-
-  private static List<MemberInfo> members(Roster roster) {
-    Map<NodeId, Holdings> holdings = Holdings.of(roster);
-    List<MemberInfo> members = new ArrayList<>();
-    for (Member member : roster.members()) {
-      Holdings held = requireNonNull(holdings.get(member.id()));
-      members.add(
-          new MemberInfo(
-              member.id(),
-              member.address(),
-              member.isUp(),
-              member.draining(),
-              held.owned(),
-              held.kept(),
-              held.copying()));
-    }
-    return members;
-  }
-
-  private Response status() {
-    NodeStatus status = database.status();
-    Runtime runtime = Runtime.getRuntime();
-    return new Response.Status(
-        new NodeInfo(
-            status.node(),
-            status.ready(),
-            status.version(),
-            status.roster().number(),
-            members(status.roster()),
-            ProcessHandle.current().pid(),
-            runtime.availableProcessors(),
-            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
-            runtime.totalMemory() - runtime.freeMemory(),
-            runtime.maxMemory()));
-  }
-
   private Response describe(String name) {
     checkName(name);
     Relation relation =
@@ -369,7 +348,8 @@ public final class DirectSession {
                 new SqlException(
                     SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     Violations.checkStored(relation);
-    TableOptions options =
+    if (!principal.permissions().sees(relation)) {principal.check(Privilege.SELECT, relation);}
+TableOptions options =
         relation instanceof Relation.Table table ? table.options() : TableOptions.NONE;
     return new Response.Described(
         new RelationInfo(

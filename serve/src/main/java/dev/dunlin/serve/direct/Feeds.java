@@ -1,5 +1,7 @@
 package dev.dunlin.serve.direct;
 
+import dev.dunlin.serve.login.Principal;
+import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -27,16 +29,19 @@ final class Feeds {
   private static final int FRAME_ROWS_MAX = 4096;
 
   private final Database database;
-  private final Outbox outbox;
+  private final Principal principal;
+private final Outbox outbox;
   private final Map<Long, Feed> feeds = new HashMap<>();
 
-  Feeds(Database database, Outbox outbox) {
+  Feeds(Database database, Principal principal, Outbox outbox) {
     this.database = database;
-    this.outbox = outbox;
+    this.principal = principal;
+this.outbox = outbox;
   }
 
   void start(long call, Relation relation, Request.Subscribe request) {
-    if (feeds.containsKey(call)) {
+    principal.check(Privilege.SELECT, relation);
+if (feeds.containsKey(call)) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION, "call " + call + " is already a subscription");
     }
@@ -51,7 +56,7 @@ final class Feeds {
         request.snapshot()
             ? database.subscribe(relation, OptionalLong.empty(), true, request.version())
             : database.subscribe(relation, OptionalLong.of(request.version()), false, 0);
-    Feed feed = new Feed(call, subscription);
+    Feed feed = new Feed(call, subscription, principal.guard(List.of(relation)));
     feeds.put(call, feed);
     feed.advance();
   }
@@ -79,13 +84,15 @@ final class Feeds {
   private final class Feed {
     private final long call;
     private final Subscription subscription;
-    private long creditBytes = Frames.WINDOW_BYTES;
+    private final Runnable guard;
+private long creditBytes = Frames.WINDOW_BYTES;
     private boolean busy;
     private boolean closed;
     private @Nullable Changes unsent;
     private int rowsSent;
 
-    Feed(long call, Subscription subscription) {
+    Feed(long call, Subscription subscription, Runnable guard) {
+this.guard = guard;
       this.call = call;
       this.subscription = subscription;
     }
@@ -117,7 +124,8 @@ final class Feeds {
       if (closed) {
         return;
       }
-      int from = rowsSent;
+      try {guard.run();} catch (SqlException denied) {fail(denied); return;}
+int from = rowsSent;
       int to = Math.min(changes.rows().size(), from + FRAME_ROWS_MAX);
       boolean isLast = to == changes.rows().size();
       unsent = isLast ? null : changes;

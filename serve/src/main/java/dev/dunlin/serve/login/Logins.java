@@ -1,16 +1,49 @@
 package dev.dunlin.serve.login;
 
-import dev.dunlin.client.Login;
+import dev.dunlin.engine.api.Database;
+import java.util.Optional;
+import dev.dunlin.plan.access.Power;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import java.util.Optional;
-
+import dev.dunlin.plan.access.User;
 /** Turns a client's claim into a {@link Principal}. Each refusal is an error for the client. */
 public final class Logins {
+  private final Database database;
   private final Optional<Verifier> admin;
 
+  /** Who a client says that it is. A name that is no user's has a verifier that nothing fits. */
+  final class Claim {
+    private final String name;
+    private final Optional<User> user;
+    final Verifier verifier;
+
+    private Claim(String name) {
+      this.name = name;
+      boolean isAdmin = name.equals(User.ADMIN.name());
+      user = isAdmin ? Optional.of(User.ADMIN) : database.catalog().access().user(name);
+      verifier =
+          isAdmin
+              ? admin.orElseThrow()
+              : user.map(User::verifier).flatMap(Verifier::parse).orElseGet(() -> admin.orElseThrow().decoyFor(name));
+    }
+
+    Principal settle(boolean isProven) {
+      if (!isProven || user.isEmpty()) {
+        if (!name.equals(User.ADMIN.name()) && !database.status().ready()) {
+          throw new SqlException(SqlState.UNAVAILABLE, "the node is recovering, and may not know this user or password yet");
+        }
+        throw new SqlException(SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
+      }
+      if (!user.get().has(Power.LOGIN)) {
+        throw new SqlException(SqlState.LOGIN_REFUSED, "role \"" + name + "\" is not permitted to log in");
+      }
+      return new Principal(name, user.get(), database::catalog);
+    }
+  }
+
   /** Without the administrator's verifier the node has no credentials, and asks nobody for any. */
-  public Logins(Optional<Verifier> admin) {
+  public Logins(Database database, Optional<Verifier> admin) {
+    this.database = database;
     this.admin = admin;
   }
 
@@ -21,29 +54,17 @@ public final class Logins {
           SqlState.LOGIN_REFUSED,
           "this cluster needs TLS and a password: set PGUSER, PGPASSWORD and PGSSLROOTCERT, or for dunlin's own commands DUNLIN_CREDENTIALS");
     }
-    return new Principal(name);
+    return new Principal(name, User.ADMIN, database::catalog);
   }
 
   /** Starts SCRAM on a TLS connection, with the client's first message. */
   public ScramExchange begin(String name, String mechanism, String first, byte[] certificateHash) {
-    return new ScramExchange(
-        new Principal(name), verifier(name), mechanism, first, certificateHash);
+    return new ScramExchange(new Claim(name), mechanism, first, certificateHash);
   }
 
   /** For a protocol that sends the password itself, inside TLS. It takes milliseconds of CPU. */
   public Principal withPassword(String name, String password) {
-    if (!verifier(name).matches(password)) {
-      throw wrongPassword(name);
-    }
-    return new Principal(name);
-  }
-
-  static SqlException wrongPassword(String name) {
-    return new SqlException(
-        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
-  }
-
-  private Verifier verifier(String name) {
-    return name.equals(Login.ADMIN) ? admin.orElseThrow() : admin.orElseThrow().decoyFor(name);
+    Claim claim = new Claim(name);
+    return claim.settle(claim.verifier.matches(password));
   }
 }

@@ -1,14 +1,132 @@
 package dev.dunlin.serve.login;
 
-/** The user that a session acts as. */
-public final class Principal {
-  private final String name;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.Catalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.core.SqlException;
+import java.util.function.Supplier;
+import dev.dunlin.plan.access.User;
+import dev.dunlin.core.WriteId;
+import java.lang.ref.WeakReference;
 
-  Principal(String name) {
+/**
+ * The user that a session acts as. Each check is by the node's newest catalog, so a revoke reaches
+ * sessions that are open. Any thread may call.
+ */
+public final class Principal {
+  /** PostgreSQL's state for a session that an administrator has ended. */
+  private static final String ENDED = "57P01";
+
+  private static final String SCOPE_MARK = "\0";
+
+  private final String name;
+  private final long id;
+  private final Supplier<Catalog> catalog;
+
+  /** Of the password that it logged in with. */
+  private volatile String verifier;
+
+  Principal(String name, User user, Supplier<Catalog> catalog) {
     this.name = name;
+    this.catalog = catalog;
+    id = user.id();
+    verifier = user.verifier();
   }
 
   public String name() {
     return name;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** Throws if the user has been dropped or shut out, or has another password now. */
+  public Permissions permissions() {
+    Catalog now = catalog.get();
+    return new Permissions(user(now), now);
+  }
+
+  /** The administrator needs no catalog, so it can look at a node that is starting or cut off. */
+  public User user() {
+    return isAdmin() ? User.ADMIN : user(catalog.get());
+  }
+
+  /** The error that ends its session, if it must end. */
+  public Optional<SqlException> whyEnded() {
+    try {
+      user();
+      return Optional.empty();
+    } catch (SqlException error) {
+      return Optional.of(error).filter(_ -> error.state().equals(ENDED));
+    }
+  }
+
+  public void checkAdministers(String what) {
+    if (!user().has(Power.SUPERUSER)) {
+      throw Permissions.denied(what);
+    }
+  }
+
+  public void check(Privilege privilege, Relation relation) {
+    if (!isAdmin()) {
+      permissions().check(privilege, relation);
+    }
+  }
+
+  /** A check to run before each part of these relations' rows is sent, by one thread. */
+  public Runnable guard(List<Relation> read) {
+    return isAdmin() ? () -> {} : new Guard(read);
+  }
+
+  /** The name that the shards know a write by, which no other user's write can have. */
+  public WriteId scoped(WriteId given) {
+    return isAdmin() && !given.producer().startsWith(SCOPE_MARK)
+        ? given
+        : new WriteId(SCOPE_MARK + id + "/" + given.producer(), given.sequence());
+  }
+
+  /** A session that changes its own user's password goes on. */
+  public void noteChange(AccessChange change) {
+    if (change instanceof AccessChange.SetUser set && set.name().equals(name)) {
+      verifier = set.verifier().orElse(verifier);
+    }
+  }
+
+  private boolean isAdmin() {
+    return id == User.ADMIN.id();
+  }
+
+  private User user(Catalog now) {
+    return now.access()
+        .user(id)
+        .filter(user -> isAdmin() || (user.has(Power.LOGIN) && user.verifier().equals(verifier)))
+        .orElseThrow(() -> new SqlException(ENDED, "terminating connection: user \"%s\" was dropped, may not log in, or has a new password".formatted(name)));
+  }
+
+  private final class Guard implements Runnable {
+    private final List<Relation> read;
+
+    /** Weak, since a subscription that is not read must not keep an old catalog. */
+    private WeakReference<@Nullable Catalog> passed = new WeakReference<>(null);
+
+    Guard(List<Relation> read) {
+      this.read = read;
+    }
+
+    @Override
+    public void run() {
+      if (!passed.refersTo(catalog.get())) {
+        Permissions now = permissions();
+        read.forEach(now::checkStillReads);
+        passed = new WeakReference<>(now.catalog());
+      }
+    }
   }
 }

@@ -29,7 +29,7 @@ public final class ScramExchange {
   /** {@code text} proves to the client that the node knows the verifier. */
   public record Proven(Principal principal, String text) {}
 
-  private final Principal claimed;
+  private final Logins.Claim claim;
   private final Verifier verifier;
   private final String clientFirst;
   private final String binding;
@@ -37,13 +37,12 @@ public final class ScramExchange {
 
   /** {@code certificateHash} is that of the node's certificate on this connection. */
   ScramExchange(
-      Principal claimed,
-      Verifier verifier,
+      Logins.Claim claim,
       String mechanism,
       String first,
       byte[] certificateHash) {
-    this.claimed = claimed;
-    this.verifier = verifier;
+    this.claim = claim;
+verifier = claim.verifier;
     Matcher parts = parse(FIRST, first);
     String header = parts.group(1);
     // "y" says that the client saw no offer of binding. One is always made, so somebody removed it.
@@ -74,12 +73,10 @@ public final class ScramExchange {
     }
     String signed = clientFirst + "," + challenge() + "," + parts.group(1);
     byte[] proof = Base64.getDecoder().decode(parts.group(4));
-    if (!ScramFunctions.verifyClientProof(Verifier.MECHANISM, proof, verifier.storedKey, signed)) {
-      throw Logins.wrongPassword(claimed.name());
-    }
+    Principal principal = claim.settle(ScramFunctions.verifyClientProof(Verifier.MECHANISM, proof, verifier.storedKey, signed));
     byte[] signature =
         ScramFunctions.serverSignature(Verifier.MECHANISM, verifier.serverKey, signed);
-    return new Proven(claimed, "v=" + base64(signature));
+    return new Proven(principal, "v=" + base64(signature));
   }
 
   private static Matcher parse(Pattern form, String message) {

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.login;
 
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
@@ -23,7 +25,8 @@ public final class Verifier {
   /** The most that the JDBC driver accepts by default. */
   private static final int ITERATIONS_MAX = 100_000;
 
-  private static final int SALT_BYTES = 16;
+  private static final int PASSWORD_LENGTH_MAX = 1024;
+private static final int SALT_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final String KEY = "([A-Za-z0-9+/]{43}=)";
   private static final Pattern TEXT =
@@ -48,6 +51,17 @@ public final class Verifier {
   /** {@code password} may not be empty. */
   public static Verifier of(String password) {
     return derive(password, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATIONS);
+  }
+
+  /** What PASSWORD was given: a password, or a verifier that the client has made of one. */
+  public static Verifier ofGiven(String text) {
+    if (text.length() > PASSWORD_LENGTH_MAX) {
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a password may have at most " + PASSWORD_LENGTH_MAX + " characters");
+    }
+    if (!text.startsWith("SCRAM-SHA-256$") && !text.matches("md5[0-9a-f]{32}")) {
+      return of(text);
+    }
+    return parse(text).orElseThrow(() -> SqlException.notSupported("a hashed password other than SCRAM-SHA-256 with up to " + ITERATIONS_MAX + " iterations"));
   }
 
   /** Reads the form that PostgreSQL stores, and that psql's \password sends. */

@@ -43,7 +43,8 @@ final class Conversation {
     boolean idle = true;
     boolean skippingToSync = false;
     for (Message message = frontend.next(); message.type() != 'X'; message = frontend.next()) {
-      if (skippingToSync && message.type() != 'S') {
+      session.checkLogin();
+if (skippingToSync && message.type() != 'S') {
         continue;
       }
       if (idle) {

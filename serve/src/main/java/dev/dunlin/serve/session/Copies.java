@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 record Copies(Session session, Frontend frontend, ClientMemory memory, Writes writes) {
   Result copyIn(Statement.CopyIn copy) throws IOException {
     session.transaction().checkWritable("COPY FROM");
-    CopyLoader loader = new CopyLoader(copy, session.zone());
+    writes.checkMayInsert(copy.table());
+CopyLoader loader = new CopyLoader(copy, session.zone());
     session.backend().copyInResponse(loader.isBinary(), copy.columns().size());
     session.backend().flush();
     try (ClientMemory.Share share = memory.open("this COPY")) {

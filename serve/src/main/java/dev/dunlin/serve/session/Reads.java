@@ -25,7 +25,7 @@ record Reads(Session session) {
           case Statement.Select select -> held(select(select.query()));
           case Statement.Subscribe subscribe -> new SubscriptionRows(session, subscribe);
         };
-    return new Result(rows, "SELECT", true);
+    return new Result(rows.guardedBy(session.readGuard()), "SELECT", true);
   }
 
   /** A result counts against the node's memory until it is closed. */
@@ -80,8 +80,16 @@ record Reads(Session session) {
 
   private Database.Answer read(Query query, boolean latest) throws IOException {
     Versions versions = session.versions();
-    Database.Answer answer =
-        session.waiter().await(session.database().read(query, versions.floor(), latest));
+    Database.Answer answer;
+    try {
+      answer = session.waiter().await(session.database().read(query, versions.floor(), latest));
+    } catch (SqlException error) {
+      // An error can quote a row.
+      session.readGuard().run();
+      throw error;
+    }
+    // A node that was cut off hears of a revoke only as it comes back to read.
+    session.readGuard().run();
     if (!Rels.relations(query.rows()).isEmpty()) {
       versions.saw(answer.version());
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Batch;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,28 @@ interface Rows {
         taken += part == null ? 0 : part.size();
         return part;
       }
+    };
+  }
+
+  /** These rows, but each part is given only if {@code guard} passes once it is at hand. */
+  default Rows guardedBy(Runnable guard) {
+    return new Rows() {
+private @Nullable SqlException denial;
+
+      @Override
+      public @Nullable Batch next(int countMax) throws IOException {
+        if (denial != null) {throw denial;}
+Batch part = Rows.this.next(countMax); try { guard.run(); } catch (SqlException denied) {
+// This part is lost, so a later grant must not let the rest follow.
+denial = denied; throw denied; }
+        return part;
+      }
+
+      @Override
+      public boolean hasCaughtUp() {return Rows.this.hasCaughtUp();}
+
+      @Override
+      public void close() {Rows.this.close();}
     };
   }
 

@@ -1,5 +1,8 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.sql.relational.PlanText;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
@@ -50,7 +53,8 @@ final class Runner {
         || statement instanceof Statement.RollbackTo)) {
       session.transaction().checkNotFailed();
     }
-    Optional<Result> held = inserts.hold(statement);
+    if (statement instanceof Statement.Write write) {writes.checkAllowed(write);}
+Optional<Result> held = inserts.hold(statement);
     if (held.isPresent()) {
       return held.get();
     }
@@ -76,7 +80,7 @@ final class Runner {
       case Statement.Execute execute ->
           session.statements().get(execute.name()).execute(session, execute);
       case Statement.Discard discard -> discard(discard.what());
-      case Statement.ExplainView explain -> lines(session.database().explain(explain.view().id()));
+      case Statement.ExplainView explain -> lines(explain(explain.view()));
       case Statement.ExplainPlan explain -> lines(explain.lines());
       case Statement.Show show -> settings.show(show);
       case Statement.SetSetting set -> {
@@ -130,6 +134,11 @@ final class Runner {
       settings.resetAll();
     }
     return Result.done("DISCARD " + what);
+  }
+
+  /** The operators that a view shares show parts of other users' queries. */
+  private List<String> explain(Relation.View view) {
+    return session.principal().user().has(Power.READ_ALL) ? session.database().explain(view.id()) : PlanText.of(view.query(), session.database().catalog());
   }
 
   private static Result lines(List<String> lines) {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.wire.FatalException;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
@@ -30,7 +31,8 @@ public final class Session implements AutoCloseable {
   private final Transaction transaction = new Transaction(settings);
   private final Registry<Prepared> statements;
   private final Registry<Portal> portals;
-  private Login login = new Login("dunlin", "dunlin");
+  private Runnable readGuard = () -> {};
+private Login login = new Login("dunlin", "dunlin");
 
   public Session(
       Database database,
@@ -67,6 +69,12 @@ public final class Session implements AutoCloseable {
     settings.report(backend);
     backend.readyForQuery(transaction.status());
     backend.flush();
+  }
+
+  /** Ends the connection of a user who has been shut out. */
+  public void checkLogin() throws FatalException {
+    Optional<SqlException> ended = principal.whyEnded();
+    if (ended.isPresent()) {throw new FatalException(ended.get());}
   }
 
   /** Starts on the client's next request. A cancel that came while we were idle has no effect. */
@@ -160,6 +168,13 @@ public final class Session implements AutoCloseable {
   int processId() {
     return processId;
   }
+
+  Principal principal() {return principal;}
+
+  /** Checks that the user may still read what the running statement names. */
+  Runnable readGuard() {return readGuard;}
+
+  void guardReadsWith(Runnable guard) {readGuard = guard;}
 
   Login login() {
     return login;

@@ -1,5 +1,8 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.serve.login.Verifier;
+import dev.dunlin.serve.system.VisibleCatalog;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
@@ -29,7 +32,8 @@ final class SessionContext implements BindContext, Catalog {
   private final Session session;
   private final List<Expr.Literal> parameters;
   private final List<Relation> named = new ArrayList<>();
-  private @Nullable Catalog catalog;
+  private final List<Relation> read = new ArrayList<>();
+private @Nullable Catalog catalog;
   private @Nullable Instant statementStart;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
@@ -76,6 +80,20 @@ final class SessionContext implements BindContext, Catalog {
             !session.database().catalog().find(relation.name()).equals(Optional.of(relation)));
   }
 
+  Runnable readGuard() {return session.principal().guard(read);}
+
+  @Override
+  public void checkRead(Relation relation) {
+    session.principal().check(Privilege.SELECT, relation);
+    read.add(relation);
+  }
+
+  @Override
+  public String user() {return session.login().user();}
+
+  @Override
+  public String verifier(String password) {return Verifier.ofGiven(password).text();}
+
   private Catalog fetched() {
     if (catalog == null) {
       catalog = session.database().catalog();
@@ -95,8 +113,7 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public Optional<VirtualRelation> virtualRelation(String schema, String name) {
-    return new SystemTables(
-            this::catalog,
+    return new SystemTables(session.principal(), () -> VisibleCatalog.of(session.principal(), fetched()),
             session.database()::viewStates,
             () -> Waiter.outcome(session.database().hotKeys()),
             session.database().status())
@@ -116,7 +133,7 @@ final class SessionContext implements BindContext, Catalog {
 
   private PostgresCatalog postgresCatalog() {
     return new PostgresCatalog(
-        () -> Catalogs.confirmed(session.database()),
+        () -> VisibleCatalog.of(session.principal(), Catalogs.confirmed(session.database())),
         session.login(),
         () ->
             new SessionFacts(

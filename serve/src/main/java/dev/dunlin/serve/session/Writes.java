@@ -1,5 +1,8 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.serve.login.Principal;
+import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -34,7 +37,8 @@ record Writes(Session session, Reads reads) {
           case Definition.Create create -> "CREATE " + kind(create.relation().kind());
           case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
           case Definition.ReplacePlain _ -> "CREATE VIEW";
-          case Definition.Alter _ -> "ALTER TABLE";
+          case Definition.ChangeAccess(AccessChange change) -> change.tag();
+case Definition.Alter _ -> "ALTER TABLE";
           case Definition.Drop drop -> "DROP " + kind(drop.kind());
         };
     session.transaction().checkWritable(tag);
@@ -45,6 +49,7 @@ record Writes(Session session, Reads reads) {
       throw noted(error);
     }
     session.versions().wrote(defined.version());
+if (definition instanceof Definition.ChangeAccess(AccessChange change)) {session.principal().noteChange(change);}
     if (defined.changed()) {
       session.transaction().noteWrite();
     } else if (definition instanceof Definition.Create create) {
@@ -115,6 +120,28 @@ record Writes(Session session, Reads reads) {
         .orElseGet(() -> Result.done(tag));
   }
 
+  /** A write that looks at stored rows takes SELECT too, since its count and its errors tell of them. */
+  void checkAllowed(Statement.Write write) {
+    Principal principal = session.principal();
+    boolean upserts = write.mutation() instanceof Mutation.Upsert;
+    switch (write.verb()) {
+      case INSERT -> checkMayInsert(write.table());
+      case UPDATE -> principal.check(Privilege.UPDATE, write.table());
+      case DELETE -> principal.check(Privilege.DELETE, write.table());
+      case TRUNCATE -> principal.check(Privilege.TRUNCATE, write.table());
+    }
+    if (upserts) {principal.check(Privilege.UPDATE, write.table());}
+    if (upserts || write.returning().isPresent() || write.verb() == Statement.Verb.UPDATE || write.verb() == Statement.Verb.DELETE) {
+      principal.check(Privilege.SELECT, write.table());
+    }
+  }
+
+  /** Under a revision column, an insert may replace a row. */
+  void checkMayInsert(Relation.Table table) {
+    session.principal().check(Privilege.INSERT, table);
+    if (table.options().revision().isPresent()) {session.principal().check(Privilege.UPDATE, table);}
+  }
+
   static String tag(Statement.Verb verb, long rowCount) {
     if (verb == Statement.Verb.TRUNCATE) {
       return "TRUNCATE TABLE";
@@ -140,11 +167,10 @@ record Writes(Session session, Reads reads) {
   }
 
   Database.Saved save(
-      Optional<WriteId> id,
-      Relation.Table table,
-      Mutation mutation,
-      boolean returning,
-      Optional<Database.Stretch> searched) {
+      Optional<WriteId> given, Relation.Table table, Mutation mutation, boolean returning, Optional<Database.Stretch> searched) {
+    // A COPY, or an INSERT that was held, may have begun long ago.
+    if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {checkMayInsert(table);}
+    Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.
     Optional<Database.Stretch> toMark = searched.filter(_ -> id.isPresent());
     if (mutation.rows().isEmpty() && toMark.isEmpty()) {

@@ -1,5 +1,8 @@
 package dev.dunlin.serve.system;
 
+import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.serve.login.Principal;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -25,12 +28,18 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of the schema {@code dunlin}. */
-public record SystemTables(
+public record SystemTables(Principal principal,
     Supplier<Catalog> catalog,
     Supplier<List<ViewState>> viewStates,
     Supplier<List<HotKey>> hotKeys,
     NodeStatus status) {
-  public Optional<BindContext.VirtualRelation> find(String schema, String name) {
+  /** These show each user only its part. Any other is for administrators. */
+private static final Set<String> FOR_ALL_USERS = Set.of("queries", "query_versions", "users", "grants");
+
+public Optional<BindContext.VirtualRelation> find(String schema, String name) {
+    if (schema.equals("dunlin") && !FOR_ALL_USERS.contains(name)) {
+      principal.checkAdministers("for table dunlin." + name);
+    }
     Listing listing =
         switch (schema + "." + name) {
           case "dunlin.nodes" -> nodes();
@@ -38,7 +47,9 @@ public record SystemTables(
           case "dunlin.queries" -> queries();
           case "dunlin.hot_keys" -> listHotKeys();
           case "dunlin.query_versions" -> queryVersions();
-          default -> null;
+          case "dunlin.users" -> new AccessTables(principal.user(), catalog.get()).users();
+case "dunlin.grants" -> new AccessTables(principal.user(), catalog.get()).grants();
+default -> null;
         };
     return Optional.ofNullable(listing).map(Listing::toRelation);
   }
@@ -107,7 +118,8 @@ public record SystemTables(
     Map<RelationId, Relation> relations = new LinkedHashMap<>();
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
-    for (ViewState state : viewStates.get()) {
+    Permissions permissions = principal.permissions();
+for (ViewState state : viewStates.get().stream().filter(one -> permissions.sees(one.view())).toList()) {
       relations.put(state.view().id(), state.view());
       states.put(state.view().id(), state);
     }

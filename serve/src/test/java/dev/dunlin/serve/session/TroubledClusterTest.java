@@ -216,7 +216,7 @@ class TroubledClusterTest {
     }
 
     @Override
-    public CompletableFuture<Defined> define(Definition definition) {
+    public CompletableFuture<Defined> define(Definition definition, long author) {
       throw new UnsupportedOperationException();
     }
 

@@ -100,7 +100,7 @@ final class DiskAudit {
       writes
           .computeIfAbsent(new Logged(write.id(), epoch), _ -> new ArrayList<>())
           .add(write.mutation().rows());
-    } else if (command instanceof Command.Define(long _, Definition.Replace replace)) {
+    } else if (command instanceof Command.Define(long _, long _, Definition.Replace replace)) {
       replaced.add(replace.views().getFirst().name());
     }
   }

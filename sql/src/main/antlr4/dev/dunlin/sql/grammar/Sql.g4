@@ -12,7 +12,7 @@ tokens { QUERY_OPEN }
 
 terminated : statement (';' | EOF) ;
 
-statement : query | subscribe | definition | write | copy | session | declare | explain | prepare | execute ;
+statement : query | subscribe | definition | write | copy | session | declare | explain | prepare | execute | access ;
 
 prepare : PREPARE identifier ('(' type (',' type)* ')')? AS statement ;
 
@@ -83,6 +83,26 @@ unsupportedTableOption : (INHERITS | PARTITION | TABLESPACE | USING | ON) rest ;
 parenthesized : ('(' | QUERY_OPEN) (parenthesized | ~('(' | QUERY_OPEN | ')' | ';'))* ')' ;
 
 rest : ~';'* ;
+
+// Users and grants
+
+access
+  : (CREATE | ALTER) (USER | ROLE) user WITH? userOption*                 # setUser
+  | DROP (USER | ROLE) (IF EXISTS)? users                                 # dropUser
+  | (GRANT | REVOKE) privilege (',' privilege)*
+    (ON (ALL objects=label IN)? (kind=SCHEMA | kind=DATABASE | TABLE)? name (',' name)*)?
+    (TO | FROM) users (CASCADE | RESTRICT | option=WITH rest)?            # grant
+  | REASSIGN OWNED BY users TO user                                       # reassign
+  ;
+
+// Any token is taken, so that a misplaced password is not repeated in a syntax error.
+userOption : PASSWORD (string | NULL) | ~';' ;
+
+users : user (',' user)* ;
+
+user : identifier | CURRENT_USER | CURRENT_ROLE | SESSION_USER ;
+
+privilege : (ALL PRIVILEGES? | SELECT | CREATE | REFERENCES | identifier) names? ;
 
 // Writes
 
@@ -336,6 +356,7 @@ identifier
   | SERIALIZABLE | SESSION | SET | SETS | SHOW | SNAPSHOT | START | STDIN | STDOUT | SUBSCRIBE
   | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
   | UNKNOWN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
+  | DATABASE | GRANT | OWNED | PASSWORD | PRIVILEGES | REASSIGN | REVOKE | ROLE
   | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED
   ;
 
@@ -369,13 +390,14 @@ CURRENT_TIMESTAMP : 'current_timestamp' ;  CURRENT_USER : 'current_user' ;  CURS
 DATA : 'data' ;  DAY : 'day' ;  DEALLOCATE : 'deallocate' ;  DECLARE : 'declare' ;
 DEFAULT : 'default' ;  DEFERRABLE : 'deferrable' ;  DELETE : 'delete' ;  DELIMITER : 'delimiter' ;
 DESC : 'desc' ;  DISCARD : 'discard' ;  DISTINCT : 'distinct' ;  DO : 'do' ;  DOUBLE : 'double' ;
-DROP : 'drop' ;
+DATABASE : 'database' ;  DROP : 'drop' ;
 ELSE : 'else' ;  ENCODING : 'encoding' ;  END : 'end' ;  ESCAPE : 'escape' ;  EXCEPT : 'except' ;
 EXCLUDE : 'exclude' ;  EXECUTE : 'execute' ;  EXISTS : 'exists' ;  EXPLAIN : 'explain' ;  EXTRACT : 'extract' ;
 FALSE : 'false' ;  FETCH : 'fetch' ;  FILTER : 'filter' ;  FIRST : 'first' ;  FOR : 'for' ;
 FORCE : 'force' ;  FOREIGN : 'foreign' ;  FREEZE : 'freeze' ;  FROM : 'from' ;  FULL : 'full' ;
 FOLLOWING : 'following' ;
 GENERATED : 'generated' ;  GROUP : 'group' ;  GROUPING : 'grouping' ;  GROUPS : 'groups' ;
+GRANT : 'grant' ;
 HAVING : 'having' ;  HEADER : 'header' ;  HOLD : 'hold' ;  HOUR : 'hour' ;
 IF : 'if' ;  ILIKE : 'ilike' ;  IN : 'in' ;  INHERITS : 'inherits' ;  INITIALLY : 'initially' ;
 INNER : 'inner' ;  INSERT : 'insert' ;  INTERSECT : 'intersect' ;  INTERVAL : 'interval' ;
@@ -390,13 +412,15 @@ NAMES : 'names' ;  NATURAL : 'natural' ;  NEXT : 'next' ;  NO : 'no' ;  NOT : 'n
 NOTHING : 'nothing' ;  NOTNULL : 'notnull' ;  NULL : 'null' ;  NULLS : 'nulls' ;
 OFFSET : 'offset' ;  ON : 'on' ;  ONLY : 'only' ;  OPERATOR : 'operator' ;  OR : 'or' ;
 ORDER : 'order' ;  OUTER : 'outer' ;  OVER : 'over' ;  OVERLAPS : 'overlaps' ;
-OTHERS : 'others' ;
+OTHERS : 'others' ;  OWNED : 'owned' ;
 PARTITION : 'partition' ;  POSITION : 'position' ;  PRECISION : 'precision' ;  PREPARE : 'prepare' ;
 PRECEDING : 'preceding' ;  PRIMARY : 'primary' ;  PROGRAM : 'program' ;
+PASSWORD : 'password' ;  PRIVILEGES : 'privileges' ;
 QUOTE : 'quote' ;
 RANGE : 'range' ;  READ : 'read' ;  RECURSIVE : 'recursive' ;  REFERENCES : 'references' ;
 RELEASE : 'release' ;  REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
 RIGHT : 'right' ;  ROLLBACK : 'rollback' ;  ROW : 'row' ;  ROWS : 'rows' ;
+REASSIGN : 'reassign' ;  REVOKE : 'revoke' ;  ROLE : 'role' ;
 SAVEPOINT : 'savepoint' ;  SCHEMA : 'schema' ;  SECOND : 'second' ;  SELECT : 'select' ;
 SERIALIZABLE : 'serializable' ;  SESSION : 'session' ;  SESSION_USER : 'session_user' ;
 SET : 'set' ;  SETS : 'sets' ;  SHOW : 'show' ;  SIMILAR : 'similar' ;  SNAPSHOT : 'snapshot' ;

@@ -62,7 +62,7 @@ public final class Binding {
     return plainViews;
   }
 
-  BindContext context() {
+  public BindContext context() {
     return context;
   }
 
@@ -125,9 +125,14 @@ public final class Binding {
     return coerced;
   }
 
-  /** A table or view of the catalog. */
+  /** A table or view of the catalog, which the statement reads. */
   public Relation relation(NameContext name) {
-    return find(name)
+    return find(name).orElseGet(() -> target(name));
+  }
+
+  /** One that it writes. Whether it may is judged when it runs. */
+  public Relation target(NameContext name) {
+    return lookUp(name)
         .orElseThrow(() ->
             findVirtual(name).isPresent()
                 ? Errors.unsupported(name, "this use of a system relation")
@@ -135,6 +140,13 @@ public final class Binding {
   }
 
   Optional<Relation> find(NameContext name) {
+    Optional<Relation> found = lookUp(name);
+    // What a view's text names is read with the rights of that view's owner.
+    if (!plainViews.isInside()) {found.ifPresent(context::checkRead);}
+    return found;
+  }
+
+  private Optional<Relation> lookUp(NameContext name) {
     List<String> parts = Names.relation(name);
     return parts.size() == 1 || parts.getFirst().equals(Names.PUBLIC_SCHEMA)
         ? catalog.find(parts.getLast())

@@ -43,7 +43,10 @@ public final class PlainViews {
     return List.copyOf(inputs);
   }
 
-  /** The part of a relation's range that the text being bound can see. */
+  /** Whether the text being bound is a view's, and not the statement's own. */
+boolean isInside() {return inside != null;}
+
+/** The part of a relation's range that the text being bound can see. */
   Range visible(Relation relation, Range range) {
     if (inside == null) {
       inputs.add(

@@ -11,8 +11,8 @@ public final class UnsupportedStatements {
   private static final Set<String> VERBS =
       words(
           """
-          ANALYZE CALL CHECKPOINT CLUSTER COMMENT DO GRANT IMPORT LISTEN LOAD LOCK MERGE
-          NOTIFY REASSIGN REFRESH REINDEX REVOKE SECURITY
+          ANALYZE CALL CHECKPOINT CLUSTER COMMENT DO IMPORT LISTEN LOAD LOCK MERGE
+          NOTIFY REFRESH REINDEX SECURITY
           UNLISTEN VACUUM\
           """);
 
@@ -50,7 +50,7 @@ public final class UnsupportedStatements {
           "DROP VIEW",
           "CREATE MATERIALIZED VIEW",
           "CREATE OR REPLACE MATERIALIZED VIEW",
-          "DROP TABLE",
+          "CREATE USER", "ALTER USER", "DROP USER", "CREATE ROLE", "ALTER ROLE", "DROP ROLE", "DROP TABLE",
           "DROP MATERIALIZED VIEW");
 
   private UnsupportedStatements() {}

@@ -1,0 +1,100 @@
+package dev.dunlin.engine.rules;
+
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.core.Field;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.Relation;
+import java.util.Set;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import dev.dunlin.core.Type;
+import dev.dunlin.plan.access.User;
+import java.time.ZoneOffset;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.dunlin.engine.message.Command;
+
+/** Definitions are judged where they are applied, whatever the node that logged them believed. */
+class AccessRulesTest implements Rulebook.Listener {
+  private static final long ANN = 1;
+  private static final long BOB = 2;
+
+  private final Map<Long, String> outcomes = new HashMap<>();
+  private Rulebook rulebook = new Rulebook(this);
+  private long version;
+
+  @Test
+  void usersOwnersAndGrantsOutliveARecap() {
+    createUser("ann");
+    createUser("bob");
+    createUser("gone");
+    change(new AccessChange.DropUsers(List.of("gone"), false));
+    assertThat(define(ANN, new Definition.Create(view(), false))).isEqualTo("done");
+    change(new AccessChange.Grant(false, Set.of(Privilege.SELECT), List.of("v"), List.of("bob")));
+    Access before = access();
+
+    Bytes recap = rulebook.recap();
+    rulebook = new Rulebook(this);
+    rulebook.resume(recap, ++version);
+
+    assertThat(access().users()).hasSize(3).isEqualTo(before.users());
+    assertThat(access().rights("v")).isEqualTo(new Access.Rights(ANN, new TreeMap<>(Map.of(BOB, Set.of(Privilege.SELECT)))));
+    createUser("gone");
+    assertThat(access().user("gone").orElseThrow().id()).isEqualTo(4);
+  }
+
+  @Test
+  void theLoserOfARaceForANameOrWithARevokeIsRefused() {
+    createUser("ann");
+    createUser("bob");
+    assertThat(define(ANN, new Definition.ReplacePlain(view()))).isEqualTo("done");
+    assertThat(define(BOB, new Definition.ReplacePlain(view()))).isEqualTo(SqlState.PERMISSION_DENIED);
+    change(new AccessChange.Empower(true, Set.of(Power.CREATE_VIEWS), List.of("ann")));
+    assertThat(define(ANN, new Definition.ReplacePlain(view()))).isEqualTo(SqlState.PERMISSION_DENIED);
+    assertThat(access().rights("v").owner()).isEqualTo(ANN);
+  }
+
+  @Override
+  public void defined(long ticket, long at, boolean changed) {
+    outcomes.put(ticket, "done");
+  }
+
+  @Override
+  public void rejected(long ticket, SqlException error) {
+    outcomes.put(ticket, error.state());
+  }
+
+  @Override
+  public void applied(List<Command.Notice> notices, long at) {}
+
+  private static Relation.PlainView view() {
+    return new Relation.PlainView(Relation.UNASSIGNED, "v", List.of(new Field("one", Type.INTEGER, true)), "SELECT 1", ZoneOffset.UTC, List.of());
+  }
+
+  private Access access() {
+    return rulebook.rules().catalog().access();
+  }
+
+  private void createUser(String name) {
+    change(new AccessChange.SetUser(true, name, Optional.of("verifier"), Set.of(Power.CREATE_VIEWS), Set.of()));
+  }
+
+  private void change(AccessChange change) {
+    assertThat(define(User.ADMIN.id(), new Definition.ChangeAccess(change))).isEqualTo("done");
+  }
+
+  private String define(long author, Definition definition) {
+    byte[] logged = new Command.Define(++version, author, definition).encode();
+    rulebook.apply(List.of((Command.Notice) Command.decode(logged)), version);
+    return outcomes.get(version);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.dunlin.plan.access;
+
+import dev.dunlin.plan.Catalog;
+import java.util.List;
+import java.util.Optional;
+import dev.dunlin.plan.Relation;
+import java.util.Set;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+/** Applies a change to users or grants: all of it, or with an error for the client none. */
+public final class AccessChanges {
+  private static final int USERS_MAX = 10_000;
+  private static final String DUPLICATE_OBJECT = "42710";
+  private static final String UNDEFINED_OBJECT = "42704";
+  private static final String RESERVED_NAME = "42939";
+
+  private final Catalog catalog;
+  private Access access;
+
+  private AccessChanges(Catalog catalog) {
+    this.catalog = catalog;
+    access = catalog.access();
+  }
+
+  public static Access apply(AccessChange change, Catalog catalog) {
+    AccessChanges draft = new AccessChanges(catalog);
+    switch (change) {
+      case AccessChange.SetUser set -> draft.set(set);
+      case AccessChange.DropUsers drop -> drop.users().forEach(name -> draft.drop(name, drop.ifExists()));
+      case AccessChange.Empower empower -> empower.users().forEach(name -> draft.empower(name, empower));
+      case AccessChange.Grant grant -> draft.grant(grant);
+      case AccessChange.Reassign reassign -> reassign.users().forEach(name -> draft.reassign(name, reassign.heir()));
+    }
+    return draft.access;
+  }
+
+  private void set(AccessChange.SetUser set) {
+    User before = set.creates() ? newUser(set.name()) : changeable(set.name());
+    access = access.with(before.changed(set.verifier(), set.added(), set.removed()));
+  }
+
+  private User newUser(String name) {
+    if (name.equals(AccessChange.PUBLIC) || name.startsWith("pg_")) {
+      throw new SqlException(RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
+    }
+    if (access.user(name).isPresent()) {
+      throw new SqlException(DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(name));
+    }
+    if (access.users().size() >= USERS_MAX) {
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a cluster may have at most " + USERS_MAX + " users");
+    }
+    return new User(access.nextId(), name, "", Set.of());
+  }
+
+  private void drop(String name, boolean ifExists) {
+    if (ifExists && access.user(name).isEmpty()) {
+      return;
+    }
+    User user = changeable(name);
+    List<String> owned = ownedBy(user);
+    if (!owned.isEmpty()) {
+      throw new SqlException(SqlState.DEPENDENTS_EXIST, "role \"%s\" cannot be dropped because some objects depend on it".formatted(name))
+          .withDetail("It owns view %s. Drop its views, or use REASSIGN OWNED. ALTER USER ... NOLOGIN shuts it out at once.".formatted(owned.getFirst()));
+    }
+    access = access.without(user);
+  }
+
+  private void empower(String name, AccessChange.Empower empower) {
+    Set<Power> removed = empower.revokes() ? empower.powers() : Set.of();
+    access = access.with(changeable(name).changed(Optional.empty(), empower.powers(), removed));
+  }
+
+  private void grant(AccessChange.Grant grant) {
+    for (String name : grant.relations()) {
+      if (catalog.find(name).isEmpty()) {
+        throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+      }
+    }
+    List<String> relations = grant.relations().isEmpty() ? catalog.relations().stream().map(Relation::name).toList() : grant.relations();
+    Set<Privilege> removed = grant.revokes() ? grant.privileges() : Set.of();
+    for (String name : grant.users()) {
+      long id = name.equals(AccessChange.PUBLIC) ? Access.PUBLIC : existing(name).id();
+      access = access.withRights(relations, rights -> rights.with(id, EnumSets.changed(rights.of(id), grant.privileges(), removed)));
+    }
+  }
+
+  private void reassign(String name, String heir) {
+    long id = existing(heir).id();
+    access = access.withRights(ownedBy(changeable(name)), rights -> new Access.Rights(id, rights.grants()));
+  }
+
+  private List<String> ownedBy(User user) {
+    return access.relationNames().stream().filter(name -> access.rights(name).owner() == user.id()).toList();
+  }
+
+  private User existing(String name) {
+    return access.user(name).orElseThrow(() -> new SqlException(UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)));
+  }
+
+  private User changeable(String name) {
+    if (name.equals(User.ADMIN.name())) {
+      throw new SqlException(RESERVED_NAME, "role \"%s\" is part of the nodes' credentials".formatted(name))
+          .withDetail("`dunlin rotate --password` changes its password.");
+    }
+    return existing(name);
+  }
+}

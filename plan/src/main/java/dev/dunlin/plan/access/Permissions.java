@@ -1,0 +1,128 @@
+package dev.dunlin.plan.access;
+
+import java.util.ArrayDeque;
+import dev.dunlin.plan.Catalog;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import dev.dunlin.plan.Relation;
+import java.util.Set;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import java.util.stream.Stream;
+import dev.dunlin.plan.Violations;
+/** What one user may do under one catalog. Each check throws an error for the client. */
+public final class Permissions {
+  private final User user;
+  private final Catalog catalog;
+
+  private record Use(User reader, Relation relation) {}
+
+  public Permissions(User user, Catalog catalog) {
+    this.user = user;
+    this.catalog = catalog;
+  }
+
+  public static SqlException denied(String what) {
+    return new SqlException(SqlState.PERMISSION_DENIED, "permission denied " + what);
+  }
+
+  public User user() {
+    return user;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** Whether it is told of a relation's columns and definition. */
+  public boolean sees(Relation relation) {
+    return owns(relation.name()) || Stream.of(Privilege.values()).anyMatch(privilege -> holds(user, privilege, relation));
+  }
+
+  public void check(Privilege privilege, Relation relation) {
+    if (privilege == Privilege.SELECT) {
+      checkRead(relation);
+    } else if (!holds(user, privilege, relation)) {
+      throw deniedFor(relation).withDetail("It takes the privilege " + privilege + ".");
+    }
+  }
+
+  /** {@code what} is as in "to create a table". */
+  public void check(Power power, String what) {
+    if (!user.has(power)) {
+      throw denied(what);
+    }
+  }
+
+  public void checkOwns(String view) {
+    if (!owns(view)) {
+      throw new SqlException(SqlState.PERMISSION_DENIED, "must be owner of " + view);
+    }
+  }
+
+  /**
+   * For rows that are still to be sent of a relation that an earlier catalog had. A dropped
+   * relation's grants are gone, and one of them may have been revoked first.
+   */
+  public void checkStillReads(Relation was) {
+    if (user.has(Power.READ_ALL)) {
+      return;
+    }
+    checkRead(
+        catalog
+            .find(was.name())
+            .filter(now ->
+                now.origin().equals(was.origin())
+                    || was.kind() == Relation.Kind.VIEW
+                    || catalog.queryVersions(now).endOf(was.origin()).isPresent())
+            .orElseThrow(Violations::dropped));
+  }
+
+  private boolean owns(String relation) {
+    return user.has(Power.SUPERUSER) || catalog.access().rights(relation).owner() == user.id();
+  }
+
+  /** A view goes on computing after its owner has lost an input, so that is checked on each read. */
+  private void checkRead(Relation relation) {
+    if (!holds(user, Privilege.SELECT, relation)) {
+      throw deniedFor(relation).withDetail("It takes the privilege SELECT.");
+    }
+    Set<String> followed = new HashSet<>();
+    Deque<Use> waiting = new ArrayDeque<>(List.of(new Use(user, relation)));
+    while (!waiting.isEmpty()) {
+      Use use = waiting.remove();
+      if (!holds(use.reader(), Privilege.SELECT, use.relation())) {
+        throw deniedFor(relation).withDetail("It rests on a relation that the owner of a view may no longer read.");
+      }
+      if (!use.reader().has(Power.READ_ALL) && followed.add(use.relation().name())) {
+        User owner = catalog.access().user(catalog.access().rights(use.relation().name()).owner()).orElseThrow();
+        for (Relation.PlainView.Input input : inputs(use.relation())) {
+          waiting.add(new Use(owner, catalog.find(input.name()).orElseThrow(Violations::dropped)));
+        }
+      }
+    }
+  }
+
+  private boolean holds(User holder, Privilege privilege, Relation relation) {
+    Access.Rights rights = catalog.access().rights(relation.name());
+    boolean writesAll = privilege != Privilege.TRUNCATE && relation instanceof Relation.Table && holder.has(Power.WRITE_ALL);
+    return holder.has(Power.SUPERUSER)
+        || (privilege == Privilege.SELECT ? holder.has(Power.READ_ALL) : writesAll)
+        || rights.owner() == holder.id()
+        || rights.of(holder.id()).contains(privilege)
+        || rights.of(Access.PUBLIC).contains(privilege);
+  }
+
+  private static List<Relation.PlainView.Input> inputs(Relation relation) {
+    return switch (relation) {
+      case Relation.Table _ -> List.of();
+      case Relation.View view -> view.text().inputs();
+      case Relation.PlainView view -> view.inputs();
+    };
+  }
+
+  private static SqlException deniedFor(Relation relation) {
+    return denied("for " + relation.kind().words() + " " + relation.name());
+  }
+}

@@ -1,0 +1,2 @@
+/** Users, and what each may do. */
+package dev.dunlin.plan.access;

@@ -1,0 +1,141 @@
+package dev.dunlin.sql;
+
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.sql.grammar.SqlParser.AccessContext;
+import dev.dunlin.sql.grammar.SqlParser.DropUserContext;
+import java.util.EnumSet;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.grammar.SqlParser.GrantContext;
+import java.util.List;
+import dev.dunlin.sql.syntax.Literals;
+import java.util.Locale;
+import dev.dunlin.sql.grammar.SqlParser.NameContext;
+import dev.dunlin.sql.syntax.Names;
+import java.util.Optional;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.sql.grammar.SqlParser.PrivilegeContext;
+import dev.dunlin.sql.grammar.SqlParser.ReassignContext;
+import java.util.Set;
+import dev.dunlin.sql.grammar.SqlParser.SetUserContext;
+import java.util.stream.Stream;
+import dev.dunlin.sql.grammar.SqlParser.UserContext;
+import dev.dunlin.sql.grammar.SqlParser.UserOptionContext;
+import dev.dunlin.sql.grammar.SqlParser.UsersContext;
+import org.antlr.v4.runtime.Token;
+
+/** Binds the statements on users and grants. Their names are looked up when they are applied. */
+record AccessBinder(BindContext context) {
+  private static final String INVALID_GRANT = "0LP01";
+
+  AccessChange bind(AccessContext node) {
+    return switch (node) {
+      case SetUserContext set -> setUser(set);
+      case DropUserContext drop -> new AccessChange.DropUsers(users(drop.users()), drop.EXISTS() != null);
+      case GrantContext grant -> grant(grant);
+      case ReassignContext reassign -> new AccessChange.Reassign(users(reassign.users()), user(reassign.user()));
+      default -> throw Errors.unexpected(node.getStart());
+    };
+  }
+
+  private AccessChange setUser(SetUserContext node) {
+    Optional<String> verifier = Optional.empty();
+    Set<Power> added = EnumSet.noneOf(Power.class);
+    Set<Power> removed = EnumSet.noneOf(Power.class);
+    if (node.CREATE() != null && node.USER() != null) {
+      added.add(Power.LOGIN);
+    }
+    for (UserOptionContext option : node.userOption()) {
+      if (option.getChildCount() > 1) {
+        String password = option.string() == null ? "" : Literals.string(option.string());
+        verifier = Optional.of(password.isEmpty() ? "" : context.verifier(password));
+        continue;
+      }
+      Token word = option.getStart();
+      switch (Names.keyword(word)) {
+        case "LOGIN" -> added.add(Power.LOGIN);
+        case "NOLOGIN" -> removed.add(Power.LOGIN);
+        case "SUPERUSER" -> added.add(Power.SUPERUSER);
+        case "NOSUPERUSER" -> removed.add(Power.SUPERUSER);
+        case "ENCRYPTED", "INHERIT", "NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS" -> {}
+        case "PASSWORD" -> throw Errors.syntax(option, "PASSWORD takes a text in single quotes, or NULL");
+        default -> throw Errors.unsupported(option, "an option of a user other than PASSWORD, [NO]LOGIN and [NO]SUPERUSER");
+      }
+    }
+    return new AccessChange.SetUser(node.CREATE() != null, user(node.user()), verifier, added, removed);
+  }
+
+  private AccessChange grant(GrantContext node) {
+    boolean revokes = node.REVOKE() != null;
+    if (revokes != (node.FROM() != null)) {
+      throw Errors.unexpected((revokes ? node.TO() : node.FROM()).getSymbol());
+    }
+    if (node.option != null) {
+      throw Errors.unsupported(node.rest(), "the right to pass a grant on");
+    }
+    node.privilege().forEach(privilege -> Errors.refuse(privilege.names(), "a grant on columns"));
+    if (node.kind != null) {
+      checkPlace(node);
+    }
+    List<String> users = users(node.users());
+    if (node.objects != null) {
+      if (!Names.of(node.objects).equals("tables") || node.SCHEMA() == null) {
+        throw Errors.unsupported(node.objects, "a grant on these objects");
+      }
+      return new AccessChange.Grant(revokes, privileges(node), List.of(), users);
+    }
+    if (node.ON() != null && node.kind == null) {
+      return new AccessChange.Grant(revokes, privileges(node), node.name().stream().map(Names::inPublicSchema).toList(), users);
+    }
+    if (users.contains(AccessChange.PUBLIC)) {
+      throw Errors.unsupported(node.users(), "PUBLIC in a grant that is not on tables or views");
+    }
+    Set<Power> powers = EnumSet.noneOf(Power.class);
+    node.privilege().forEach(privilege -> power(privilege, node).ifPresent(powers::add));
+    return new AccessChange.Empower(revokes, powers, users);
+  }
+
+  private static void checkPlace(GrantContext node) {
+    for (NameContext name : node.name()) {
+      if (node.SCHEMA() != null && !Names.dotted(name).equals(Names.PUBLIC_SCHEMA)) {
+        throw Errors.at(name, Errors.UNDEFINED_SCHEMA, "schema " + Errors.quote(Names.dotted(name)) + " does not exist");
+      }
+    }
+  }
+
+  /** Empty for what every user has. */
+  private static Optional<Power> power(PrivilegeContext privilege, GrantContext node) {
+    String what = Names.of(privilege.getStart()) + (node.kind == null ? "" : " on " + Names.of(node.kind));
+    return switch (what) {
+      case "pg_read_all_data" -> Optional.of(Power.READ_ALL);
+      case "pg_write_all_data" -> Optional.of(Power.WRITE_ALL);
+      case "create on schema", "all on schema" -> Optional.of(Power.CREATE_VIEWS);
+      case "usage on schema", "connect on database" -> {
+        Errors.refuse(node.REVOKE(), "revoking " + what);
+        yield Optional.empty();
+      }
+      default -> throw Errors.unsupported(privilege, "a grant of " + what);
+    };
+  }
+
+  private static Set<Privilege> privileges(GrantContext node) {
+    Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
+    for (PrivilegeContext given : node.privilege()) {
+      String word = Names.of(given.getStart()).toUpperCase(Locale.ROOT);
+      List<Privilege> meant = Stream.of(Privilege.values()).filter(one -> given.ALL() != null || one.name().equals(word)).toList();
+      if (meant.isEmpty()) {
+        throw Errors.at(given, INVALID_GRANT, "invalid privilege type " + word + " for relation");
+      }
+      privileges.addAll(meant);
+    }
+    return privileges;
+  }
+
+  private List<String> users(UsersContext node) {
+    return node.user().stream().map(this::user).distinct().toList();
+  }
+
+  private String user(UserContext node) {
+    return node.identifier() == null ? context.user() : Names.of(node.identifier());
+  }
+}
