@@ -121,7 +121,7 @@ class JavaClientTest {
     TableWriter writer = client.table("everything");
     var _ =
         writer.upsert("gone", 2, null, null, null, null, null, null, null, null, null, null, null);
-    var _ =
+    CompletableFuture<Long> kept =
         writer.upsert(
             "é",
             1,
@@ -138,6 +138,8 @@ class JavaClientTest {
             "{\"z\":1,  \"a\":[2]}");
     assertThatThrownBy(() -> writer.upsert("too few")).hasMessageContaining("13 values");
     writer.delete(2, "gone").get();
+    // Only writes of one key keep their order, so the delete may be saved first.
+    kept.get();
 
     assertThat(
             sql(

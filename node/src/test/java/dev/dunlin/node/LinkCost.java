@@ -1,19 +1,20 @@
 package dev.dunlin.node;
 
-import java.nio.file.Files;
-import java.io.IOException;
+import com.sun.management.OperatingSystemMXBean;
 import dev.dunlin.engine.Lane;
-import java.util.List;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.Optional;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
-import com.sun.management.OperatingSystemMXBean;
 
 /**
- * Prints the CPU time and memory of 60 links, both ends in this process. Its argument is a folder of
- * credentials, or none for plain links. -Dio.netty.handler.ssl.noOpenSsl=true takes the JDK's TLS.
+ * Prints the CPU time and memory of 60 links, both ends in this process. Its argument is a folder
+ * of credentials, or none for plain links. -Dio.netty.handler.ssl.noOpenSsl=true takes the JDK's
+ * TLS.
  */
 final class LinkCost implements Links.Receiver {
   private static final int LINKS = 60;
@@ -25,7 +26,12 @@ final class LinkCost implements Links.Receiver {
   private final Address address = Address.freeLoopbackRange(1).getFirst();
 
   public static void main(String[] arguments) throws Exception {
-    new LinkCost().run(arguments.length == 0 ? Optional.empty() : Optional.of(new Tls(new Credentials(Path.of(arguments[0])), List.of("localhost"))));
+    new LinkCost()
+        .run(
+            arguments.length == 0
+                ? Optional.empty()
+                : Optional.of(
+                    new Tls(new Credentials(Path.of(arguments[0])), List.of("localhost"))));
   }
 
   @Override
@@ -63,7 +69,8 @@ final class LinkCost implements Links.Receiver {
     byte[] message = new byte[bytes];
     long before = cpuNanos();
     for (int round = 0; round < rounds; round++) {
-      sending.execute(() -> senders.forEach(links -> links.send(address.toString(), Lane.DATA, message)));
+      sending.execute(
+          () -> senders.forEach(links -> links.send(address.toString(), Lane.DATA, message)));
       arrived.acquire(LINKS);
     }
     report(what, rounds * LINKS, before);
@@ -71,8 +78,10 @@ final class LinkCost implements Links.Receiver {
 
   private static void report(String what, int count, long nanosBefore) throws IOException {
     double micros = (double) (cpuNanos() - nanosBefore) / 1e3 / count;
-    String resident = Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*VmRSS:\\s*(\\d+).*", "$1");
-    System.out.printf("%-10s %10.1f us each, %4d MB resident%n", what, micros, Long.parseLong(resident) >> 10);
+    String resident =
+        Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*VmRSS:\\s*(\\d+).*", "$1");
+    System.out.printf(
+        "%-10s %10.1f us each, %4d MB resident%n", what, micros, Long.parseLong(resident) >> 10);
   }
 
   private static long cpuNanos() {

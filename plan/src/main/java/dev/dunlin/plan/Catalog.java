@@ -1,8 +1,8 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.plan.access.Access;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.access.Access;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,9 +16,11 @@ public interface Catalog {
   List<Relation> relations();
 
   /** The users and their grants. */
-default Access access() {return Access.NONE;}
+  default Access access() {
+    return Access.NONE;
+  }
 
-/** The version of a relation that is live now, unless its columns or key have changed since. */
+  /** The version of a relation that is live now, unless its columns or key have changed since. */
   default Optional<Relation> findByOrigin(RelationId origin) {
     return find(origin);
   }

@@ -1,7 +1,7 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.access.AccessChange;
 import java.util.List;
 
 /** A change to the catalog. It is logged like any input, and checked when it is applied. */
@@ -25,9 +25,9 @@ public sealed interface Definition {
   record Alter(String table, boolean ifExists, List<Alteration> actions) implements Definition {}
 
   /** A statement on users or grants. */
-record ChangeAccess(AccessChange change) implements Definition {}
+  record ChangeAccess(AccessChange change) implements Definition {}
 
-/** Drops all of the relations, or none. */
+  /** Drops all of the relations, or none. */
   record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)
       implements Definition {}
 }

@@ -1,11 +1,11 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.plan.access.AccessChange;
 import java.time.ZoneId;
 import java.util.Optional;
 
@@ -18,7 +18,7 @@ public final class DefinitionCodec {
   private static final byte DROP = 3;
   private static final byte ALTER = 20;
   private static final byte ACCESS = 30;
-private static final byte REPLACE = 4;
+  private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
 
@@ -53,7 +53,7 @@ private static final byte REPLACE = 4;
               .writeBoolean(alter.ifExists())
               .writeList(alter.actions(), Alteration::write);
       case Definition.ChangeAccess(AccessChange change) -> change.write(out.writeByte(ACCESS));
-case Definition.Drop drop ->
+      case Definition.Drop drop ->
           out.writeByte(DROP)
               .writeList(drop.names(), (name, to) -> to.writeString(name))
               .writeString(drop.kind().name())
@@ -75,7 +75,7 @@ case Definition.Drop drop ->
       case ALTER ->
           new Definition.Alter(in.readString(), in.readBoolean(), in.readList(Alteration::read));
       case ACCESS -> new Definition.ChangeAccess(AccessChange.read(in));
-case DROP ->
+      case DROP ->
           new Definition.Drop(
               in.readList(WireReader::readString),
               Relation.Kind.valueOf(in.readString()),

@@ -1,27 +1,27 @@
 package dev.dunlin.sql;
 
 import dev.dunlin.plan.access.AccessChange;
-import dev.dunlin.sql.grammar.SqlParser.AccessContext;
-import dev.dunlin.sql.grammar.SqlParser.DropUserContext;
-import java.util.EnumSet;
-import dev.dunlin.sql.syntax.Errors;
-import dev.dunlin.sql.grammar.SqlParser.GrantContext;
-import java.util.List;
-import dev.dunlin.sql.syntax.Literals;
-import java.util.Locale;
-import dev.dunlin.sql.grammar.SqlParser.NameContext;
-import dev.dunlin.sql.syntax.Names;
-import java.util.Optional;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.sql.grammar.SqlParser.AccessContext;
+import dev.dunlin.sql.grammar.SqlParser.DropUserContext;
+import dev.dunlin.sql.grammar.SqlParser.GrantContext;
+import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.PrivilegeContext;
 import dev.dunlin.sql.grammar.SqlParser.ReassignContext;
-import java.util.Set;
 import dev.dunlin.sql.grammar.SqlParser.SetUserContext;
-import java.util.stream.Stream;
 import dev.dunlin.sql.grammar.SqlParser.UserContext;
 import dev.dunlin.sql.grammar.SqlParser.UserOptionContext;
 import dev.dunlin.sql.grammar.SqlParser.UsersContext;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Literals;
+import dev.dunlin.sql.syntax.Names;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 
 /** Binds the statements on users and grants. Their names are looked up when they are applied. */
@@ -31,9 +31,11 @@ record AccessBinder(BindContext context) {
   AccessChange bind(AccessContext node) {
     return switch (node) {
       case SetUserContext set -> setUser(set);
-      case DropUserContext drop -> new AccessChange.DropUsers(users(drop.users()), drop.EXISTS() != null);
+      case DropUserContext drop ->
+          new AccessChange.DropUsers(users(drop.users()), drop.EXISTS() != null);
       case GrantContext grant -> grant(grant);
-      case ReassignContext reassign -> new AccessChange.Reassign(users(reassign.users()), user(reassign.user()));
+      case ReassignContext reassign ->
+          new AccessChange.Reassign(users(reassign.users()), user(reassign.user()));
       default -> throw Errors.unexpected(node.getStart());
     };
   }
@@ -57,12 +59,21 @@ record AccessBinder(BindContext context) {
         case "NOLOGIN" -> removed.add(Power.LOGIN);
         case "SUPERUSER" -> added.add(Power.SUPERUSER);
         case "NOSUPERUSER" -> removed.add(Power.SUPERUSER);
-        case "ENCRYPTED", "INHERIT", "NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS" -> {}
-        case "PASSWORD" -> throw Errors.syntax(option, "PASSWORD takes a text in single quotes, or NULL");
-        default -> throw Errors.unsupported(option, "an option of a user other than PASSWORD, [NO]LOGIN and [NO]SUPERUSER");
+        case "ENCRYPTED",
+            "INHERIT",
+            "NOCREATEDB",
+            "NOCREATEROLE",
+            "NOREPLICATION",
+            "NOBYPASSRLS" -> {}
+        case "PASSWORD" ->
+            throw Errors.syntax(option, "PASSWORD takes a text in single quotes, or NULL");
+        default ->
+            throw Errors.unsupported(
+                option, "an option of a user other than PASSWORD, [NO]LOGIN and [NO]SUPERUSER");
       }
     }
-    return new AccessChange.SetUser(node.CREATE() != null, user(node.user()), verifier, added, removed);
+    return new AccessChange.SetUser(
+        node.CREATE() != null, user(node.user()), verifier, added, removed);
   }
 
   private AccessChange grant(GrantContext node) {
@@ -85,7 +96,11 @@ record AccessBinder(BindContext context) {
       return new AccessChange.Grant(revokes, privileges(node), List.of(), users);
     }
     if (node.ON() != null && node.kind == null) {
-      return new AccessChange.Grant(revokes, privileges(node), node.name().stream().map(Names::inPublicSchema).toList(), users);
+      return new AccessChange.Grant(
+          revokes,
+          privileges(node),
+          node.name().stream().map(Names::inPublicSchema).toList(),
+          users);
     }
     if (users.contains(AccessChange.PUBLIC)) {
       throw Errors.unsupported(node.users(), "PUBLIC in a grant that is not on tables or views");
@@ -98,14 +113,18 @@ record AccessBinder(BindContext context) {
   private static void checkPlace(GrantContext node) {
     for (NameContext name : node.name()) {
       if (node.SCHEMA() != null && !Names.dotted(name).equals(Names.PUBLIC_SCHEMA)) {
-        throw Errors.at(name, Errors.UNDEFINED_SCHEMA, "schema " + Errors.quote(Names.dotted(name)) + " does not exist");
+        throw Errors.at(
+            name,
+            Errors.UNDEFINED_SCHEMA,
+            "schema " + Errors.quote(Names.dotted(name)) + " does not exist");
       }
     }
   }
 
   /** Empty for what every user has. */
   private static Optional<Power> power(PrivilegeContext privilege, GrantContext node) {
-    String what = Names.of(privilege.getStart()) + (node.kind == null ? "" : " on " + Names.of(node.kind));
+    String what =
+        Names.of(privilege.getStart()) + (node.kind == null ? "" : " on " + Names.of(node.kind));
     return switch (what) {
       case "pg_read_all_data" -> Optional.of(Power.READ_ALL);
       case "pg_write_all_data" -> Optional.of(Power.WRITE_ALL);
@@ -122,7 +141,10 @@ record AccessBinder(BindContext context) {
     Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
     for (PrivilegeContext given : node.privilege()) {
       String word = Names.of(given.getStart()).toUpperCase(Locale.ROOT);
-      List<Privilege> meant = Stream.of(Privilege.values()).filter(one -> given.ALL() != null || one.name().equals(word)).toList();
+      List<Privilege> meant =
+          Stream.of(Privilege.values())
+              .filter(one -> given.ALL() != null || one.name().equals(word))
+              .toList();
       if (meant.isEmpty()) {
         throw Errors.at(given, INVALID_GRANT, "invalid privilege type " + word + " for relation");
       }

@@ -1,11 +1,11 @@
 package dev.dunlin.sql;
 
-import dev.dunlin.plan.Relation;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.plan.access.User;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.User;
 import dev.dunlin.sql.inspect.SystemCatalog;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -74,10 +74,14 @@ public interface BindContext {
   default void checkRead(Relation relation) {}
 
   /** The session's user. */
-  default String user() {return User.ADMIN.name();}
+  default String user() {
+    return User.ADMIN.name();
+  }
 
   /** What is logged in place of a password that is not empty. */
-  default String verifier(String password) {throw SqlException.notSupported("a password");}
+  default String verifier(String password) {
+    throw SqlException.notSupported("a password");
+  }
 
   /** Constant rows of boxed cells. */
   record VirtualRelation(List<Field> fields, List<List<@Nullable Object>> rows) {}

@@ -1,14 +1,14 @@
 package dev.dunlin.sql;
 
-import dev.dunlin.sql.grammar.SqlParser.AccessContext;
-import dev.dunlin.plan.Definition;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.SessionZone;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.grammar.SqlParser.AccessContext;
 import dev.dunlin.sql.grammar.SqlParser.CopyContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateViewContext;
@@ -84,8 +84,10 @@ public final class Binder {
           new TableBinder(table, binding).bindAs();
       case DefinitionContext definition ->
           new Statement.Define(Definitions.bind(definition, binding));
-      case AccessContext access -> new Statement.Define(new Definition.ChangeAccess(new AccessBinder(binding.context()).bind(access)));
-case WriteContext write -> new WriteBinder(write, binding).bind();
+      case AccessContext access ->
+          new Statement.Define(
+              new Definition.ChangeAccess(new AccessBinder(binding.context()).bind(access)));
+      case WriteContext write -> new WriteBinder(write, binding).bind();
       case CopyContext copy -> Copies.bind(copy, binding);
       case DeclareContext declare -> Sources.declare(declare, binding);
       case ExplainContext explain -> explain(explain, binding);

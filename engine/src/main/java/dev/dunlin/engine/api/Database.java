@@ -1,6 +1,5 @@
 package dev.dunlin.engine.api;
 
-import dev.dunlin.plan.access.User;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
@@ -11,6 +10,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.User;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

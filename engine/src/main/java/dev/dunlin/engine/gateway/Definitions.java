@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -27,6 +26,7 @@ import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.access.AccessChange;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,7 +99,7 @@ final class Definitions {
           case Definition.Replace replace -> replace.views().getFirst().name();
           case Definition.ReplacePlain replace -> replace.view().name();
           case Definition.ChangeAccess(AccessChange change) -> change.tag();
-case Definition.Alter alter -> alter.table();
+          case Definition.Alter alter -> alter.table();
           case Definition.Drop drop -> drop.names().getFirst();
         };
     Pending entry =

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
@@ -17,6 +16,7 @@ import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rulebook;
 import dev.dunlin.engine.rules.Rules;
@@ -93,7 +93,7 @@ public final class Gateway implements Database {
   public CompletableFuture<Defined> define(Definition definition, long author) {
     return request(result -> {
       Authorship.check(definition, author, rules().catalog());
-Definitions.vet(definition, rules());
+      Definitions.vet(definition, rules());
       long ticket = desk.newTicket();
       Bytes command = new Bytes(new Command.Define(ticket, author, definition).encode());
       desk.hub.execute(() -> definitions.start(ticket, definition, command, result));

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.message;
 
-import dev.dunlin.plan.access.User;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
@@ -13,6 +12,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.MutationCodec;
+import dev.dunlin.plan.access.User;
 import dev.dunlin.store.Age;
 import java.util.List;
 
@@ -111,7 +111,9 @@ public sealed interface Command {
   /** A change to the catalog. One ticket counts once. */
   record Define(long ticket, long author, Definition definition) implements Notice {
     /** By the administrator. */
-    public Define(long ticket, Definition definition) {this(ticket, User.ADMIN.id(), definition);}
+    public Define(long ticket, Definition definition) {
+      this(ticket, User.ADMIN.id(), definition);
+    }
   }
 
   /** A step of a build, or the end of a runaway. */
@@ -176,7 +178,8 @@ public sealed interface Command {
       }
       case Define define ->
           DefinitionCodec.write(
-              define.definition(), out.writeByte(DEFINE).writeLong(define.ticket()).writeLong(define.author()));
+              define.definition(),
+              out.writeByte(DEFINE).writeLong(define.ticket()).writeLong(define.author()));
       case Forget forget ->
           out.writeByte(FORGET).writeLong(forget.through()).writeInt(forget.producersMax());
       case Cut _ -> out.writeByte(CUT);

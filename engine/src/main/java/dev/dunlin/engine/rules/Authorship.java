@@ -1,14 +1,15 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.Definition;
-import java.util.List;
-import java.util.Optional;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.User;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * Who may make which definition. It is judged where the definition is applied, so no race with a
  * revoke, a drop or another author gets round it.
@@ -18,21 +19,28 @@ public final class Authorship {
 
   /** Throws an error for the client unless the user with this id may. */
   public static void check(Definition definition, long author, CatalogVersion catalog) {
-    User user = catalog.access().user(author).orElseThrow(() -> Permissions.denied("for a user that was dropped"));
+    User user =
+        catalog
+            .access()
+            .user(author)
+            .orElseThrow(() -> Permissions.denied("for a user that was dropped"));
     if (user.has(Power.SUPERUSER)) {
       return;
     }
     Permissions permissions = new Permissions(user, catalog);
     switch (definition) {
-      case Definition.Create(Relation.Table _, boolean _) -> throw Permissions.denied("to create a table");
+      case Definition.Create(Relation.Table _, boolean _) ->
+          throw Permissions.denied("to create a table");
       case Definition.Create _ -> checkMayCreateViews(permissions);
       case Definition.Replace _, Definition.ReplacePlain _ -> {
         checkMayCreateViews(permissions);
-        definedName(definition).flatMap(catalog::find).ifPresent(last -> {
-          permissions.checkOwns(last.name());
-          // Subscribers can look back across a replace, to what the last query gave.
-          permissions.check(Privilege.SELECT, last);
-        });
+        definedName(definition)
+            .flatMap(catalog::find)
+            .ifPresent(last -> {
+              permissions.checkOwns(last.name());
+              // Subscribers can look back across a replace, to what the last query gave.
+              permissions.check(Privilege.SELECT, last);
+            });
       }
       case Definition.Alter _ -> throw Permissions.denied("to alter a table");
       case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
@@ -63,8 +71,10 @@ public final class Authorship {
   }
 
   /** A view that is being built is not in the catalog yet, so {@link Rulebook} checks that. */
-  private static void checkDrop(Definition.Drop drop, Permissions permissions, CatalogVersion catalog) {
-    List<String> live = drop.names().stream().filter(name -> catalog.find(name).isPresent()).toList();
+  private static void checkDrop(
+      Definition.Drop drop, Permissions permissions, CatalogVersion catalog) {
+    List<String> live =
+        drop.names().stream().filter(name -> catalog.find(name).isPresent()).toList();
     live.forEach(permissions::checkOwns);
     Drops.resolve(new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog)
         .forEach(relation -> permissions.checkOwns(relation.name()));

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.access.Access;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
@@ -10,6 +9,7 @@ import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.Access;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,14 +32,15 @@ public final class CatalogVersion implements Catalog {
   private final Map<String, Relation> byName;
   private final int lastNumber;
   private final TableDates tableDates;
-private final Access access;
+  private final Access access;
 
   private CatalogVersion(
       Map<RelationId, Entry> byId,
       Map<String, Relation> byName,
       int lastNumber,
-      TableDates tableDates, Access access) {
-this.access = access;
+      TableDates tableDates,
+      Access access) {
+    this.access = access;
     this.byId = byId;
     this.byName = byName;
     this.lastNumber = lastNumber;
@@ -86,9 +87,11 @@ this.access = access;
   }
 
   @Override
-public Access access() {return access;}
+  public Access access() {
+    return access;
+  }
 
-/** The relation, or an error for the client if it has been dropped or replaced. */
+  /** The relation, or an error for the client if it has been dropped or replaced. */
   public Relation require(RelationId id) {
     return entry(id).relation();
   }
@@ -144,7 +147,7 @@ public Access access() {return access;}
             new TreeMap<>(tableDates.retainedFrom()),
             RelationId::write,
             (from, to) -> to.writeLong(from));
-access.write(out);
+    access.write(out);
     out.writeList(
         relations(),
         (relation, to) -> {
@@ -159,7 +162,8 @@ access.write(out);
             new LinkedHashMap<>(),
             new HashMap<>(),
             in.readInt(),
-            new TableDates(in.readLong(), in.readMap(RelationId::read, WireReader::readLong)), Access.read(in));
+            new TableDates(in.readLong(), in.readMap(RelationId::read, WireReader::readLong)),
+            Access.read(in));
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
     return catalog;
@@ -193,9 +197,11 @@ access.write(out);
     return next.with(tableDates.with(table, version).alteredAt(version));
   }
 
-  CatalogVersion with(Access other) {return new CatalogVersion(byId, byName, lastNumber, tableDates, other);}
+  CatalogVersion with(Access other) {
+    return new CatalogVersion(byId, byName, lastNumber, tableDates, other);
+  }
 
-private CatalogVersion with(TableDates dates) {
+  private CatalogVersion with(TableDates dates) {
     return new CatalogVersion(byId, byName, lastNumber, dates, access);
   }
 

@@ -1,9 +1,5 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.access.AccessChange;
-import dev.dunlin.plan.access.AccessChanges;
-import java.util.Optional;
-import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -17,8 +13,12 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.AccessChanges;
+import dev.dunlin.plan.access.Permissions;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
@@ -164,9 +164,14 @@ public final class Rulebook {
     }
     try {
       long ticket = define.ticket();
-      catalog = catalog.with(catalog.access().keeping(name -> catalog.find(name).isPresent() || viewChanges.creates(name)));
+      catalog =
+          catalog.with(
+              catalog
+                  .access()
+                  .keeping(name -> catalog.find(name).isPresent() || viewChanges.creates(name)));
       Authorship.check(define.definition(), define.author(), catalog);
-      Optional<String> newName = Authorship.definedName(define.definition()).filter(name -> catalog.find(name).isEmpty());
+      Optional<String> newName =
+          Authorship.definedName(define.definition()).filter(name -> catalog.find(name).isEmpty());
       switch (define.definition()) {
         case Definition.Create create -> create(ticket, create, version);
         case Definition.Replace replace -> {
@@ -174,10 +179,10 @@ public final class Rulebook {
           catalog = viewChanges.begin(ticket, replace.views(), catalog);
         }
         case Definition.Drop drop -> listener.defined(ticket, version, drop(drop, define.author()));
-case Definition.ChangeAccess(AccessChange change) -> {
-catalog = catalog.with(AccessChanges.apply(change, catalog));
-listener.defined(ticket, version, true);
-}
+        case Definition.ChangeAccess(AccessChange change) -> {
+          catalog = catalog.with(AccessChanges.apply(change, catalog));
+          listener.defined(ticket, version, true);
+        }
         case Definition.Alter alter -> listener.defined(ticket, version, alter(alter, version));
         case Definition.ReplacePlain replace -> {
           viewChanges.checkNameIsFree(replace.view().name());
@@ -188,11 +193,12 @@ listener.defined(ticket, version, true);
           listener.defined(ticket, version, true);
         }
       }
-    // Only views have owners, so that one who is no longer an administrator keeps no table.
-if (!(define.definition() instanceof Definition.Create(Relation.Table _, boolean _))) {
-newName.ifPresent(name -> catalog = catalog.with(catalog.access().owned(name, define.author())));
-}
-} catch (SqlException error) {
+      // Only views have owners, so that one who is no longer an administrator keeps no table.
+      if (!(define.definition() instanceof Definition.Create(Relation.Table _, boolean _))) {
+        newName.ifPresent(
+            name -> catalog = catalog.with(catalog.access().owned(name, define.author())));
+      }
+    } catch (SqlException error) {
       listener.rejected(define.ticket(), error);
     }
   }
@@ -240,8 +246,9 @@ newName.ifPresent(name -> catalog = catalog.with(catalog.access().owned(name, de
             .filter(
                 name -> drop.kind() == Relation.Kind.MATERIALIZED_VIEW && viewChanges.creates(name))
             .toList();
-    unbuilt.forEach(new Permissions(catalog.access().user(author).orElseThrow(), catalog)::checkOwns);
-List<String> live = drop.names().stream().filter(name -> !unbuilt.contains(name)).toList();
+    unbuilt.forEach(
+        new Permissions(catalog.access().user(author).orElseThrow(), catalog)::checkOwns);
+    List<String> live = drop.names().stream().filter(name -> !unbuilt.contains(name)).toList();
     List<Relation> dropped =
         Drops.resolve(
             new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog);

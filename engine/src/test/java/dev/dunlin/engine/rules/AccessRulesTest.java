@@ -1,27 +1,28 @@
 package dev.dunlin.engine.rules;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
-import dev.dunlin.core.Bytes;
-import dev.dunlin.plan.Definition;
-import dev.dunlin.core.Field;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.access.User;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.dunlin.plan.access.Power;
-import dev.dunlin.plan.access.Privilege;
-import dev.dunlin.plan.Relation;
 import java.util.Set;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-import dev.dunlin.core.Type;
-import dev.dunlin.plan.access.User;
-import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.dunlin.engine.message.Command;
+import org.junit.jupiter.api.Test;
 
 /** Definitions are judged where they are applied, whatever the node that logged them believed. */
 class AccessRulesTest implements Rulebook.Listener {
@@ -47,7 +48,8 @@ class AccessRulesTest implements Rulebook.Listener {
     rulebook.resume(recap, ++version);
 
     assertThat(access().users()).hasSize(3).isEqualTo(before.users());
-    assertThat(access().rights("v")).isEqualTo(new Access.Rights(ANN, new TreeMap<>(Map.of(BOB, Set.of(Privilege.SELECT)))));
+    assertThat(access().rights("v"))
+        .isEqualTo(new Access.Rights(ANN, new TreeMap<>(Map.of(BOB, Set.of(Privilege.SELECT)))));
     createUser("gone");
     assertThat(access().user("gone").orElseThrow().id()).isEqualTo(4);
   }
@@ -57,9 +59,11 @@ class AccessRulesTest implements Rulebook.Listener {
     createUser("ann");
     createUser("bob");
     assertThat(define(ANN, new Definition.ReplacePlain(view()))).isEqualTo("done");
-    assertThat(define(BOB, new Definition.ReplacePlain(view()))).isEqualTo(SqlState.PERMISSION_DENIED);
+    assertThat(define(BOB, new Definition.ReplacePlain(view())))
+        .isEqualTo(SqlState.PERMISSION_DENIED);
     change(new AccessChange.Empower(true, Set.of(Power.CREATE_VIEWS), List.of("ann")));
-    assertThat(define(ANN, new Definition.ReplacePlain(view()))).isEqualTo(SqlState.PERMISSION_DENIED);
+    assertThat(define(ANN, new Definition.ReplacePlain(view())))
+        .isEqualTo(SqlState.PERMISSION_DENIED);
     assertThat(access().rights("v").owner()).isEqualTo(ANN);
   }
 
@@ -77,7 +81,13 @@ class AccessRulesTest implements Rulebook.Listener {
   public void applied(List<Command.Notice> notices, long at) {}
 
   private static Relation.PlainView view() {
-    return new Relation.PlainView(Relation.UNASSIGNED, "v", List.of(new Field("one", Type.INTEGER, true)), "SELECT 1", ZoneOffset.UTC, List.of());
+    return new Relation.PlainView(
+        Relation.UNASSIGNED,
+        "v",
+        List.of(new Field("one", Type.INTEGER, true)),
+        "SELECT 1",
+        ZoneOffset.UTC,
+        List.of());
   }
 
   private Access access() {
@@ -85,7 +95,9 @@ class AccessRulesTest implements Rulebook.Listener {
   }
 
   private void createUser(String name) {
-    change(new AccessChange.SetUser(true, name, Optional.of("verifier"), Set.of(Power.CREATE_VIEWS), Set.of()));
+    change(
+        new AccessChange.SetUser(
+            true, name, Optional.of("verifier"), Set.of(Power.CREATE_VIEWS), Set.of()));
   }
 
   private void change(AccessChange change) {

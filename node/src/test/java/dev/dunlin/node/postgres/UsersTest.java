@@ -1,49 +1,51 @@
 package dev.dunlin.node.postgres;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import dev.dunlin.client.ClientOptions;
-import dev.dunlin.client.DunlinClient;
-import java.time.Duration;
-import java.nio.file.Files;
-import dev.dunlin.client.protocol.Frames;
-import dev.dunlin.client.Handshake;
-import java.net.InetAddress;
-import java.util.List;
-import dev.dunlin.client.Login;
-import dev.dunlin.serve.login.Logins;
-import dev.dunlin.core.NodeId;
-import java.util.Optional;
-import java.nio.file.Path;
-import dev.dunlin.plan.access.Power;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import dev.dunlin.client.protocol.Request;
-import dev.dunlin.client.protocol.Response;
-import java.sql.SQLException;
-import java.net.Socket;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import dev.dunlin.plan.access.User;
-import dev.dunlin.serve.login.Verifier;
-import dev.dunlin.core.WireReader;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.client.ClientOptions;
+import dev.dunlin.client.DunlinClient;
+import dev.dunlin.client.Handshake;
+import dev.dunlin.client.Login;
 import dev.dunlin.client.Subscriber;
+import dev.dunlin.client.protocol.Frames;
+import dev.dunlin.client.protocol.Request;
+import dev.dunlin.client.protocol.Response;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.User;
+import dev.dunlin.serve.login.Logins;
+import dev.dunlin.serve.login.Verifier;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.Statement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 
-/** Users and grants, through real clients. The administrator and the users are on different nodes. */
+/**
+ * Users and grants, through real clients. The administrator and the users are on different nodes.
+ */
 @Timeout(120)
 class UsersTest {
   @RegisterExtension static final SqlCluster CLUSTER = SqlCluster.secured();
@@ -57,11 +59,14 @@ class UsersTest {
   @BeforeEach
   void createUsers() throws SQLException {
     admin = CLUSTER.connect(0, CLUSTER.admin());
-    run(admin, """
+    run(
+        admin,
+        """
         DROP TABLE IF EXISTS pay, secret, revised CASCADE; DROP USER IF EXISTS ann, bob;
         CREATE USER ann PASSWORD 'ann-pässword'; CREATE ROLE bob WITH LOGIN ENCRYPTED PASSWORD 'bob-pässword';
         CREATE TABLE pay (id INT PRIMARY KEY, amount INT); INSERT INTO pay VALUES (1, 10);
-        CREATE TABLE secret (id INT PRIMARY KEY, word TEXT); INSERT INTO secret VALUES (1, 'hidden')""");
+        CREATE TABLE secret (id INT PRIMARY KEY, word TEXT); INSERT INTO secret VALUES (1, 'hidden')\
+        """);
     ann = CLUSTER.connect(1, login("ann"));
     bob = CLUSTER.connect(2, login("bob"));
   }
@@ -76,8 +81,12 @@ class UsersTest {
   @Test
   void nothingReadsARelationThatWasNotGranted() throws SQLException {
     run(admin, "GRANT ALL ON pay TO ann; GRANT CREATE ON SCHEMA public TO ann");
-    run(admin, "CREATE MATERIALIZED VIEW words AS SELECT word FROM secret; CREATE VIEW plain AS TABLE secret");
-    assertDenied(ann, """
+    run(
+        admin,
+        "CREATE MATERIALIZED VIEW words AS SELECT word FROM secret; CREATE VIEW plain AS TABLE secret");
+    assertDenied(
+        ann,
+        """
         TABLE secret; TABLE public.words; TABLE plain; SELECT word::int FROM secret; SELECT count(*) FROM secret
         SELECT * FROM pay WHERE EXISTS (SELECT 1 FROM secret); WITH s AS (TABLE secret) SELECT 1
         SUBSCRIBE secret; SUBSCRIBE words AFTER 1; COPY secret TO STDOUT; COPY (SUBSCRIBE words) TO STDOUT
@@ -85,40 +94,58 @@ class UsersTest {
         EXPLAIN words; EXPLAIN SELECT * FROM secret; EXPLAIN CREATE MATERIALIZED VIEW v AS TABLE secret
         CREATE VIEW v AS TABLE secret; CREATE MATERIALIZED VIEW v AS TABLE plain
         INSERT INTO pay SELECT 2, length(word) FROM secret; UPDATE pay SET amount = 1 FROM secret
-        DELETE FROM pay USING secret; TABLE dunlin.hot_keys; TABLE dunlin.nodes; TABLE dunlin.shards""");
-    for (String table : List.of("dunlin.queries", "dunlin.query_versions", "pg_matviews", "pg_views")) {
+        DELETE FROM pay USING secret; TABLE dunlin.hot_keys; TABLE dunlin.nodes; TABLE dunlin.shards\
+        """);
+    for (String table :
+        List.of("dunlin.queries", "dunlin.query_versions", "pg_matviews", "pg_views")) {
       assertThat(rows(ann, "SELECT * FROM " + table)).as(table).isEmpty();
       assertThat(rows(admin, "SELECT * FROM " + table)).as(table).hasSize(1);
     }
-    assertThat(rows(ann, "SELECT DISTINCT table_name FROM information_schema.columns")).containsExactly("pay");
+    assertThat(rows(ann, "SELECT DISTINCT table_name FROM information_schema.columns"))
+        .containsExactly("pay");
     assertThat(rows(ann, "TABLE dunlin.users")).containsExactly("ann|t|f|t|f|f");
 
     run(admin, "GRANT SELECT ON plain, words TO PUBLIC; GRANT pg_read_all_data TO bob");
     assertThat(rows(ann, "SELECT * FROM plain, words")).containsExactly("1|hidden|hidden");
-    assertThat(rows(ann, "EXPLAIN words")).isNotEmpty().noneMatch(line -> line.contains("operator"));
+    assertThat(rows(ann, "EXPLAIN words"))
+        .isNotEmpty()
+        .noneMatch(line -> line.contains("operator"));
     assertThat(rows(bob, "TABLE secret")).containsExactly("1|hidden");
     assertDenied(ann, "TABLE secret; SELECT * FROM plain, secret");
   }
 
   @Test
   void readingWritingCreatingAndAdministeringAreApart() throws Exception {
-    run(admin, "GRANT SELECT ON ALL TABLES IN SCHEMA public TO ann; GRANT pg_write_all_data TO bob");
-    assertDenied(ann, "INSERT INTO pay VALUES (2, 2); UPDATE pay SET amount = 0; DELETE FROM pay; COPY pay FROM STDIN");
+    run(
+        admin,
+        "GRANT SELECT ON ALL TABLES IN SCHEMA public TO ann; GRANT pg_write_all_data TO bob");
+    assertDenied(
+        ann,
+        "INSERT INTO pay VALUES (2, 2); UPDATE pay SET amount = 0; DELETE FROM pay; COPY pay FROM STDIN");
     run(bob, "INSERT INTO pay VALUES (2, 20)");
-    assertDenied(bob, """
+    assertDenied(
+        bob,
+        """
         TABLE pay; INSERT INTO pay VALUES (3, 3) RETURNING *; UPDATE pay SET amount = 1 / (amount - 10) WHERE id = 1
-        DELETE FROM pay WHERE id = 1 AND amount = 10; INSERT INTO pay VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET amount = pay.amount""");
+        DELETE FROM pay WHERE id = 1 AND amount = 10; INSERT INTO pay VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET amount = pay.amount\
+        """);
     for (Connection user : List.of(ann, bob)) {
-      assertDenied(user, """
+      assertDenied(
+          user,
+          """
           TRUNCATE pay; CREATE VIEW v AS SELECT 1; CREATE MATERIALIZED VIEW v AS TABLE pay; CREATE TABLE t (id INT)
           CREATE TABLE t AS SELECT 1 AS one; ALTER TABLE pay ADD x INT; DROP TABLE pay; CREATE USER eve; DROP USER ann
           ALTER USER CURRENT_USER SUPERUSER; ALTER USER admin PASSWORD 'x'; GRANT ALL ON pay TO ann, bob
-          GRANT pg_read_all_data TO bob; REVOKE ALL ON pay FROM ann; REASSIGN OWNED BY ann TO bob""");
+          GRANT pg_read_all_data TO bob; REVOKE ALL ON pay FROM ann; REASSIGN OWNED BY ann TO bob\
+          """);
     }
     assertThat(rows(ann, "TABLE pay ORDER BY id")).containsExactly("1|10", "2|20");
 
-    run(admin, "CREATE TABLE revised (id INT PRIMARY KEY, rev INT NOT NULL) WITH (revision = 'rev'); GRANT INSERT ON revised TO ann");
-    assertDenied(ann, "INSERT INTO revised VALUES (1, 1); TABLE revised; ALTER USER bob PASSWORD 'x'");
+    run(
+        admin,
+        "CREATE TABLE revised (id INT PRIMARY KEY, rev INT NOT NULL) WITH (revision = 'rev'); GRANT INSERT ON revised TO ann");
+    assertDenied(
+        ann, "INSERT INTO revised VALUES (1, 1); TABLE revised; ALTER USER bob PASSWORD 'x'");
     run(admin, "ALTER USER ann SUPERUSER");
     run(ann, "TRUNCATE pay; REVOKE pg_write_all_data FROM bob");
     assertDenied(bob, "INSERT INTO pay VALUES (3, 30)");
@@ -127,19 +154,26 @@ class UsersTest {
   @Test
   void anAnalystChangesOnlyItsOwnViews() throws SQLException {
     run(admin, "GRANT SELECT ON pay TO ann, bob; GRANT CREATE ON SCHEMA public TO ann, bob");
-    run(ann, "CREATE MATERIALIZED VIEW total AS SELECT sum(amount) FROM pay; CREATE VIEW plain AS TABLE pay");
+    run(
+        ann,
+        "CREATE MATERIALIZED VIEW total AS SELECT sum(amount) FROM pay; CREATE VIEW plain AS TABLE pay");
     assertDenied(bob, "TABLE total");
     run(admin, "GRANT ALL ON total, plain TO bob");
     run(bob, "CREATE MATERIALIZED VIEW twice AS SELECT 2 * sum AS sum FROM total");
-    assertDenied(bob, """
+    assertDenied(
+        bob,
+        """
         CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT count(*) AS sum FROM pay; DROP MATERIALIZED VIEW total CASCADE
-        CREATE OR REPLACE VIEW plain AS TABLE pay; DROP VIEW plain""");
+        CREATE OR REPLACE VIEW plain AS TABLE pay; DROP VIEW plain\
+        """);
     assertDenied(ann, "DROP MATERIALIZED VIEW total CASCADE; GRANT SELECT ON total TO PUBLIC");
     run(ann, "CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT sum(amount + 1) FROM pay");
     assertThat(rows(bob, "TABLE twice")).containsExactly("22");
 
     run(admin, "REVOKE SELECT ON pay FROM ann");
-    assertDenied(ann, "TABLE total; TABLE plain; SUBSCRIBE total; CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT 1::bigint AS sum");
+    assertDenied(
+        ann,
+        "TABLE total; TABLE plain; SUBSCRIBE total; CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT 1::bigint AS sum");
     assertDenied(bob, "TABLE twice");
     assertThat(stateOf(admin, "DROP USER ann")).isEqualTo(SqlState.DEPENDENTS_EXIST);
     run(admin, "REASSIGN OWNED BY ann TO admin; DROP USER ann");
@@ -156,7 +190,11 @@ class UsersTest {
     try (Connection following = CLUSTER.connect(2, login("ann"));
         Connection loading = CLUSTER.connect(2, login("ann"));
         DunlinClient client = client("ann")) {
-      CopyOut feed = following.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE pay) TO STDOUT");
+      CopyOut feed =
+          following
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut("COPY (SUBSCRIBE pay) TO STDOUT");
       assertThat(new String(feed.readFromCopy(), UTF_8)).contains("insert");
       CopyIn load = loading.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY pay FROM STDIN");
       load.writeToCopy("5\t5\n".getBytes(UTF_8), 0, 4);
@@ -164,12 +202,16 @@ class UsersTest {
       assertThat(subscriber.next().rows().size()).isOne();
 
       run(admin, "REVOKE ALL ON pay FROM ann; INSERT INTO pay VALUES (2, 20)");
-      assertThatThrownBy(() -> {
-        while (!new String(feed.readFromCopy(), UTF_8).contains("insert")) {}
-      }).hasMessageContaining("permission denied");
-      assertThatThrownBy(() -> {
-        while (subscriber.next().rows().isEmpty()) {}
-      }).hasMessageContaining("permission denied");
+      assertThatThrownBy(
+              () -> {
+                while (!new String(feed.readFromCopy(), UTF_8).contains("insert")) {}
+              })
+          .hasMessageContaining("permission denied");
+      assertThatThrownBy(
+              () -> {
+                while (subscriber.next().rows().isEmpty()) {}
+              })
+          .hasMessageContaining("permission denied");
       assertThatThrownBy(load::endCopy).hasMessageContaining("permission denied");
     }
     assertDenied(ann, "EXECUTE p; FETCH ALL c");
@@ -182,24 +224,31 @@ class UsersTest {
     try (DunlinClient client = client("ann")) {
       Subscriber subscriber = client.subscribe("pay");
       assertThat(subscriber.next().rows().size()).isOne();
-      run(admin, "DROP USER ann; CREATE USER ann PASSWORD 'other'; GRANT SELECT ON pay TO ann; INSERT INTO pay VALUES (2, 20)");
+      run(
+          admin,
+          "DROP USER ann; CREATE USER ann PASSWORD 'other'; GRANT SELECT ON pay TO ann; INSERT INTO pay VALUES (2, 20)");
       assertThat(stateOf(ann, "TABLE pay")).isEqualTo("57P01");
-      assertThatThrownBy(() -> {
-        while (subscriber.next().rows().isEmpty()) {}
-      }).isInstanceOf(SqlException.class);
+      assertThatThrownBy(
+              () -> {
+                while (subscriber.next().rows().isEmpty()) {}
+              })
+          .isInstanceOf(SqlException.class);
     }
 
     try (Connection second = CLUSTER.connect(0, login("bob"))) {
       // As psql's \password does, this sends a verifier and not the password.
-      bob.unwrap(PGConnection.class).alterUserPassword("bob", "fresh".toCharArray(), "scram-sha-256");
+      bob.unwrap(PGConnection.class)
+          .alterUserPassword("bob", "fresh".toCharArray(), "scram-sha-256");
       assertThat(rows(bob, "SELECT current_user")).containsExactly("bob");
       assertThat(stateOf(second, "SELECT 1")).isEqualTo("57P01");
     }
-    assertThatThrownBy(() -> CLUSTER.connect(0, login("bob"))).hasMessageContaining("authentication failed");
+    assertThatThrownBy(() -> CLUSTER.connect(0, login("bob")))
+        .hasMessageContaining("authentication failed");
     CLUSTER.connect(0, login("bob", "fresh")).close();
     run(admin, "ALTER USER bob NOLOGIN");
     assertThat(stateOf(bob, "SELECT 1")).isEqualTo("57P01");
-    assertThatThrownBy(() -> CLUSTER.connect(0, login("bob", "fresh"))).hasMessageContaining("not permitted");
+    assertThatThrownBy(() -> CLUSTER.connect(0, login("bob", "fresh")))
+        .hasMessageContaining("not permitted");
   }
 
   @Test
@@ -207,12 +256,18 @@ class UsersTest {
     run(admin, "GRANT INSERT, UPDATE ON pay TO ann");
     try (DunlinClient client = client("ann")) {
       client.table("pay").upsert(2, 20).join();
-      assertThatThrownBy(() -> client.table("pay").delete(1).join()).hasMessageContaining("permission denied");
-      assertThatThrownBy(() -> client.subscribe("pay").next()).hasMessageContaining("permission denied");
+      assertThatThrownBy(() -> client.table("pay").delete(1).join())
+          .hasMessageContaining("permission denied");
+      assertThatThrownBy(() -> client.subscribe("pay").next())
+          .hasMessageContaining("permission denied");
       assertThatThrownBy(() -> client.describe("secret")).hasMessageContaining("permission denied");
     }
     String address = CLUSTER.nodes().addresses().getFirst();
-    for (Request request : List.of(new Request.Status(), new Request.Drain(new NodeId(0)), new Request.Remove(new NodeId(0), true))) {
+    for (Request request :
+        List.of(
+            new Request.Status(),
+            new Request.Drain(new NodeId(0)),
+            new Request.Remove(new NodeId(0), true))) {
       try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(0))) {
         Handshake.Streams streams = Handshake.open(socket, Optional.of(login("ann")));
         Frames.write(request.encode(1), streams.output());
@@ -222,7 +277,10 @@ class UsersTest {
         assertThat(((Response.Failed) Response.decode(frame)).error().state()).isEqualTo(DENIED);
       }
     }
-    assertThat(DunlinClient.status(address, Optional.of(CLUSTER.admin()), Duration.ofSeconds(30)).members()).hasSize(3);
+    assertThat(
+            DunlinClient.status(address, Optional.of(CLUSTER.admin()), Duration.ofSeconds(30))
+                .members())
+        .hasSize(3);
     assertThat(rows(admin, "SELECT id FROM pay ORDER BY 1")).containsExactly("1", "2");
   }
 
@@ -238,14 +296,22 @@ class UsersTest {
   @Test
   void usersOutliveARestartAndTheirPasswordsAreNowhere() throws Exception {
     run(admin, "GRANT SELECT ON pay TO ann");
-    for (String sql : List.of("CREATE USER eve PASSWORD hunter2", "CREATE USER eve 'hunter2'", "CREATE USER ann PASSWORD 'hunter2'")) {
+    for (String sql :
+        List.of(
+            "CREATE USER eve PASSWORD hunter2",
+            "CREATE USER eve 'hunter2'",
+            "CREATE USER ann PASSWORD 'hunter2'")) {
       assertThatThrownBy(() -> run(admin, sql)).hasMessageNotContaining("hunter2");
     }
     CLUSTER.nodes().stopAll();
     try (Stream<Path> files = Files.walk(CLUSTER.credentials().getParent())) {
       StringBuilder all = new StringBuilder();
-      for (Path file : files.filter(path -> Files.isRegularFile(path) && !path.startsWith(CLUSTER.credentials())).toList()) {
-        all.append(new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1).replace("\0", ""));
+      for (Path file :
+          files
+              .filter(path -> Files.isRegularFile(path) && !path.startsWith(CLUSTER.credentials()))
+              .toList()) {
+        all.append(
+            new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1).replace("\0", ""));
       }
       assertThat(all.indexOf("SCRAM-SHA-256$")).isNotNegative();
       assertThat(List.of("ann-p", "hunter2")).allMatch(secret -> all.indexOf(secret) < 0);
@@ -265,14 +331,19 @@ class UsersTest {
     assertThat(logins.withPassword("ann", "ann-pässword").user().has(Power.SUPERUSER)).isFalse();
     assertThat(logins.withPassword("admin", "root").user()).isEqualTo(User.ADMIN);
     for (String user : List.of("ann", "admin", "nobody")) {
-      assertThatThrownBy(() -> logins.withPassword(user, "bob-pässword")).hasMessageContaining("authentication failed");
+      assertThatThrownBy(() -> logins.withPassword(user, "bob-pässword"))
+          .hasMessageContaining("authentication failed");
     }
   }
 
   /** {@code statements} are apart by semicolons or lines. */
   private static void assertDenied(Connection user, String statements) {
     for (String sql : statements.split("[;\n]", -1)) {
-      assertThatThrownBy(() -> run(user, sql), "%s", sql).as(sql).isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).as(sql + ": " + error).isEqualTo(DENIED));
+      assertThatThrownBy(() -> run(user, sql), "%s", sql)
+          .as(sql)
+          .isInstanceOfSatisfying(
+              SQLException.class,
+              error -> assertThat(error.getSQLState()).as(sql + ": " + error).isEqualTo(DENIED));
     }
   }
 
@@ -285,6 +356,7 @@ class UsersTest {
   }
 
   private static DunlinClient client(String user) {
-    return DunlinClient.connect(CLUSTER.nodes().addresses(), ClientOptions.DEFAULT.withLogin(login(user)));
+    return DunlinClient.connect(
+        CLUSTER.nodes().addresses(), ClientOptions.DEFAULT.withLogin(login(user)));
   }
 }

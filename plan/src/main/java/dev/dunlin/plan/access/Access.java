@@ -1,16 +1,16 @@
 package dev.dunlin.plan.access;
 
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The users, and who owns and may use each relation, at one position. Immutable. */
 public final class Access {
@@ -95,7 +95,8 @@ public final class Access {
   Access without(User user) {
     SortedMap<Long, User> next = new TreeMap<>(users);
     next.remove(user.id());
-    return new Access(next, relations, lastId).withRights(relationNames(), rights -> rights.with(user.id(), Set.of()));
+    return new Access(next, relations, lastId)
+        .withRights(relationNames(), rights -> rights.with(user.id(), Set.of()));
   }
 
   Access withRights(List<String> names, UnaryOperator<Rights> change) {
@@ -110,7 +111,9 @@ public final class Access {
         .writeMap(
             relations,
             (name, to) -> to.writeString(name),
-            (rights, to) -> to.writeLong(rights.owner()).writeMap(rights.grants(), Access::writeId, EnumSets::write))
+            (rights, to) ->
+                to.writeLong(rights.owner())
+                    .writeMap(rights.grants(), Access::writeId, EnumSets::write))
         .writeLong(lastId);
   }
 
@@ -128,6 +131,8 @@ public final class Access {
   private static Rights readRights(WireReader in) {
     return new Rights(
         in.readLong(),
-        Collections.unmodifiableSortedMap(new TreeMap<>(in.readMap(WireReader::readLong, from -> EnumSets.read(Privilege.class, from)))));
+        Collections.unmodifiableSortedMap(
+            new TreeMap<>(
+                in.readMap(WireReader::readLong, from -> EnumSets.read(Privilege.class, from)))));
   }
 }

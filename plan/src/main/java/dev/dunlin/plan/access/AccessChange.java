@@ -1,18 +1,21 @@
 package dev.dunlin.plan.access;
 
-import java.util.List;
 import dev.dunlin.core.MalformedException;
-import java.util.Optional;
-import java.util.Set;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /** A statement on users or grants, as it is logged. {@link AccessChanges} applies it. */
 public sealed interface AccessChange {
   /** Stands for all users in a {@link Grant}. No user can have this name. */
   String PUBLIC = "public";
 
   /** CREATE USER or ALTER USER. An empty text as the verifier takes the password away. */
-  record SetUser(boolean creates, String name, Optional<String> verifier, Set<Power> added, Set<Power> removed) implements AccessChange {
+  record SetUser(
+      boolean creates, String name, Optional<String> verifier, Set<Power> added, Set<Power> removed)
+      implements AccessChange {
     @Override
     public String toString() {
       return tag() + " " + name;
@@ -25,7 +28,9 @@ public sealed interface AccessChange {
   record Empower(boolean revokes, Set<Power> powers, List<String> users) implements AccessChange {}
 
   /** GRANT or REVOKE on relations. With none named, it is on all that there are now. */
-  record Grant(boolean revokes, Set<Privilege> privileges, List<String> relations, List<String> users) implements AccessChange {}
+  record Grant(
+      boolean revokes, Set<Privilege> privileges, List<String> relations, List<String> users)
+      implements AccessChange {}
 
   /** REASSIGN OWNED. */
   record Reassign(List<String> users, String heir) implements AccessChange {}
@@ -44,11 +49,14 @@ public sealed interface AccessChange {
   default void write(WireWriter out) {
     switch (this) {
       case SetUser set -> {
-        writeTexts(set.verifier().stream().toList(), out.writeByte('S').writeBoolean(set.creates()).writeString(set.name()));
+        writeTexts(
+            set.verifier().stream().toList(),
+            out.writeByte('S').writeBoolean(set.creates()).writeString(set.name()));
         EnumSets.write(set.added(), out);
         EnumSets.write(set.removed(), out);
       }
-      case DropUsers drop -> writeTexts(drop.users(), out.writeByte('D')).writeBoolean(drop.ifExists());
+      case DropUsers drop ->
+          writeTexts(drop.users(), out.writeByte('D')).writeBoolean(drop.ifExists());
       case Empower empower -> {
         EnumSets.write(empower.powers(), out.writeByte('E').writeBoolean(empower.revokes()));
         writeTexts(empower.users(), out);
@@ -57,17 +65,26 @@ public sealed interface AccessChange {
         EnumSets.write(grant.privileges(), out.writeByte('G').writeBoolean(grant.revokes()));
         writeTexts(grant.users(), writeTexts(grant.relations(), out));
       }
-      case Reassign reassign -> writeTexts(reassign.users(), out.writeByte('R')).writeString(reassign.heir());
+      case Reassign reassign ->
+          writeTexts(reassign.users(), out.writeByte('R')).writeString(reassign.heir());
     }
   }
 
   static AccessChange read(WireReader in) {
     byte tag = in.readByte();
     return switch (tag) {
-      case 'S' -> new SetUser(in.readBoolean(), in.readString(), readTexts(in).stream().findFirst(), EnumSets.read(Power.class, in), EnumSets.read(Power.class, in));
+      case 'S' ->
+          new SetUser(
+              in.readBoolean(),
+              in.readString(),
+              readTexts(in).stream().findFirst(),
+              EnumSets.read(Power.class, in),
+              EnumSets.read(Power.class, in));
       case 'D' -> new DropUsers(readTexts(in), in.readBoolean());
       case 'E' -> new Empower(in.readBoolean(), EnumSets.read(Power.class, in), readTexts(in));
-      case 'G' -> new Grant(in.readBoolean(), EnumSets.read(Privilege.class, in), readTexts(in), readTexts(in));
+      case 'G' ->
+          new Grant(
+              in.readBoolean(), EnumSets.read(Privilege.class, in), readTexts(in), readTexts(in));
       case 'R' -> new Reassign(readTexts(in), in.readString());
       default -> throw new MalformedException("unknown kind of change to users " + tag);
     };

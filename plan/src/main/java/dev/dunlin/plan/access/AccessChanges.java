@@ -1,12 +1,13 @@
 package dev.dunlin.plan.access;
 
-import dev.dunlin.plan.Catalog;
-import java.util.List;
-import java.util.Optional;
-import dev.dunlin.plan.Relation;
-import java.util.Set;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /** Applies a change to users or grants: all of it, or with an error for the client none. */
 public final class AccessChanges {
   private static final int USERS_MAX = 10_000;
@@ -26,10 +27,13 @@ public final class AccessChanges {
     AccessChanges draft = new AccessChanges(catalog);
     switch (change) {
       case AccessChange.SetUser set -> draft.set(set);
-      case AccessChange.DropUsers drop -> drop.users().forEach(name -> draft.drop(name, drop.ifExists()));
-      case AccessChange.Empower empower -> empower.users().forEach(name -> draft.empower(name, empower));
+      case AccessChange.DropUsers drop ->
+          drop.users().forEach(name -> draft.drop(name, drop.ifExists()));
+      case AccessChange.Empower empower ->
+          empower.users().forEach(name -> draft.empower(name, empower));
       case AccessChange.Grant grant -> draft.grant(grant);
-      case AccessChange.Reassign reassign -> reassign.users().forEach(name -> draft.reassign(name, reassign.heir()));
+      case AccessChange.Reassign reassign ->
+          reassign.users().forEach(name -> draft.reassign(name, reassign.heir()));
     }
     return draft.access;
   }
@@ -47,7 +51,8 @@ public final class AccessChanges {
       throw new SqlException(DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(name));
     }
     if (access.users().size() >= USERS_MAX) {
-      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a cluster may have at most " + USERS_MAX + " users");
+      throw new SqlException(
+          SqlState.LIMIT_EXCEEDED, "a cluster may have at most " + USERS_MAX + " users");
     }
     return new User(access.nextId(), name, "", Set.of());
   }
@@ -59,8 +64,12 @@ public final class AccessChanges {
     User user = changeable(name);
     List<String> owned = ownedBy(user);
     if (!owned.isEmpty()) {
-      throw new SqlException(SqlState.DEPENDENTS_EXIST, "role \"%s\" cannot be dropped because some objects depend on it".formatted(name))
-          .withDetail("It owns view %s. Drop its views, or use REASSIGN OWNED. ALTER USER ... NOLOGIN shuts it out at once.".formatted(owned.getFirst()));
+      throw new SqlException(
+              SqlState.DEPENDENTS_EXIST,
+              "role \"%s\" cannot be dropped because some objects depend on it".formatted(name))
+          .withDetail(
+              "It owns view %s. Drop its views, or use REASSIGN OWNED. ALTER USER ... NOLOGIN shuts it out at once."
+                  .formatted(owned.getFirst()));
     }
     access = access.without(user);
   }
@@ -73,33 +82,49 @@ public final class AccessChanges {
   private void grant(AccessChange.Grant grant) {
     for (String name : grant.relations()) {
       if (catalog.find(name).isEmpty()) {
-        throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
       }
     }
-    List<String> relations = grant.relations().isEmpty() ? catalog.relations().stream().map(Relation::name).toList() : grant.relations();
+    List<String> relations =
+        grant.relations().isEmpty()
+            ? catalog.relations().stream().map(Relation::name).toList()
+            : grant.relations();
     Set<Privilege> removed = grant.revokes() ? grant.privileges() : Set.of();
     for (String name : grant.users()) {
       long id = name.equals(AccessChange.PUBLIC) ? Access.PUBLIC : existing(name).id();
-      access = access.withRights(relations, rights -> rights.with(id, EnumSets.changed(rights.of(id), grant.privileges(), removed)));
+      access =
+          access.withRights(
+              relations,
+              rights ->
+                  rights.with(id, EnumSets.changed(rights.of(id), grant.privileges(), removed)));
     }
   }
 
   private void reassign(String name, String heir) {
     long id = existing(heir).id();
-    access = access.withRights(ownedBy(changeable(name)), rights -> new Access.Rights(id, rights.grants()));
+    access =
+        access.withRights(
+            ownedBy(changeable(name)), rights -> new Access.Rights(id, rights.grants()));
   }
 
   private List<String> ownedBy(User user) {
-    return access.relationNames().stream().filter(name -> access.rights(name).owner() == user.id()).toList();
+    return access.relationNames().stream()
+        .filter(name -> access.rights(name).owner() == user.id())
+        .toList();
   }
 
   private User existing(String name) {
-    return access.user(name).orElseThrow(() -> new SqlException(UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)));
+    return access
+        .user(name)
+        .orElseThrow(
+            () -> new SqlException(UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)));
   }
 
   private User changeable(String name) {
     if (name.equals(User.ADMIN.name())) {
-      throw new SqlException(RESERVED_NAME, "role \"%s\" is part of the nodes' credentials".formatted(name))
+      throw new SqlException(
+              RESERVED_NAME, "role \"%s\" is part of the nodes' credentials".formatted(name))
           .withDetail("`dunlin rotate --password` changes its password.");
     }
     return existing(name);

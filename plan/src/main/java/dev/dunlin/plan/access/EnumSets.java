@@ -1,11 +1,12 @@
 package dev.dunlin.plan.access;
 
-import java.util.Collections;
 import dev.dunlin.core.MalformedException;
-import java.util.Set;
-import java.util.TreeSet;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.util.Collections;
+import java.util.Set;
+import java.util.TreeSet;
+
 /** Immutable sets of constants, which iterate in the same order in every JVM. */
 final class EnumSets {
   private EnumSets() {}
@@ -23,7 +24,8 @@ final class EnumSets {
 
   static <E extends Enum<E>> Set<E> read(Class<E> type, WireReader in) {
     try {
-      return Collections.unmodifiableSet(new TreeSet<>(in.readList(from -> Enum.valueOf(type, from.readString()))));
+      return Collections.unmodifiableSet(
+          new TreeSet<>(in.readList(from -> Enum.valueOf(type, from.readString()))));
     } catch (IllegalArgumentException _) {
       throw new MalformedException("an unknown " + type.getSimpleName());
     }

@@ -1,16 +1,17 @@
 package dev.dunlin.plan.access;
 
-import java.util.ArrayDeque;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import dev.dunlin.plan.Relation;
 import java.util.Set;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import java.util.stream.Stream;
-import dev.dunlin.plan.Violations;
+
 /** What one user may do under one catalog. Each check throws an error for the client. */
 public final class Permissions {
   private final User user;
@@ -37,7 +38,8 @@ public final class Permissions {
 
   /** Whether it is told of a relation's columns and definition. */
   public boolean sees(Relation relation) {
-    return owns(relation.name()) || Stream.of(Privilege.values()).anyMatch(privilege -> holds(user, privilege, relation));
+    return owns(relation.name())
+        || Stream.of(Privilege.values()).anyMatch(privilege -> holds(user, privilege, relation));
   }
 
   public void check(Privilege privilege, Relation relation) {
@@ -83,7 +85,9 @@ public final class Permissions {
     return user.has(Power.SUPERUSER) || catalog.access().rights(relation).owner() == user.id();
   }
 
-  /** A view goes on computing after its owner has lost an input, so that is checked on each read. */
+  /**
+   * A view goes on computing after its owner has lost an input, so that is checked on each read.
+   */
   private void checkRead(Relation relation) {
     if (!holds(user, Privilege.SELECT, relation)) {
       throw deniedFor(relation).withDetail("It takes the privilege SELECT.");
@@ -93,10 +97,15 @@ public final class Permissions {
     while (!waiting.isEmpty()) {
       Use use = waiting.remove();
       if (!holds(use.reader(), Privilege.SELECT, use.relation())) {
-        throw deniedFor(relation).withDetail("It rests on a relation that the owner of a view may no longer read.");
+        throw deniedFor(relation)
+            .withDetail("It rests on a relation that the owner of a view may no longer read.");
       }
       if (!use.reader().has(Power.READ_ALL) && followed.add(use.relation().name())) {
-        User owner = catalog.access().user(catalog.access().rights(use.relation().name()).owner()).orElseThrow();
+        User owner =
+            catalog
+                .access()
+                .user(catalog.access().rights(use.relation().name()).owner())
+                .orElseThrow();
         for (Relation.PlainView.Input input : inputs(use.relation())) {
           waiting.add(new Use(owner, catalog.find(input.name()).orElseThrow(Violations::dropped)));
         }
@@ -106,7 +115,10 @@ public final class Permissions {
 
   private boolean holds(User holder, Privilege privilege, Relation relation) {
     Access.Rights rights = catalog.access().rights(relation.name());
-    boolean writesAll = privilege != Privilege.TRUNCATE && relation instanceof Relation.Table && holder.has(Power.WRITE_ALL);
+    boolean writesAll =
+        privilege != Privilege.TRUNCATE
+            && relation instanceof Relation.Table
+            && holder.has(Power.WRITE_ALL);
     return holder.has(Power.SUPERUSER)
         || (privilege == Privilege.SELECT ? holder.has(Power.READ_ALL) : writesAll)
         || rights.owner() == holder.id()

@@ -1,11 +1,12 @@
 package dev.dunlin.plan.access;
 
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
+
 /**
  * A user.
  *
@@ -13,15 +14,20 @@ import dev.dunlin.core.WireWriter;
  * @param verifier of its password, as PostgreSQL stores one, or empty if it has none
  */
 public record User(long id, String name, String verifier, Set<Power> powers) {
-  /** It is in the nodes' credentials and not in the log. Without credentials, every client is it. */
-  public static final User ADMIN = new User(0, "admin", "", Collections.unmodifiableSet(EnumSet.of(Power.LOGIN, Power.SUPERUSER)));
+  /**
+   * It is in the nodes' credentials and not in the log. Without credentials, every client is it.
+   */
+  public static final User ADMIN =
+      new User(
+          0, "admin", "", Collections.unmodifiableSet(EnumSet.of(Power.LOGIN, Power.SUPERUSER)));
 
   public boolean has(Power power) {
     return powers.contains(power) || (power != Power.LOGIN && powers.contains(Power.SUPERUSER));
   }
 
   User changed(Optional<String> newVerifier, Set<Power> added, Set<Power> removed) {
-    return new User(id, name, newVerifier.orElse(verifier), EnumSets.changed(powers, added, removed));
+    return new User(
+        id, name, newVerifier.orElse(verifier), EnumSets.changed(powers, added, removed));
   }
 
   void write(WireWriter out) {
@@ -29,7 +35,8 @@ public record User(long id, String name, String verifier, Set<Power> powers) {
   }
 
   static User read(WireReader in) {
-    return new User(in.readLong(), in.readString(), in.readString(), EnumSets.read(Power.class, in));
+    return new User(
+        in.readLong(), in.readString(), in.readString(), EnumSets.read(Power.class, in));
   }
 
   @Override

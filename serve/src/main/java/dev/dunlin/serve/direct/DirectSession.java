@@ -1,12 +1,5 @@
 package dev.dunlin.serve.direct;
 
-import java.util.Arrays;
-import dev.dunlin.plan.access.Power;
-import dev.dunlin.plan.access.Privilege;
-import static java.util.Objects.requireNonNull;
-
-import dev.dunlin.client.MemberInfo;
-import dev.dunlin.client.NodeInfo;
 import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.protocol.CellCheck;
 import dev.dunlin.client.protocol.Frames;
@@ -18,24 +11,21 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.MalformedException;
-import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.expr.TextFormat;
-import dev.dunlin.overlay.Holdings;
-import dev.dunlin.overlay.Member;
-import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
@@ -46,8 +36,8 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -192,8 +182,10 @@ public final class DirectSession {
           connection.admit();
         }
         Optional<SqlException> shutOut = principal.whyEnded();
-if (shutOut.isPresent()) {return shutOut.get();}
-handle(call, request);
+        if (shutOut.isPresent()) {
+          return shutOut.get();
+        }
+        handle(call, request);
       }
     } catch (MalformedException e) {
       return new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed request: " + e.getMessage());
@@ -217,19 +209,22 @@ handle(call, request);
       switch (request) {
         case Request.Hello _ -> {}
         case Request.Status _ -> {
-principal.checkAdministers("to see a node's status");
-post(call, () -> outbox.send(call, NodeReports.status(database.status())));}
-        case Request.Members _ -> post(call, () -> outbox.send(call, NodeReports.members(database.status())));
+          principal.checkAdministers("to see a node's status");
+          post(call, () -> outbox.send(call, NodeReports.status(database.status())));
+        }
+        case Request.Members _ ->
+            post(call, () -> outbox.send(call, NodeReports.members(database.status())));
         case Request.LogIn _ -> throw new MalformedException("a login comes before the hello");
-        case Request.Ping _ -> post(call, () -> outbox.send(call, NodeReports.pong(database.status())));
+        case Request.Ping _ ->
+            post(call, () -> outbox.send(call, NodeReports.pong(database.status())));
         case Request.Drain drain -> {
           principal.checkAdministers("to drain a node");
-Departures.drain(database, drain.node());
+          Departures.drain(database, drain.node());
           post(call, () -> outbox.send(call, NodeReports.status(database.status())));
         }
         case Request.Remove remove -> {
           principal.checkAdministers("to remove a node");
-Departures.remove(database, remove.node(), remove.force());
+          Departures.remove(database, remove.node(), remove.force());
           post(call, () -> outbox.send(call, NodeReports.status(database.status())));
         }
         case Request.Describe describe -> {
@@ -288,14 +283,15 @@ Departures.remove(database, remove.node(), remove.force());
                 0, Math.clamp(sent.width(), AddedColumns.firstWidth(table), table.fields().size()));
     int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
     checkMayWrite(table, sent);
-Mutation put = new Mutation.Put(normalizeJson(table, sent));
+    Mutation put = new Mutation.Put(normalizeJson(table, sent));
     ClientMemory.Share positions = memory.open("this write");
     positions.take((long) Long.BYTES * sent.size());
     unacknowledged.add(positions);
     spend(cost);
     var _ =
         database
-            .write(new Database.Write(Optional.of(principal.scoped(request.id())), table, put, false))
+            .write(
+                new Database.Write(Optional.of(principal.scoped(request.id())), table, put, false))
             .whenComplete((saved, error) ->
                 outbox.post(() -> {
                   budget.release(cost);
@@ -311,8 +307,11 @@ Mutation put = new Mutation.Put(normalizeJson(table, sent));
 
   /** A row of positive weight may replace a stored one. */
   private void checkMayWrite(Relation.Table table, Batch rows) {
-    if (principal.user().has(Power.WRITE_ALL)) {return;}
-    if (rows.isEmpty() || Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight > 0)) {
+    if (principal.user().has(Power.WRITE_ALL)) {
+      return;
+    }
+    if (rows.isEmpty()
+        || Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight > 0)) {
       principal.check(Privilege.INSERT, table);
       principal.check(Privilege.UPDATE, table);
     }
@@ -348,8 +347,10 @@ Mutation put = new Mutation.Put(normalizeJson(table, sent));
                 new SqlException(
                     SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     Violations.checkStored(relation);
-    if (!principal.permissions().sees(relation)) {principal.check(Privilege.SELECT, relation);}
-TableOptions options =
+    if (!principal.permissions().sees(relation)) {
+      principal.check(Privilege.SELECT, relation);
+    }
+    TableOptions options =
         relation instanceof Relation.Table table ? table.options() : TableOptions.NONE;
     return new Response.Described(
         new RelationInfo(

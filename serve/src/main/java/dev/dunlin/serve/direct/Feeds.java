@@ -1,7 +1,5 @@
 package dev.dunlin.serve.direct;
 
-import dev.dunlin.serve.login.Principal;
-import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -11,6 +9,8 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.serve.login.Principal;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -30,18 +30,18 @@ final class Feeds {
 
   private final Database database;
   private final Principal principal;
-private final Outbox outbox;
+  private final Outbox outbox;
   private final Map<Long, Feed> feeds = new HashMap<>();
 
   Feeds(Database database, Principal principal, Outbox outbox) {
     this.database = database;
     this.principal = principal;
-this.outbox = outbox;
+    this.outbox = outbox;
   }
 
   void start(long call, Relation relation, Request.Subscribe request) {
     principal.check(Privilege.SELECT, relation);
-if (feeds.containsKey(call)) {
+    if (feeds.containsKey(call)) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION, "call " + call + " is already a subscription");
     }
@@ -85,14 +85,14 @@ if (feeds.containsKey(call)) {
     private final long call;
     private final Subscription subscription;
     private final Runnable guard;
-private long creditBytes = Frames.WINDOW_BYTES;
+    private long creditBytes = Frames.WINDOW_BYTES;
     private boolean busy;
     private boolean closed;
     private @Nullable Changes unsent;
     private int rowsSent;
 
     Feed(long call, Subscription subscription, Runnable guard) {
-this.guard = guard;
+      this.guard = guard;
       this.call = call;
       this.subscription = subscription;
     }
@@ -124,8 +124,13 @@ this.guard = guard;
       if (closed) {
         return;
       }
-      try {guard.run();} catch (SqlException denied) {fail(denied); return;}
-int from = rowsSent;
+      try {
+        guard.run();
+      } catch (SqlException denied) {
+        fail(denied);
+        return;
+      }
+      int from = rowsSent;
       int to = Math.min(changes.rows().size(), from + FRAME_ROWS_MAX);
       boolean isLast = to == changes.rows().size();
       unsent = isLast ? null : changes;

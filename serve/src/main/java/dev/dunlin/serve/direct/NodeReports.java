@@ -1,21 +1,23 @@
 package dev.dunlin.serve.direct;
 
-import java.util.ArrayList;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.client.MemberInfo;
+import dev.dunlin.client.NodeInfo;
+import dev.dunlin.client.protocol.Response;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.overlay.Holdings;
+import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Roster;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.dunlin.overlay.Member;
-import dev.dunlin.client.MemberInfo;
-import dev.dunlin.core.NodeId;
-import dev.dunlin.client.NodeInfo;
-import dev.dunlin.engine.api.NodeStatus;
-import dev.dunlin.client.protocol.Response;
-import dev.dunlin.overlay.Roster;
-import static java.util.Objects.requireNonNull;
+
 /** What a node tells the Java client of itself and its cluster. */
 final class NodeReports {
-private NodeReports() {}
+  private NodeReports() {}
 
   static Response pong(NodeStatus status) {
     // Clients leave a node that is about to lose its shards while it can still answer them.
@@ -58,10 +60,25 @@ private NodeReports() {}
             runtime.maxMemory()));
   }
 
-
   /** Only what any client needs in order to find the other nodes. */
   static Response members(NodeStatus status) {
-    List<MemberInfo> members = status.roster().members().stream().map(member -> new MemberInfo(member.id(), member.address(), member.isUp(), member.draining(), 0, 0, 0)).toList();
-    return new Response.Status(new NodeInfo(status.node(), status.ready(), status.version(), status.roster().number(), members, 0, 0, 0, 0, 0));
+    List<MemberInfo> members =
+        status.roster().members().stream()
+            .map(member ->
+                new MemberInfo(
+                    member.id(), member.address(), member.isUp(), member.draining(), 0, 0, 0))
+            .toList();
+    return new Response.Status(
+        new NodeInfo(
+            status.node(),
+            status.ready(),
+            status.version(),
+            status.roster().number(),
+            members,
+            0,
+            0,
+            0,
+            0,
+            0));
   }
 }

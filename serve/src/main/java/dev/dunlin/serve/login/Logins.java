@@ -1,11 +1,12 @@
 package dev.dunlin.serve.login;
 
-import dev.dunlin.engine.api.Database;
-import java.util.Optional;
-import dev.dunlin.plan.access.Power;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.User;
+import java.util.Optional;
+
 /** Turns a client's claim into a {@link Principal}. Each refusal is an error for the client. */
 public final class Logins {
   private final Database database;
@@ -24,18 +25,24 @@ public final class Logins {
       verifier =
           isAdmin
               ? admin.orElseThrow()
-              : user.map(User::verifier).flatMap(Verifier::parse).orElseGet(() -> admin.orElseThrow().decoyFor(name));
+              : user.map(User::verifier)
+                  .flatMap(Verifier::parse)
+                  .orElseGet(() -> admin.orElseThrow().decoyFor(name));
     }
 
     Principal settle(boolean isProven) {
       if (!isProven || user.isEmpty()) {
         if (!name.equals(User.ADMIN.name()) && !database.status().ready()) {
-          throw new SqlException(SqlState.UNAVAILABLE, "the node is recovering, and may not know this user or password yet");
+          throw new SqlException(
+              SqlState.UNAVAILABLE,
+              "the node is recovering, and may not know this user or password yet");
         }
-        throw new SqlException(SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
+        throw new SqlException(
+            SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
       }
       if (!user.get().has(Power.LOGIN)) {
-        throw new SqlException(SqlState.LOGIN_REFUSED, "role \"" + name + "\" is not permitted to log in");
+        throw new SqlException(
+            SqlState.LOGIN_REFUSED, "role \"" + name + "\" is not permitted to log in");
       }
       return new Principal(name, user.get(), database::catalog);
     }

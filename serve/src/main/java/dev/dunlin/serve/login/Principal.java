@@ -1,19 +1,19 @@
 package dev.dunlin.serve.login;
 
-import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Catalog;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.core.SqlException;
-import java.util.function.Supplier;
 import dev.dunlin.plan.access.User;
-import dev.dunlin.core.WriteId;
 import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The user that a session acts as. Each check is by the node's newest catalog, so a revoke reaches
@@ -107,7 +107,11 @@ public final class Principal {
     return now.access()
         .user(id)
         .filter(user -> isAdmin() || (user.has(Power.LOGIN) && user.verifier().equals(verifier)))
-        .orElseThrow(() -> new SqlException(ENDED, "terminating connection: user \"%s\" was dropped, may not log in, or has a new password".formatted(name)));
+        .orElseThrow(() ->
+            new SqlException(
+                ENDED,
+                "terminating connection: user \"%s\" was dropped, may not log in, or has a new password"
+                    .formatted(name)));
   }
 
   private final class Guard implements Runnable {

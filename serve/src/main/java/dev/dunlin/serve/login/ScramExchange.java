@@ -36,13 +36,9 @@ public final class ScramExchange {
   private final String nonce;
 
   /** {@code certificateHash} is that of the node's certificate on this connection. */
-  ScramExchange(
-      Logins.Claim claim,
-      String mechanism,
-      String first,
-      byte[] certificateHash) {
+  ScramExchange(Logins.Claim claim, String mechanism, String first, byte[] certificateHash) {
     this.claim = claim;
-verifier = claim.verifier;
+    verifier = claim.verifier;
     Matcher parts = parse(FIRST, first);
     String header = parts.group(1);
     // "y" says that the client saw no offer of binding. One is always made, so somebody removed it.
@@ -73,7 +69,10 @@ verifier = claim.verifier;
     }
     String signed = clientFirst + "," + challenge() + "," + parts.group(1);
     byte[] proof = Base64.getDecoder().decode(parts.group(4));
-    Principal principal = claim.settle(ScramFunctions.verifyClientProof(Verifier.MECHANISM, proof, verifier.storedKey, signed));
+    Principal principal =
+        claim.settle(
+            ScramFunctions.verifyClientProof(
+                Verifier.MECHANISM, proof, verifier.storedKey, signed));
     byte[] signature =
         ScramFunctions.serverSignature(Verifier.MECHANISM, verifier.serverKey, signed);
     return new Proven(principal, "v=" + base64(signature));

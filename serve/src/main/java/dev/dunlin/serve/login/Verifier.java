@@ -1,12 +1,12 @@
 package dev.dunlin.serve.login;
 
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -26,7 +26,7 @@ public final class Verifier {
   private static final int ITERATIONS_MAX = 100_000;
 
   private static final int PASSWORD_LENGTH_MAX = 1024;
-private static final int SALT_BYTES = 16;
+  private static final int SALT_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final String KEY = "([A-Za-z0-9+/]{43}=)";
   private static final Pattern TEXT =
@@ -56,12 +56,19 @@ private static final int SALT_BYTES = 16;
   /** What PASSWORD was given: a password, or a verifier that the client has made of one. */
   public static Verifier ofGiven(String text) {
     if (text.length() > PASSWORD_LENGTH_MAX) {
-      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a password may have at most " + PASSWORD_LENGTH_MAX + " characters");
+      throw new SqlException(
+          SqlState.LIMIT_EXCEEDED,
+          "a password may have at most " + PASSWORD_LENGTH_MAX + " characters");
     }
     if (!text.startsWith("SCRAM-SHA-256$") && !text.matches("md5[0-9a-f]{32}")) {
       return of(text);
     }
-    return parse(text).orElseThrow(() -> SqlException.notSupported("a hashed password other than SCRAM-SHA-256 with up to " + ITERATIONS_MAX + " iterations"));
+    return parse(text)
+        .orElseThrow(() ->
+            SqlException.notSupported(
+                "a hashed password other than SCRAM-SHA-256 with up to "
+                    + ITERATIONS_MAX
+                    + " iterations"));
   }
 
   /** Reads the form that PostgreSQL stores, and that psql's \password sends. */

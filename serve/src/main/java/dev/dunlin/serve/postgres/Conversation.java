@@ -44,7 +44,7 @@ final class Conversation {
     boolean skippingToSync = false;
     for (Message message = frontend.next(); message.type() != 'X'; message = frontend.next()) {
       session.checkLogin();
-if (skippingToSync && message.type() != 'S') {
+      if (skippingToSync && message.type() != 'S') {
         continue;
       }
       if (idle) {

@@ -80,8 +80,8 @@ public sealed interface Command {
         Statement statement = bound.statement();
         try {
           session.guardReadsWith(bound.context().readGuard());
-session.readGuard().run();
-Result result = session.runner().run(statement);
+          session.readGuard().run();
+          Result result = session.runner().run(statement);
           // A node that was voted out binds with an old catalog, and reads once it is back.
           if (!(statement instanceof Statement.Select && bound.context().isOutdated())) {
             return result.withFields(session.runner().fields(statement));

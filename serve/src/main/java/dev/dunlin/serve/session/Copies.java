@@ -22,7 +22,7 @@ record Copies(Session session, Frontend frontend, ClientMemory memory, Writes wr
   Result copyIn(Statement.CopyIn copy) throws IOException {
     session.transaction().checkWritable("COPY FROM");
     writes.checkMayInsert(copy.table());
-CopyLoader loader = new CopyLoader(copy, session.zone());
+    CopyLoader loader = new CopyLoader(copy, session.zone());
     session.backend().copyInResponse(loader.isBinary(), copy.columns().size());
     session.backend().flush();
     try (ClientMemory.Share share = memory.open("this COPY")) {

@@ -30,7 +30,8 @@ final class PendingDefinition {
    * A cancel that comes too late is ignored, as in PostgreSQL. A client that leaves stops nothing.
    */
   Database.Defined await() throws IOException {
-    CompletableFuture<Database.Defined> result = session.database().define(definition, session.principal().id());
+    CompletableFuture<Database.Defined> result =
+        session.database().define(definition, session.principal().id());
     try {
       return session.waiter().await(result, this::report);
     } catch (SqlException stopped) {

@@ -1,7 +1,7 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.SqlException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -40,22 +40,33 @@ interface Rows {
   /** These rows, but each part is given only if {@code guard} passes once it is at hand. */
   default Rows guardedBy(Runnable guard) {
     return new Rows() {
-private @Nullable SqlException denial;
+      private @Nullable SqlException denial;
 
       @Override
       public @Nullable Batch next(int countMax) throws IOException {
-        if (denial != null) {throw denial;}
-Batch part = Rows.this.next(countMax); try { guard.run(); } catch (SqlException denied) {
-// This part is lost, so a later grant must not let the rest follow.
-denial = denied; throw denied; }
+        if (denial != null) {
+          throw denial;
+        }
+        Batch part = Rows.this.next(countMax);
+        try {
+          guard.run();
+        } catch (SqlException denied) {
+          // This part is lost, so a later grant must not let the rest follow.
+          denial = denied;
+          throw denied;
+        }
         return part;
       }
 
       @Override
-      public boolean hasCaughtUp() {return Rows.this.hasCaughtUp();}
+      public boolean hasCaughtUp() {
+        return Rows.this.hasCaughtUp();
+      }
 
       @Override
-      public void close() {Rows.this.close();}
+      public void close() {
+        Rows.this.close();
+      }
     };
   }
 

@@ -1,15 +1,15 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.sql.relational.PlanText;
-import dev.dunlin.plan.access.Power;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Power;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.sql.Statement;
+import dev.dunlin.sql.relational.PlanText;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -53,8 +53,10 @@ final class Runner {
         || statement instanceof Statement.RollbackTo)) {
       session.transaction().checkNotFailed();
     }
-    if (statement instanceof Statement.Write write) {writes.checkAllowed(write);}
-Optional<Result> held = inserts.hold(statement);
+    if (statement instanceof Statement.Write write) {
+      writes.checkAllowed(write);
+    }
+    Optional<Result> held = inserts.hold(statement);
     if (held.isPresent()) {
       return held.get();
     }
@@ -138,7 +140,9 @@ Optional<Result> held = inserts.hold(statement);
 
   /** The operators that a view shares show parts of other users' queries. */
   private List<String> explain(Relation.View view) {
-    return session.principal().user().has(Power.READ_ALL) ? session.database().explain(view.id()) : PlanText.of(view.query(), session.database().catalog());
+    return session.principal().user().has(Power.READ_ALL)
+        ? session.database().explain(view.id())
+        : PlanText.of(view.query(), session.database().catalog());
   }
 
   private static Result lines(List<String> lines) {

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.wire.FatalException;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
@@ -8,6 +7,7 @@ import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.system.Login;
 import dev.dunlin.serve.wire.Backend;
+import dev.dunlin.serve.wire.FatalException;
 import dev.dunlin.serve.wire.Frontend;
 import java.io.IOException;
 import java.time.ZoneId;
@@ -32,7 +32,7 @@ public final class Session implements AutoCloseable {
   private final Registry<Prepared> statements;
   private final Registry<Portal> portals;
   private Runnable readGuard = () -> {};
-private Login login = new Login("dunlin", "dunlin");
+  private Login login = new Login("dunlin", "dunlin");
 
   public Session(
       Database database,
@@ -74,7 +74,9 @@ private Login login = new Login("dunlin", "dunlin");
   /** Ends the connection of a user who has been shut out. */
   public void checkLogin() throws FatalException {
     Optional<SqlException> ended = principal.whyEnded();
-    if (ended.isPresent()) {throw new FatalException(ended.get());}
+    if (ended.isPresent()) {
+      throw new FatalException(ended.get());
+    }
   }
 
   /** Starts on the client's next request. A cancel that came while we were idle has no effect. */
@@ -169,12 +171,18 @@ private Login login = new Login("dunlin", "dunlin");
     return processId;
   }
 
-  Principal principal() {return principal;}
+  Principal principal() {
+    return principal;
+  }
 
   /** Checks that the user may still read what the running statement names. */
-  Runnable readGuard() {return readGuard;}
+  Runnable readGuard() {
+    return readGuard;
+  }
 
-  void guardReadsWith(Runnable guard) {readGuard = guard;}
+  void guardReadsWith(Runnable guard) {
+    readGuard = guard;
+  }
 
   Login login() {
     return login;

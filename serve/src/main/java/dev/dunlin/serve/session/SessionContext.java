@@ -1,8 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.access.Privilege;
-import dev.dunlin.serve.login.Verifier;
-import dev.dunlin.serve.system.VisibleCatalog;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
@@ -12,9 +9,12 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.system.PostgresCatalog;
 import dev.dunlin.serve.system.SessionFacts;
 import dev.dunlin.serve.system.SystemTables;
+import dev.dunlin.serve.system.VisibleCatalog;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.inspect.SystemCatalog;
 import java.time.Duration;
@@ -33,7 +33,7 @@ final class SessionContext implements BindContext, Catalog {
   private final List<Expr.Literal> parameters;
   private final List<Relation> named = new ArrayList<>();
   private final List<Relation> read = new ArrayList<>();
-private @Nullable Catalog catalog;
+  private @Nullable Catalog catalog;
   private @Nullable Instant statementStart;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
@@ -80,7 +80,9 @@ private @Nullable Catalog catalog;
             !session.database().catalog().find(relation.name()).equals(Optional.of(relation)));
   }
 
-  Runnable readGuard() {return session.principal().guard(read);}
+  Runnable readGuard() {
+    return session.principal().guard(read);
+  }
 
   @Override
   public void checkRead(Relation relation) {
@@ -89,10 +91,14 @@ private @Nullable Catalog catalog;
   }
 
   @Override
-  public String user() {return session.login().user();}
+  public String user() {
+    return session.login().user();
+  }
 
   @Override
-  public String verifier(String password) {return Verifier.ofGiven(password).text();}
+  public String verifier(String password) {
+    return Verifier.ofGiven(password).text();
+  }
 
   private Catalog fetched() {
     if (catalog == null) {
@@ -113,7 +119,9 @@ private @Nullable Catalog catalog;
 
   @Override
   public Optional<VirtualRelation> virtualRelation(String schema, String name) {
-    return new SystemTables(session.principal(), () -> VisibleCatalog.of(session.principal(), fetched()),
+    return new SystemTables(
+            session.principal(),
+            () -> VisibleCatalog.of(session.principal(), fetched()),
             session.database()::viewStates,
             () -> Waiter.outcome(session.database().hotKeys()),
             session.database().status())

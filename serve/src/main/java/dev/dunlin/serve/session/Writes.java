@@ -1,8 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.access.AccessChange;
-import dev.dunlin.serve.login.Principal;
-import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -21,6 +18,9 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.serve.login.Principal;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ record Writes(Session session, Reads reads) {
           case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
           case Definition.ReplacePlain _ -> "CREATE VIEW";
           case Definition.ChangeAccess(AccessChange change) -> change.tag();
-case Definition.Alter _ -> "ALTER TABLE";
+          case Definition.Alter _ -> "ALTER TABLE";
           case Definition.Drop drop -> "DROP " + kind(drop.kind());
         };
     session.transaction().checkWritable(tag);
@@ -49,7 +49,9 @@ case Definition.Alter _ -> "ALTER TABLE";
       throw noted(error);
     }
     session.versions().wrote(defined.version());
-if (definition instanceof Definition.ChangeAccess(AccessChange change)) {session.principal().noteChange(change);}
+    if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
+      session.principal().noteChange(change);
+    }
     if (defined.changed()) {
       session.transaction().noteWrite();
     } else if (definition instanceof Definition.Create create) {
@@ -120,7 +122,10 @@ if (definition instanceof Definition.ChangeAccess(AccessChange change)) {session
         .orElseGet(() -> Result.done(tag));
   }
 
-  /** A write that looks at stored rows takes SELECT too, since its count and its errors tell of them. */
+  /**
+   * A write that looks at stored rows takes SELECT too, since its count and its errors tell of
+   * them.
+   */
   void checkAllowed(Statement.Write write) {
     Principal principal = session.principal();
     boolean upserts = write.mutation() instanceof Mutation.Upsert;
@@ -130,8 +135,13 @@ if (definition instanceof Definition.ChangeAccess(AccessChange change)) {session
       case DELETE -> principal.check(Privilege.DELETE, write.table());
       case TRUNCATE -> principal.check(Privilege.TRUNCATE, write.table());
     }
-    if (upserts) {principal.check(Privilege.UPDATE, write.table());}
-    if (upserts || write.returning().isPresent() || write.verb() == Statement.Verb.UPDATE || write.verb() == Statement.Verb.DELETE) {
+    if (upserts) {
+      principal.check(Privilege.UPDATE, write.table());
+    }
+    if (upserts
+        || write.returning().isPresent()
+        || write.verb() == Statement.Verb.UPDATE
+        || write.verb() == Statement.Verb.DELETE) {
       principal.check(Privilege.SELECT, write.table());
     }
   }
@@ -139,7 +149,9 @@ if (definition instanceof Definition.ChangeAccess(AccessChange change)) {session
   /** Under a revision column, an insert may replace a row. */
   void checkMayInsert(Relation.Table table) {
     session.principal().check(Privilege.INSERT, table);
-    if (table.options().revision().isPresent()) {session.principal().check(Privilege.UPDATE, table);}
+    if (table.options().revision().isPresent()) {
+      session.principal().check(Privilege.UPDATE, table);
+    }
   }
 
   static String tag(Statement.Verb verb, long rowCount) {
@@ -167,9 +179,15 @@ if (definition instanceof Definition.ChangeAccess(AccessChange change)) {session
   }
 
   Database.Saved save(
-      Optional<WriteId> given, Relation.Table table, Mutation mutation, boolean returning, Optional<Database.Stretch> searched) {
+      Optional<WriteId> given,
+      Relation.Table table,
+      Mutation mutation,
+      boolean returning,
+      Optional<Database.Stretch> searched) {
     // A COPY, or an INSERT that was held, may have begun long ago.
-    if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {checkMayInsert(table);}
+    if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {
+      checkMayInsert(table);
+    }
     Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.
     Optional<Database.Stretch> toMark = searched.filter(_ -> id.isPresent());

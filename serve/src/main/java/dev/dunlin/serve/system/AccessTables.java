@@ -1,18 +1,27 @@
 package dev.dunlin.serve.system;
 
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.access.Power;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.User;
+
 /** The tables of users and grants. All but administrators see only their own rows. */
 record AccessTables(User reader, Catalog catalog) {
   Listing users() {
-    Listing rows = new Listing("name, login:BOOLEAN, superuser:BOOLEAN, create_views:BOOLEAN, read_all:BOOLEAN, write_all:BOOLEAN");
+    Listing rows =
+        new Listing(
+            "name, login:BOOLEAN, superuser:BOOLEAN, create_views:BOOLEAN, read_all:BOOLEAN, write_all:BOOLEAN");
     for (User user : catalog.access().users()) {
       if (isShown(user.id())) {
-        rows.add(user.name(), user.has(Power.LOGIN), user.has(Power.SUPERUSER), user.has(Power.CREATE_VIEWS), user.has(Power.READ_ALL), user.has(Power.WRITE_ALL));
+        rows.add(
+            user.name(),
+            user.has(Power.LOGIN),
+            user.has(Power.SUPERUSER),
+            user.has(Power.CREATE_VIEWS),
+            user.has(Power.READ_ALL),
+            user.has(Power.WRITE_ALL));
       }
     }
     return rows;
@@ -25,11 +34,14 @@ record AccessTables(User reader, Catalog catalog) {
       if (rights.owner() != User.ADMIN.id() && isShown(rights.owner())) {
         rows.add(relation.name(), name(rights.owner()), "OWNER");
       }
-      rights.grants().forEach((id, privileges) -> {
-        if (isShown(id)) {
-          privileges.forEach(privilege -> rows.add(relation.name(), name(id), privilege.name()));
-        }
-      });
+      rights
+          .grants()
+          .forEach((id, privileges) -> {
+            if (isShown(id)) {
+              privileges.forEach(
+                  privilege -> rows.add(relation.name(), name(id), privilege.name()));
+            }
+          });
     }
     return rows;
   }

@@ -1,4 +1,7 @@
 package dev.dunlin.serve.system;
 
-/** The names that a client gave at start-up. Any database is accepted, and all have the same relations. */
+/**
+ * The names that a client gave at start-up. Any database is accepted, and all have the same
+ * relations.
+ */
 public record Login(String user, String database) {}

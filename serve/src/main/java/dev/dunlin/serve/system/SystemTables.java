@@ -1,8 +1,5 @@
 package dev.dunlin.serve.system;
 
-import dev.dunlin.plan.access.Permissions;
-import dev.dunlin.serve.login.Principal;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -17,26 +14,31 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.serve.login.Principal;
 import dev.dunlin.sql.BindContext;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of the schema {@code dunlin}. */
-public record SystemTables(Principal principal,
+public record SystemTables(
+    Principal principal,
     Supplier<Catalog> catalog,
     Supplier<List<ViewState>> viewStates,
     Supplier<List<HotKey>> hotKeys,
     NodeStatus status) {
   /** These show each user only its part. Any other is for administrators. */
-private static final Set<String> FOR_ALL_USERS = Set.of("queries", "query_versions", "users", "grants");
+  private static final Set<String> FOR_ALL_USERS =
+      Set.of("queries", "query_versions", "users", "grants");
 
-public Optional<BindContext.VirtualRelation> find(String schema, String name) {
+  public Optional<BindContext.VirtualRelation> find(String schema, String name) {
     if (schema.equals("dunlin") && !FOR_ALL_USERS.contains(name)) {
       principal.checkAdministers("for table dunlin." + name);
     }
@@ -48,8 +50,8 @@ public Optional<BindContext.VirtualRelation> find(String schema, String name) {
           case "dunlin.hot_keys" -> listHotKeys();
           case "dunlin.query_versions" -> queryVersions();
           case "dunlin.users" -> new AccessTables(principal.user(), catalog.get()).users();
-case "dunlin.grants" -> new AccessTables(principal.user(), catalog.get()).grants();
-default -> null;
+          case "dunlin.grants" -> new AccessTables(principal.user(), catalog.get()).grants();
+          default -> null;
         };
     return Optional.ofNullable(listing).map(Listing::toRelation);
   }
@@ -119,7 +121,8 @@ default -> null;
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
     Permissions permissions = principal.permissions();
-for (ViewState state : viewStates.get().stream().filter(one -> permissions.sees(one.view())).toList()) {
+    for (ViewState state :
+        viewStates.get().stream().filter(one -> permissions.sees(one.view())).toList()) {
       relations.put(state.view().id(), state.view());
       states.put(state.view().id(), state);
     }

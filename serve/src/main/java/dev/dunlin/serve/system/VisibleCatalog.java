@@ -1,16 +1,17 @@
 package dev.dunlin.serve.system;
 
-import dev.dunlin.plan.access.Access;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Catalog;
-import java.util.List;
-import java.util.Optional;
-import dev.dunlin.plan.access.Permissions;
-import dev.dunlin.plan.access.Power;
-import dev.dunlin.serve.login.Principal;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.User;
+import dev.dunlin.serve.login.Principal;
+import java.util.List;
+import java.util.Optional;
+
 /** The relations that a user is told of: those that it owns, or has a privilege on. */
 public record VisibleCatalog(Permissions permissions) implements Catalog {
   public static Catalog of(Principal principal, Catalog whole) {

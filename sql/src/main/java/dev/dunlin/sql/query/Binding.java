@@ -142,7 +142,9 @@ public final class Binding {
   Optional<Relation> find(NameContext name) {
     Optional<Relation> found = lookUp(name);
     // What a view's text names is read with the rights of that view's owner.
-    if (!plainViews.isInside()) {found.ifPresent(context::checkRead);}
+    if (!plainViews.isInside()) {
+      found.ifPresent(context::checkRead);
+    }
     return found;
   }
 

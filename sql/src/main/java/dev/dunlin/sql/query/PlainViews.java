@@ -44,9 +44,11 @@ public final class PlainViews {
   }
 
   /** Whether the text being bound is a view's, and not the statement's own. */
-boolean isInside() {return inside != null;}
+  boolean isInside() {
+    return inside != null;
+  }
 
-/** The part of a relation's range that the text being bound can see. */
+  /** The part of a relation's range that the text being bound can see. */
   Range visible(Relation relation, Range range) {
     if (inside == null) {
       inputs.add(

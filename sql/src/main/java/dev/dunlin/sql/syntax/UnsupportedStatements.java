@@ -50,7 +50,13 @@ public final class UnsupportedStatements {
           "DROP VIEW",
           "CREATE MATERIALIZED VIEW",
           "CREATE OR REPLACE MATERIALIZED VIEW",
-          "CREATE USER", "ALTER USER", "DROP USER", "CREATE ROLE", "ALTER ROLE", "DROP ROLE", "DROP TABLE",
+          "CREATE USER",
+          "ALTER USER",
+          "DROP USER",
+          "CREATE ROLE",
+          "ALTER ROLE",
+          "DROP ROLE",
+          "DROP TABLE",
           "DROP MATERIALIZED VIEW");
 
   private UnsupportedStatements() {}
