@@ -4,6 +4,8 @@ import dev.dunlin.bench.churn.Changer;
 import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.churn.ChurnFigures;
 import dev.dunlin.bench.load.Figures;
+import dev.dunlin.bench.load.Outages;
+import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.load.Waits;
 import dev.dunlin.bench.support.BenchException;
@@ -12,6 +14,7 @@ import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.client.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,23 +30,46 @@ import java.util.function.Consumer;
  */
 public record Bench(
     Workload workload, Trial trial, boolean findsRate, boolean probes, Optional<Path> trace) {
+  private static final int RAMP_STEPS = 4;
+
+  /** What the generators of one run must agree on. */
+  public String terms() {
+    return "%d queries with the hash %x, %s, %s, seed %d, %s, search %s"
+        .formatted(
+            workload.queries().queries().size(),
+            workload.queries().queries().toString().hashCode(),
+            workload.scenario(),
+            workload.scale(),
+            workload.seed(),
+            trial,
+            findsRate);
+  }
+
   /**
    * {@code coresMax} caps the nodes' own count of their cores, for nodes that share one machine.
    */
   public Report run(
-      List<String> contacts, Churn churn, int coresMax, Path scratch, Consumer<String> log)
+      List<String> contacts, Rig rig, Churn churn, int coresMax, Path scratch, Consumer<String> log)
       throws IOException, InterruptedException {
-    try (Testbed testbed = new Testbed(contacts, workload, scratch, log)) {
+    try (Testbed testbed = new Testbed(contacts, workload, rig, scratch, log)) {
       List<NodeInfo> nodes = testbed.nodes();
       testbed.prepare();
+      ramp(testbed, rig.ramp(), log);
+      boolean isFirst = rig.crew().isFirst();
       Optional<Changer> changer =
-          workload.scenario() == Scenario.CHURN
+          workload.scenario() == Scenario.CHURN && isFirst
               ? Optional.of(testbed.startChanges(churn, trial.warmUp()))
               : Optional.empty();
       Optional<Probes> singles =
-          probes ? Optional.of(testbed.startProbes(trial.warmUp())) : Optional.empty();
+          probes && isFirst ? Optional.of(testbed.startProbes(trial.warmUp())) : Optional.empty();
+      Optional<Outages> watch =
+          rig.expectsFaults() && isFirst
+              ? Optional.of(testbed.watchForOutages())
+              : Optional.empty();
       RateSearch.Runner runner = next -> runOne(testbed, next, log);
       Figures figures = findsRate ? RateSearch.search(trial, runner) : runner.run(trial);
+      List<Outages.Outage> outages =
+          watch.isPresent() ? testbed.finish(watch.get(), trial.limit()) : List.of();
       Map<String, Waits> statements = singles.isPresent() ? singles.get().finish() : Map.of();
       Optional<ChurnFigures> changes =
           changer.isPresent() ? Optional.of(changer.get().finish()) : Optional.empty();
@@ -59,7 +85,26 @@ public record Bench(
           figures,
           statements,
           changes,
+          outages,
           testbed.check());
+    }
+  }
+
+  /** New processes are slow until their code is compiled, and the full rate would bury them. */
+  private void ramp(Testbed testbed, Duration length, Consumer<String> log)
+      throws InterruptedException {
+    for (int step = 1; step <= RAMP_STEPS && length.isPositive(); step++) {
+      long rate = Math.max(1, trial.rate() * step / (RAMP_STEPS + 1));
+      Figures figures =
+          testbed.run(
+              new Trial(rate, Duration.ZERO, length.dividedBy(RAMP_STEPS), trial.limit(), false));
+      log.accept(
+          String.format(
+              Locale.ROOT,
+              "ramp: %,d events/s, with p99 %,.0f ms for revisions, and %.1f cores busy",
+              rate,
+              figures.revisions().p99(),
+              figures.cpuSeconds() / figures.seconds()));
     }
   }
 

@@ -21,7 +21,9 @@ final class Definitions {
   private static final String MARKER = "made_by_dunlin_bench";
 
   /** A definition takes a few epochs, however many are under way. */
-  private static final int CONNECTIONS = 32;
+  private static final int CONNECTIONS_MIN = 32;
+
+  private static final int CONNECTIONS_MAX = 256;
 
   private Definitions() {}
 
@@ -55,7 +57,13 @@ final class Definitions {
   static void createViews(List<String> addresses, List<StandingQuery> queries)
       throws InterruptedException {
     List<Integer> lanes =
-        IntStream.range(0, Math.min(CONNECTIONS, queries.size())).boxed().toList();
+        IntStream.range(
+                0,
+                Math.min(
+                    Math.clamp(2L * addresses.size(), CONNECTIONS_MIN, CONNECTIONS_MAX),
+                    queries.size()))
+            .boxed()
+            .toList();
     List<StandingQuery> left = queries;
     // A view over another view fails until that one is there, and goes into the next round.
     while (!left.isEmpty()) {

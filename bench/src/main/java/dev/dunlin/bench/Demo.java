@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.bench.check.CheckResult;
 import dev.dunlin.bench.load.Figures;
+import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -42,7 +43,8 @@ public final class Demo {
       throws IOException, InterruptedException {
     Trial trial = new Trial(RATE, Duration.ZERO, length, LIMIT, false);
     try (Testbed testbed =
-        new Testbed(addresses, WORKLOAD, scratch, line -> out.accept("  " + line.strip()))) {
+        new Testbed(
+            addresses, WORKLOAD, Rig.DEFAULT, scratch, line -> out.accept("  " + line.strip()))) {
       testbed.prepare();
       String node = addresses.getFirst();
       out.accept(

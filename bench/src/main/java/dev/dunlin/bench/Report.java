@@ -4,6 +4,7 @@ import dev.dunlin.bench.check.CheckResult;
 import dev.dunlin.bench.churn.ChurnFigures;
 import dev.dunlin.bench.churn.Phase;
 import dev.dunlin.bench.load.Figures;
+import dev.dunlin.bench.load.Outages;
 import dev.dunlin.bench.load.Waits;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
@@ -15,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A run's figures and verdict, for people and for scripts. */
@@ -26,6 +28,7 @@ public record Report(
     Figures figures,
     Map<String, Waits> statements,
     Optional<ChurnFigures> churn,
+    List<Outages.Outage> outages,
     CheckResult check) {
   /** A rate counts as sustained only over so long. */
   private static final int FULL_SECONDS = 120;
@@ -69,6 +72,7 @@ public record Report(
     lines.add(waits("  acknowledgment", figures.acknowledgments()));
     statements.forEach((kind, waits) -> lines.add(waits("  " + kind, waits)));
     churn.ifPresent(changes -> lines.addAll(describe(changes)));
+    outages.forEach(outage -> lines.add(describe(outage)));
     lines.add(line("refused", "%.4f%%", 100 * figures.refusedShare()));
     lines.add(
         line(
@@ -147,6 +151,8 @@ public record Report(
           (kind, waits) -> putWaits(root.putObject(kind.replace(' ', '_') + "_ms"), waits));
     }
     churn.ifPresent(changes -> putChurn(root.putObject("churn"), changes));
+    ArrayNode faults = root.putArray("outages");
+    outages.forEach(outage -> putOutage(faults.addObject(), outage));
     ObjectNode checked =
         root.putObject("check")
             .put("views", check.views())
@@ -174,7 +180,7 @@ public record Report(
     if (figures.seconds() < FULL_SECONDS) {
       caveats.add("shorter than the " + FULL_SECONDS + " s that a recorded figure needs");
     }
-    if (churn.filter(changes -> changes.kills().isEmpty()).isPresent()) {
+    if (churn.filter(changes -> changes.kills().isEmpty() && outages.isEmpty()).isPresent()) {
       caveats.add("no node was killed, as the churn scenario would have it");
     }
     if (!workload.scale().isFull()) {
@@ -217,6 +223,35 @@ public record Report(
     }
     churn.problems().forEach(problem -> lines.add(line("FAILED", "%s", problem)));
     return lines;
+  }
+
+  private String describe(Outages.Outage outage) {
+    return line(
+        "outage",
+        "%d nodes down at %,d ms for %,d ms, during %d replaces; results up to %,d ms late; %s",
+        outage.nodes(),
+        outage.start().toMillis(),
+        outage.length().toMillis(),
+        outage.replaces(),
+        outage.staleMax().toMillis(),
+        outage
+            .recovery()
+            .map(time ->
+                String.format(
+                    Locale.ROOT,
+                    "within %,d ms again %,d ms after their return",
+                    limit.toMillis(),
+                    time.toMillis()))
+            .orElse("they did not return"));
+  }
+
+  private static void putOutage(ObjectNode node, Outages.Outage outage) {
+    node.put("nodes", outage.nodes())
+        .put("start_ms", outage.start().toMillis())
+        .put("length_ms", outage.length().toMillis())
+        .put("replaces", outage.replaces())
+        .put("stale_max_ms", outage.staleMax().toMillis())
+        .put("recovery_ms", outage.recovery().map(Duration::toMillis).orElse(null));
   }
 
   private static void putChurn(ObjectNode node, ChurnFigures churn) {

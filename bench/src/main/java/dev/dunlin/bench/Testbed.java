@@ -6,15 +6,19 @@ import dev.dunlin.bench.check.CheckResult;
 import dev.dunlin.bench.check.CheckedViews;
 import dev.dunlin.bench.check.InputRecord;
 import dev.dunlin.bench.check.QueryHistory;
+import dev.dunlin.bench.check.Replacement;
 import dev.dunlin.bench.churn.Changer;
 import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.load.Audience;
 import dev.dunlin.bench.load.Driver;
 import dev.dunlin.bench.load.Figures;
+import dev.dunlin.bench.load.Outages;
+import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Sender;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Census;
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.StandingQuery;
@@ -34,6 +38,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -51,12 +56,17 @@ public final class Testbed implements AutoCloseable {
   private static final int POSITIONS = 3;
 
   private final Workload workload;
+  private final Crew crew;
   private final Path scratch;
   private final Consumer<String> log;
   private final List<String> addresses;
   private final DunlinClient readers;
   private final InputRecord inputs;
   private final List<StandingQuery> checked;
+
+  /** The views that this generator follows. */
+  private final List<StandingQuery> subscribed;
+
   private final List<ChangeRecord> changes = new ArrayList<>();
   private final Audience audience = new Audience();
   private final Sender sender;
@@ -64,36 +74,54 @@ public final class Testbed implements AutoCloseable {
   private Optional<Changer> changer = Optional.empty();
 
   /** Creates the tables. {@code scratch} is an empty folder, which the caller removes. */
-  public Testbed(List<String> contacts, Workload workload, Path scratch, Consumer<String> log)
+  public Testbed(
+      List<String> contacts, Workload workload, Rig rig, Path scratch, Consumer<String> log)
       throws IOException {
+    crew = rig.crew();
     this.workload = workload;
     this.scratch = scratch;
     this.log = log;
     // Load and subscribers are spread over every member, whichever were named.
     addresses = Census.addresses(contacts);
     checked = CheckedViews.choose(workload);
+    List<String> own = crew.size() > addresses.size() ? addresses : crew.shareOf(addresses);
+    // The checked ones first, so that each generator has as many of those.
+    subscribed =
+        crew.shareOf(
+            workload.queries().subscribed().stream()
+                .sorted(Comparator.comparing(query -> crew.size() > 1 && !checked.contains(query)))
+                .toList());
+    if (crew.size() > 1 && crew.size() > workload.queries().subscribed().size()) {
+      throw new BenchException("there are more generators than subscribers");
+    }
     try (DunlinClient client = DunlinClient.connect(addresses)) {
-      Definitions.createTables(addresses.getFirst(), client);
+      if (crew.isFirst()) {
+        Definitions.createTables(addresses.getFirst(), client);
+      }
+      crew.meet();
       inputs = new InputRecord(scratch);
-      sender = new Sender(addresses, client::describe, inputs);
+      sender = new Sender(own, client::describe, inputs);
     }
     // Subscribers have connections of their own, as they would in other programs.
-    readers = DunlinClient.connect(addresses);
-    driver = new Driver(workload, sender, log);
+    readers = DunlinClient.connect(own);
+    driver = new Driver(workload, rig, sender, log);
   }
 
   /** Creates the views, loads the data, and waits until every subscriber has its snapshot. */
   public void prepare() throws IOException, InterruptedException {
     List<StandingQuery> queries = workload.queries().queries();
     long startNanos = System.nanoTime();
-    Definitions.createViews(addresses, queries);
+    if (crew.isFirst()) {
+      Definitions.createViews(addresses, queries);
+    }
+    crew.meet();
     startNanos = report(startNanos, "created %,d views", queries.size());
     for (Table table : Table.values()) {
       driver.load(table);
       startNanos =
           report(startNanos, "loaded %,d " + table.sqlName(), workload.scale().initialRows(table));
     }
-    List<StandingQuery> subscribed = workload.queries().subscribed();
+
     for (StandingQuery query : subscribed) {
       Subscriber subscriber = readers.subscribe(query.name());
       Optional<ChangeRecord> record =
@@ -126,6 +154,14 @@ public final class Testbed implements AutoCloseable {
     return new Probes(addresses, views, workload.scale().history(), warmUp);
   }
 
+  Outages watchForOutages() {
+    return new Outages(addresses, () -> changer.map(Changer::replacesUnderWay).orElse(0));
+  }
+
+  List<Outages.Outage> finish(Outages outages, Duration limit) throws InterruptedException {
+    return outages.finish(driver.trace(), audience, limit);
+  }
+
   public Figures run(Trial trial) throws InterruptedException {
     return driver.run(trial, audience);
   }
@@ -136,31 +172,54 @@ public final class Testbed implements AutoCloseable {
     if (failure.isPresent()) {
       return CheckResult.impossible(failure.get());
     }
-    long first = audience.firstCommonVersion();
-    long last = Math.max(first, sender.lastVersion());
+    long first = crew.max(audience.firstCommonVersion());
+    long last = Math.max(first, crew.max(sender.lastVersion()));
     List<Long> positions =
         LongStream.rangeClosed(1, POSITIONS)
             .map(i -> first + (last - first) * i / POSITIONS)
             .distinct()
             .boxed()
             .toList();
-    List<StandingQuery> added = changer.map(Changer::added).orElse(List.of());
+    List<StandingQuery> added =
+        crew.poolList(
+            changer.map(Changer::added).orElse(List.of()),
+            StandingQuery::write,
+            StandingQuery::read);
+    List<StandingQuery> unfollowed =
+        Lists.concat(checked, added).stream()
+            .filter(query -> !workload.queries().subscribed().contains(query))
+            .toList();
     List<RelationInfo> views =
-        Lists.concat(checked, added).stream().map(query -> readers.describe(query.name())).toList();
+        Lists.concat(
+                subscribed.stream().filter(checked::contains).toList(), crew.shareOf(unfollowed))
+            .stream()
+            .map(query -> readers.describe(query.name()))
+            .toList();
+    long rowsSaved = crew.sum(sender.rowsSaved());
     long startNanos = System.nanoTime();
     List<String> live = Census.addresses(sender.addresses());
     CheckResult result =
         new AnswerCheck(
                 position -> connectForReading(live, position), views, changes, readHistory(live))
-            .run(inputs, Lists.concat(workload.queries().queries(), added), positions, scratch);
-    report(startNanos, "recomputed the answers from %,d inputs with DuckDB", sender.rowsSaved());
+            .run(
+                inputs,
+                crew,
+                Lists.concat(workload.queries().queries(), added),
+                positions,
+                scratch,
+                () -> log.accept("read the answers: the cluster is no longer needed"));
+    report(startNanos, "recomputed the answers from %,d inputs with DuckDB", rowsSaved);
     return result;
   }
 
   /** Waits until the subscribers have all that was sent. Gives the reason if they never will. */
   Optional<String> findFailure() throws InterruptedException {
     Optional<String> failure = sender.drain();
-    return failure.isPresent() ? failure : audience.await(sender.lastVersion());
+    long last = crew.max(sender.lastVersion());
+    return crew
+        .union((failure.isPresent() ? failure : audience.await(last)).stream().toList())
+        .stream()
+        .findFirst();
   }
 
   List<NodeInfo> nodes() {
@@ -197,9 +256,14 @@ public final class Testbed implements AutoCloseable {
 
   private QueryHistory readHistory(List<String> nodes) {
     try {
-      return changer.isEmpty()
+      return crew.sum(changer.isPresent() ? 1 : 0) == 0
           ? QueryHistory.NONE
-          : QueryHistory.read(nodes, changer.get().replacements());
+          : QueryHistory.read(
+              Lists.concat(nodes.subList(0, 1), crew.shareOf(nodes.subList(1, nodes.size()))),
+              crew.poolList(
+                  changer.map(Changer::replacements).orElse(List.of()),
+                  Replacement::write,
+                  Replacement::read));
     } catch (SQLException e) {
       throw new BenchException("could not list the query versions", e);
     }

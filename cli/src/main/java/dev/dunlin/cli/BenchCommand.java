@@ -3,8 +3,10 @@ package dev.dunlin.cli;
 import dev.dunlin.bench.Bench;
 import dev.dunlin.bench.Report;
 import dev.dunlin.bench.churn.Churn;
+import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
@@ -156,14 +158,18 @@ final class BenchCommand implements Callable<Integer> {
       description = "Write when each write was planned, saved and shown, as CSV.")
   @Nullable Path trace;
 
+  @Mixin RigOptions rigOptions;
   @Mixin ClusterOptions cluster;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Bench bench = readOptions();
     Churn churn = readChurn();
+    Rig alone = readRig();
     Report report;
-    try (Scratch scratch = new Scratch(cluster.directory, this::log)) {
+    try (Crew crew = rigOptions.gather(bench.terms());
+        Scratch scratch = new Scratch(cluster.directory, this::log)) {
+      Rig rig = alone.with(crew);
       if (connect == null) {
         LocalCluster local = scratch.startCluster(cluster);
         ClusterSettings settings = local.settings();
@@ -177,6 +183,7 @@ final class BenchCommand implements Callable<Integer> {
         report =
             bench.run(
                 local.addresses(),
+                rig,
                 churn.withNodes(new LocalNodes(local)),
                 Runtime.getRuntime().availableProcessors(),
                 scratch.folder(),
@@ -185,6 +192,7 @@ final class BenchCommand implements Callable<Integer> {
         report =
             bench.run(
                 connect.stream().map(Address::toString).toList(),
+                rig,
                 churn,
                 Integer.MAX_VALUE,
                 scratch.folder(),
@@ -193,7 +201,9 @@ final class BenchCommand implements Callable<Integer> {
     } catch (BenchException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
-    spec.commandLine().getOut().println(json ? report.json() : report.text());
+    if (rigOptions.place == 0) {
+      spec.commandLine().getOut().println(json ? report.json() : report.text());
+    }
     spec.commandLine().getOut().flush();
     return report.passed() ? 0 : 1;
   }
@@ -221,6 +231,14 @@ final class BenchCommand implements Callable<Integer> {
           findRate,
           probe,
           Optional.ofNullable(trace));
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+
+  private Rig readRig() {
+    try {
+      return rigOptions.read(connect != null, findRate);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.bench.Testbed;
 import dev.dunlin.bench.interfaces.Way;
+import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Workload;
+import dev.dunlin.node.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,6 +21,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,10 +99,12 @@ class BenchCommandTest {
       assertThat(run(bench).errors()).contains("that no benchmark made");
       sql(address, "DROP TABLE payments");
       assertRight(run(bench));
+      assertThreeGeneratorsGiveOneReport(address);
 
       Workload workload =
           new Workload(QuerySet.named("core"), Scenario.STEADY, new Scale(500, 2000), 2);
-      try (Testbed testbed = new Testbed(List.of(address), workload, directory, _ -> {})) {
+      try (Testbed testbed =
+          new Testbed(List.of(address), workload, Rig.DEFAULT, directory, _ -> {})) {
         testbed.prepare();
         sql(
             address,
@@ -114,6 +120,29 @@ class BenchCommandTest {
     } finally {
       cluster.stop();
     }
+  }
+
+  private static void assertThreeGeneratorsGiveOneReport(String address) {
+    String command =
+        "bench --count 60 --scenario churn --change-every 200ms --for 2s --batch 40ms --ramp 400ms --expect-faults --connect %s --generators %s%s --generator "
+            .formatted(
+                address,
+                Address.freeLoopbackRange(3).stream()
+                    .map(Address::toString)
+                    .collect(Collectors.joining(",")),
+                SMALL_RUN);
+    List<CompletableFuture<Outcome>> generators =
+        Stream.of(0, 1, 2)
+            .map(place ->
+                CompletableFuture.supplyAsync(
+                    () -> run(command + place), task -> new Thread(task).start()))
+            .toList();
+    JsonNode report = assertRight(generators.getFirst().join());
+    assertThat(report.get("events").asLong()).isEqualTo(2 * 500);
+    assertThat(report.at("/check/subscribed_views").asInt()).isEqualTo(8);
+    assertThat(report.at("/check/views").asInt()).isGreaterThanOrEqualTo(60);
+    assertThat(generators.subList(1, 3))
+        .allMatch(other -> other.join().exit() == 0 && other.join().out().isEmpty());
   }
 
   @Test

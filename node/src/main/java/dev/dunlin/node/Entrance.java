@@ -13,12 +13,16 @@ import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -34,7 +38,12 @@ import java.util.stream.Stream;
 final class Entrance {
   private static final System.Logger LOG = System.getLogger(Entrance.class.getName());
 
+  /** With a longer list, only its first node asks everyone, and the rest ask less often. */
+  private static final int ALL_ASK_ALL_MAX = 32;
+
+  private static final int ASKED_AT_ONCE_MAX = 16;
   private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final int PAUSES_MAX = 20;
   private static final Duration NOTICE_EVERY = Duration.ofSeconds(10);
 
   private final NodeOptions options;
@@ -46,7 +55,11 @@ final class Entrance {
   Entrance(NodeOptions options) {
     this.options = options;
     listed = options.join().stream().distinct().sorted().toList();
-    seeds = options.join();
+    seeds = new ArrayList<>(options.join());
+    if (listed.size() > ALL_ASK_ALL_MAX) {
+      // Or the whole cluster would call the same few.
+      Collections.shuffle(seeds, random);
+    }
     own =
         new Answer.Founder(
             listed.stream().map(Address::toString).toList(),
@@ -75,11 +88,20 @@ final class Entrance {
     while (true) {
       missing.clear();
       heard.put(options.advertise(), own);
-      for (Address address : listed) {
+      List<Address> due = toAsk().stream().filter(address -> !heard.containsKey(address)).toList();
+      List<FutureTask<Answer>> answers =
+          due.stream()
+              .map(address -> new FutureTask<>(() -> Inquiry.ask(address, question, tls, loop)))
+              .toList();
+      answers.stream().limit(ASKED_AT_ONCE_MAX - 1).forEach(Thread::startVirtualThread);
+      for (int index = 0; index < due.size(); index++) {
+        answers.stream()
+            .skip(index + ASKED_AT_ONCE_MAX - 1L)
+            .limit(1)
+            .forEach(Thread::startVirtualThread);
+        Address address = due.get(index);
         try {
-          switch (heard.containsKey(address)
-              ? heard.get(address)
-              : Inquiry.ask(address, question, tls, loop)) {
+          switch (await(answers.get(index))) {
             case Answer.Founded founded -> {
               seeds = Stream.concat(Stream.of(address), seeds.stream()).toList();
               return identityIn(founded.roster());
@@ -111,10 +133,34 @@ final class Entrance {
             "waiting for one node of --join to have a cluster%s. No answer from: %s"
                 .formatted(isFounder ? ", or for all to be started and found one" : "", missing));
       }
-      // Asking everyone again each time would swamp a large founding.
-      heard.remove(listed.getFirst());
-      heard.remove(listed.get(random.nextInt(listed.size())));
-      Thread.sleep(PAUSE);
+      // Asking everyone again each time would swamp a founding.
+      heard.remove(informant());
+      heard.remove(anyListed());
+      Thread.sleep(
+          PAUSE.multipliedBy(Math.min(PAUSES_MAX, Math.ceilDiv(listed.size(), ALL_ASK_ALL_MAX))));
+    }
+  }
+
+  private List<Address> toAsk() {
+    return listed.size() <= ALL_ASK_ALL_MAX || listed.getFirst().equals(options.advertise())
+        ? listed
+        : Stream.of(informant(), anyListed()).distinct().toList();
+  }
+
+  /** The news of a founding spreads from the first of the list, down a tree. */
+  private Address informant() {
+    return listed.get(Math.max(0, listed.indexOf(options.advertise()) - 1) / ALL_ASK_ALL_MAX);
+  }
+
+  private Address anyListed() {
+    return listed.get(random.nextInt(listed.size()));
+  }
+
+  private static Answer await(Future<Answer> answer) throws IOException, InterruptedException {
+    try {
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
     }
   }
 

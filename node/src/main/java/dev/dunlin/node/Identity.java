@@ -6,6 +6,7 @@ import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.RosterCodec;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -18,12 +19,17 @@ import java.util.stream.Stream;
 record Identity(String address, String machine, String zone, Roster first) {
   private static final int SEEDS_MAX = 16;
 
-  /** The engine asks the {@code preferred} addresses about the cluster before any others. */
+  /**
+   * The engine asks the {@code preferred} addresses about the cluster first, and then the members
+   * that follow this one, so that not all ask the same.
+   */
   Origin origin(List<Address> preferred) {
     List<String> seeds =
         Stream.concat(
                 preferred.stream().map(Address::toString),
-                first.members().stream().map(Member::address))
+                first.members().stream()
+                    .map(Member::address)
+                    .sorted(Comparator.comparing(seed -> seed.compareTo(address) < 0)))
             .filter(seed -> !seed.equals(address))
             .distinct()
             .limit(SEEDS_MAX)

@@ -1,6 +1,7 @@
 package dev.dunlin.bench.check;
 
 import dev.dunlin.bench.support.BenchException;
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
 import dev.dunlin.bench.tollgate.StandingQuery;
@@ -38,6 +39,9 @@ public final class AnswerCheck {
     }
   }
 
+  /** What the cluster gave for a view at the last position. */
+  private record Selected(KeySample sample, long size, Answer answer) {}
+
   /** Where a subscriber was taken from one query version to the next. */
   private record Switch(ChangeRecord changes, long position) {}
 
@@ -60,17 +64,27 @@ public final class AnswerCheck {
 
   /**
    * Nothing may have been written after the last of {@code positions}, which every subscriber has
-   * reached.
+   * reached. The cluster is read first, and {@code clusterRead} runs once it is no longer needed.
    */
   public CheckResult run(
-      InputRecord inputs, List<StandingQuery> queries, List<Long> positions, Path folder)
+      InputRecord inputs,
+      Crew crew,
+      List<StandingQuery> queries,
+      List<Long> positions,
+      Path folder,
+      Runnable clusterRead)
       throws InterruptedException {
     List<String> problems = new ArrayList<>(history.problems());
     subscribers.forEach(changes -> wrongLabel(changes).ifPresent(problems::add));
     List<Switch> switches = switchesBefore(positions.getLast());
     List<Finding> findings = new ArrayList<>();
     try (Reference reference = new Reference(folder)) {
-      long reordered = reference.load(inputs, queries);
+      List<Selected> selected =
+          Parallel.map(
+              "could not read a view", views, THREADS, view -> select(view, positions.getLast()));
+      crew.meet();
+      clusterRead.run();
+      long reordered = reference.load(inputs, crew, queries);
       if (reordered > 0) {
         problems.add(
             reordered
@@ -94,10 +108,10 @@ public final class AnswerCheck {
       reference.define(history.at(Long.MAX_VALUE));
       findings.addAll(
           Parallel.map(
-              "could not read a view",
-              views,
+              "could not recompute a view",
+              selected,
               THREADS,
-              view -> checkSelect(reference, view, positions.getLast())));
+              given -> checkSelect(reference, given)));
     } catch (SQLException e) {
       return CheckResult.impossible("DuckDB failed: " + e.getMessage());
     } catch (BenchException | IOException e) {
@@ -105,15 +119,16 @@ public final class AnswerCheck {
     }
     findings.forEach(finding -> finding.problem().ifPresent(problems::add));
     return new CheckResult(
-        views.size(),
-        countViews(findings, finding -> finding.rows() > 0),
-        subscribers.size(),
-        countViews(findings, finding -> !finding.sample().isWhole()),
-        countViews(findings, Finding::isInexact),
-        positions,
-        switches.size(),
-        findings.stream().mapToLong(Finding::rows).sum(),
-        problems);
+            views.size(),
+            countViews(findings, finding -> finding.rows() > 0),
+            subscribers.size(),
+            countViews(findings, finding -> !finding.sample().isWhole()),
+            countViews(findings, Finding::isInexact),
+            positions,
+            switches.size(),
+            findings.stream().mapToLong(Finding::rows).sum(),
+            problems)
+        .pooled(crew);
   }
 
   private void moveTo(Reference reference, long position) throws SQLException {
@@ -172,24 +187,31 @@ public final class AnswerCheck {
     }
   }
 
-  private Finding checkSelect(Reference reference, RelationInfo view, long position)
-      throws SQLException {
-    try (Connection duck = reference.connect();
-        Connection dunlin = cluster.connect(position)) {
-      String count = "SELECT count(*) FROM " + view.name();
-      long size = Jdbc.number(duck, count);
+  private Selected select(RelationInfo view, long position) throws SQLException {
+    try (Connection dunlin = cluster.connect(position)) {
+      long size = count(dunlin, view);
       KeySample sample = KeySample.whole(view);
       for (long rows = size; rows > SELECTED_ROWS_MAX; rows /= 2) {
         sample = sample.halved();
       }
+      return new Selected(sample, size, Answer.query(dunlin, sample.select()));
+    }
+  }
+
+  private static Finding checkSelect(Reference reference, Selected given) throws SQLException {
+    try (Connection duck = reference.connect()) {
+      KeySample sample = given.sample();
       Answer expected = Answer.query(duck, sample.select());
-      Optional<String> problem =
-          expected.differenceOf(Answer.query(dunlin, sample.select()).rows());
-      long givenSize = Jdbc.number(dunlin, count);
-      if (problem.isEmpty() && givenSize != size) {
-        problem = Optional.of("it has " + givenSize + " rows, not " + size);
+      Optional<String> problem = expected.differenceOf(given.answer().rows());
+      long size = sample.isWhole() ? expected.rows().size() : count(duck, sample.view());
+      if (problem.isEmpty() && given.size() != size) {
+        problem = Optional.of("it has " + given.size() + " rows, not " + size);
       }
       return Finding.of(sample, expected, "by SELECT", problem);
     }
+  }
+
+  private static long count(Connection connection, RelationInfo view) throws SQLException {
+    return Jdbc.number(connection, "SELECT count(*) FROM " + view.name());
   }
 }

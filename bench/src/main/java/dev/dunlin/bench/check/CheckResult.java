@@ -1,5 +1,6 @@
 package dev.dunlin.bench.check;
 
+import dev.dunlin.bench.support.Crew;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,20 @@ public record CheckResult(
 
   public static CheckResult impossible(String why) {
     return new CheckResult(0, 0, 0, 0, 0, List.of(), 0, 0, List.of(why));
+  }
+
+  /** Of all generators together. Each has checked other views. */
+  CheckResult pooled(Crew crew) {
+    return new CheckResult(
+        (int) crew.sum(views),
+        (int) crew.sum(viewsWithRows),
+        (int) crew.sum(subscribedViews),
+        (int) crew.sum(sampledViews),
+        (int) crew.sum(inexactViews),
+        positions,
+        (int) crew.sum(switches),
+        crew.sum(rowsCompared),
+        crew.union(problems));
   }
 
   public boolean isRight() {

@@ -2,6 +2,7 @@ package dev.dunlin.bench.check;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -34,7 +35,7 @@ final class Reference implements AutoCloseable {
    * Loads the inputs, and gives how many of them got an earlier position than one sent before for
    * their key.
    */
-  long load(InputRecord inputs, List<StandingQuery> queries)
+  long load(InputRecord inputs, Crew crew, List<StandingQuery> queries)
       throws SQLException, InterruptedException {
     for (String statement : QuerySet.schema()) {
       Jdbc.execute(database, statement);
@@ -51,9 +52,9 @@ final class Reference implements AutoCloseable {
     }
     Parallel.map(
         "could not load the inputs into DuckDB",
-        inputs.stripes(),
-        inputs.stripes().size(),
-        this::append);
+        InputRecord.stripes(),
+        InputRecord.stripes().size(),
+        stripe -> append(inputs, stripe, crew));
     long reordered = 0;
     for (Table table : Table.values()) {
       reordered += closeReplacedRows(table);
@@ -106,7 +107,7 @@ final class Reference implements AutoCloseable {
         database, "SELECT count(*) FROM " + table.sqlName() + "_inputs WHERE _until < _from");
   }
 
-  private Spool append(Spool stripe) throws SQLException, IOException {
+  private int append(InputRecord inputs, int stripe, Crew crew) throws SQLException, IOException {
     try (DuckDBConnection connection = database.duplicate()) {
       // Outside a transaction, each 2,048 rows would be a commit of their own.
       Jdbc.execute(connection, "BEGIN");
@@ -114,10 +115,13 @@ final class Reference implements AutoCloseable {
       for (Table table : Table.values()) {
         appenders.put(table, connection.createAppender(table.sqlName() + "_inputs"));
       }
-      stripe.forEach(in -> {
-        InputRecord.Write write = InputRecord.Write.read(in);
-        append(write, requireNonNull(appenders.get(write.table())));
-      });
+      inputs.forEach(
+          stripe,
+          crew,
+          in -> {
+            InputRecord.Write write = InputRecord.Write.read(in);
+            append(write, requireNonNull(appenders.get(write.table())));
+          });
       for (DuckDBAppender appender : appenders.values()) {
         // Closing alone would swallow an error.
         appender.flush();

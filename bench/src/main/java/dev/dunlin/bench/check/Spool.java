@@ -15,6 +15,11 @@ final class Spool implements Closeable {
     void read(WireReader record) throws E;
   }
 
+  /** Takes the bytes of one record. */
+  interface RawReader<E extends Exception> {
+    void read(byte[] record) throws E;
+  }
+
   private final Path file;
   private final DataOutputStream out;
   private long count;
@@ -32,13 +37,17 @@ final class Spool implements Closeable {
 
   /** Reads what has been appended so far. */
   <E extends Exception> void forEach(Reader<E> reader) throws IOException, E {
+    this.<E>forEachRaw(record -> reader.read(new WireReader(record)));
+  }
+
+  <E extends Exception> void forEachRaw(RawReader<E> reader) throws IOException, E {
     long records = flush();
     try (DataInputStream in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
       for (long i = 0; i < records; i++) {
         byte[] record = new byte[in.readInt()];
         in.readFully(record);
-        reader.read(new WireReader(record));
+        reader.read(record);
       }
     }
   }

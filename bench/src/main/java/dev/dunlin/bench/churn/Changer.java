@@ -32,6 +32,8 @@ public final class Changer implements AutoCloseable {
   /** Past this, it drops a view where it would have added one. */
   private static final int ADDED_MAX = 20;
 
+  private static final String ADDED_PREFIX = "churn_";
+
   private final Churn churn;
   private final List<StandingQuery> queries;
   private final List<StandingQuery> checked;
@@ -95,6 +97,11 @@ public final class Changer implements AutoCloseable {
     return List.copyOf(added);
   }
 
+  /** Added views have names of their own, so the rest are being replaced. */
+  public int replacesUnderWay() {
+    return (int) underWay.stream().filter(name -> !name.startsWith(ADDED_PREFIX)).count();
+  }
+
   public List<Replacement> replacements() {
     return List.copyOf(replacements);
   }
@@ -139,7 +146,7 @@ public final class Changer implements AutoCloseable {
               _ -> {});
     } else {
       String select = reword(queries.get(random.nextInt(queries.size()))).select();
-      StandingQuery query = new StandingQuery("churn_" + number, select);
+      StandingQuery query = new StandingQuery(ADDED_PREFIX + number, select);
       added.add(query);
       var _ = send(query, query.replaceStatement(), node, createTimes, _ -> {});
     }

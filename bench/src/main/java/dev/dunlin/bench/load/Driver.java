@@ -1,6 +1,7 @@
 package dev.dunlin.bench.load;
 
 import dev.dunlin.bench.support.BenchException;
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Storms;
@@ -24,16 +25,24 @@ public final class Driver {
   /** Loading is not timed, so it keeps few enough writes in flight not to be refused much. */
   private static final int LOAD_WRITES_MAX = 24;
 
+  private static final long ORDINALS_FOR_EACH_STEP = 1L << 40;
+
   private final Workload workload;
+  private final Rig rig;
+  private final Crew crew;
   private final Sender sender;
   private final Consumer<String> log;
   private final Storms storms;
   private final Trace trace = new Trace();
-  private final long historyEndMicros = nowMicros();
+  private final long historyEndMicros;
   private @Nullable Stretch lastStretch;
   private long nextSlot;
+  private long steps = 1;
 
-  public Driver(Workload workload, Sender sender, Consumer<String> log) {
+  public Driver(Workload workload, Rig rig, Sender sender, Consumer<String> log) {
+    this.rig = rig;
+    crew = rig.crew();
+    historyEndMicros = crew.max(nowMicros());
     this.workload = workload;
     this.sender = sender;
     this.log = log;
@@ -53,17 +62,21 @@ public final class Driver {
   /** Loads one table's initial rows, and returns once they are saved. */
   public void load(Table table) throws InterruptedException {
     long rows = workload.scale().initialRows(table);
+    long first = rows * crew.place() / crew.size();
+    long end = rows * (crew.place() + 1) / crew.size();
+    int size = rig.batchRowsMax();
+    beginStep();
     long reportAtNanos = System.nanoTime() + REPORT_GAP.toNanos();
     long savedBefore = sender.rowsSaved();
     try (Lookahead<Batch> batches =
         new Lookahead<>(
-            Math.ceilDiv(rows, BATCH_ROWS_MAX),
+            Math.ceilDiv(end - first, size),
             number ->
                 newGenerator()
                     .initial(
                         table,
-                        number * BATCH_ROWS_MAX,
-                        Math.min(rows, (number + 1) * BATCH_ROWS_MAX)))) {
+                        first + number * size,
+                        Math.min(end, first + (number + 1) * size)))) {
       while (batches.hasNext() && sender.failure().isEmpty()) {
         if (sender.writesUnanswered() < LOAD_WRITES_MAX) {
           sender.send(table, batches.next(), _ -> {});
@@ -76,7 +89,7 @@ public final class Driver {
                   Locale.ROOT,
                   "  %,d of %,d %s",
                   sender.rowsSaved() - savedBefore,
-                  rows,
+                  end - first,
                   table.sqlName()));
           reportAtNanos += REPORT_GAP.toNanos();
         }
@@ -86,17 +99,27 @@ public final class Driver {
     if (failure.isPresent()) {
       throw new BenchException("could not load " + table.sqlName() + ": " + failure.get());
     }
+    crew.meet();
   }
 
   /** Offers a trial's load, and returns once the cluster has caught up with it or never will. */
   public Figures run(Trial trial, Audience audience) throws InterruptedException {
-    Stretch stretch = new Stretch(nextSlot, trial.rate(), nowMicros(), lastStretch);
+    beginStep();
+    Stretch stretch =
+        new Stretch(crew.max(nextSlot), trial.rate(), crew.max(nowMicros()), lastStretch);
     lastStretch = stretch;
-    OpenLoop loop = new OpenLoop(trial, sender, audience, trace, log);
+    OpenLoop loop = new OpenLoop(trial, rig, sender, audience, trace, log);
     nextSlot =
         loop.offer(
-            stretch, this::newGenerator, workload.scenario() == Scenario.STORM ? storms : null);
+            stretch,
+            this::newGenerator,
+            workload.scenario() == Scenario.STORM && crew.isFirst() ? storms : null);
     return loop.finish();
+  }
+
+  /** A key has one writer in each step, so its inputs' ordinals rise in the order of sending. */
+  private void beginStep() {
+    sender.skipTo((steps++ * crew.size() + crew.place()) * ORDINALS_FOR_EACH_STEP);
   }
 
   private static long nowMicros() {

@@ -12,7 +12,7 @@ import java.util.function.LongFunction;
  */
 final class Lookahead<T> implements AutoCloseable {
   private static final int THREADS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
   private static final int DEPTH = 16;
 
   private final ExecutorService pool =

@@ -1,5 +1,6 @@
 package dev.dunlin.bench.load;
 
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.Inputs;
 import dev.dunlin.bench.tollgate.Storms;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * figure.
  */
 final class OpenLoop {
-  private static final int BATCHES_PER_SECOND = 100;
+
   private static final long WATCH_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
   /** The lag "grows" if it rises by more than this share of the limit for p99. */
@@ -37,6 +38,8 @@ final class OpenLoop {
   private record Unseen(long plannedNanos, AtomicLong version) {}
 
   private final Trial trial;
+  private final Rig rig;
+  private final Crew crew;
   private final Sender sender;
   private final Audience audience;
   private final Trace trace;
@@ -52,15 +55,18 @@ final class OpenLoop {
   private long watchAtNanos;
   private long reportAtNanos = Driver.REPORT_GAP.toNanos();
 
-  OpenLoop(Trial trial, Sender sender, Audience audience, Trace trace, Consumer<String> log) {
+  OpenLoop(
+      Trial trial, Rig rig, Sender sender, Audience audience, Trace trace, Consumer<String> log) {
     this.trace = trace;
     this.trial = trial;
+    this.rig = rig;
+    crew = rig.crew();
     this.sender = sender;
     this.audience = audience;
 
     this.log = log;
     rowsSavedBefore = sender.rowsSaved();
-    timeline = new Timeline(startNanos, trial.warmUp());
+    timeline = new Timeline(startNanos, trial.warmUp(), crew);
   }
 
   /** Gives the first slot that was not sent. */
@@ -74,7 +80,7 @@ final class OpenLoop {
                     (double) trial.rate()
                         * (double) trial.warmUp().plus(trial.length()).toMillis()
                         / 1000);
-    long size = Math.clamp(trial.rate() / BATCHES_PER_SECOND, 1, Driver.BATCH_ROWS_MAX);
+    long size = rig.batchInputs(trial.rate());
     long stormAtNanos = Storms.GAP.toNanos();
     long slot = first;
     try (Lookahead<List<Inputs>> batches =
@@ -84,16 +90,17 @@ final class OpenLoop {
                 generators
                     .get()
                     .inputs(
-                        stretch,
-                        first + number * size,
-                        Math.min(end, first + (number + 1) * size)))) {
+                        stretch, first + number * size, Math.min(end, first + (number + 1) * size))
+                    .stream()
+                    .flatMap(all -> all.share(crew.place(), crew.size()).stream())
+                    .toList())) {
       while (batches.hasNext() && misses.isEmpty()) {
         List<Inputs> batch = batches.next();
         slot = Math.min(end, slot + size);
         sleepUntil(stretch.plannedNanos(slot - 1));
         offeredNanos = stretch.plannedNanos(slot);
         if (usageAtStart == null && offeredNanos > trial.warmUp().toNanos()) {
-          usageAtStart = Usage.measure(sender.addresses(), sender.rowsSaved());
+          usageAtStart = measure();
         }
         batch.forEach(this::send);
         if (storms != null && elapsedNanos() >= stormAtNanos) {
@@ -112,20 +119,20 @@ final class OpenLoop {
 
   /** Waits for the cluster to catch up, and works out the figures. */
   Figures finish() throws InterruptedException {
-    CompletableFuture<Usage> usageAtEnd = Usage.measure(sender.addresses(), sender.rowsSaved());
+    CompletableFuture<Usage> usageAtEnd = measure();
     Optional<String> failure = sender.drain();
     if (failure.isEmpty()) {
       failure = audience.await(sender.lastVersion());
     }
     failure.filter(why -> !misses.contains(why)).ifPresent(misses::add);
     Timeline.Freshness freshness = timeline.freshness(audience.arrivals(), System.nanoTime());
-    judge(freshness);
-
+    long refused = crew.sum(timeline.refused());
+    judge(freshness, refused);
     Usage last = usageAtEnd.join();
     Usage first = usageAtStart == null ? last : usageAtStart.join();
     double cpuSeconds = (double) last.cpuNanosSince(first) / 1e9;
-    double eventsPerCpuSecond =
-        cpuSeconds > 0 ? (double) (last.rowsSaved() - first.rowsSaved()) / cpuSeconds : 0;
+    long saved = crew.sum(last.rowsSaved() - first.rowsSaved());
+    double eventsPerCpuSecond = cpuSeconds > 0 ? (double) saved / cpuSeconds : 0;
     Waits acknowledgments = timeline.acknowledgments();
     return new Figures(
         trial.rate(),
@@ -135,13 +142,18 @@ final class OpenLoop {
         freshness.newEvents(),
         acknowledgments,
         byStorms(System.nanoTime()),
-        (double) timeline.refused() / (double) Math.max(1, acknowledgments.count()),
+        (double) refused / (double) Math.max(1, acknowledgments.count()),
         freshness.growthMillis(),
         cpuSeconds,
         eventsPerCpuSecond,
         last.busiestOverMedianSince(first),
         last.heapUsedBytes(),
-        List.copyOf(misses));
+        crew.union(misses));
+  }
+
+  /** The first generator asks all the nodes. */
+  private CompletableFuture<Usage> measure() {
+    return Usage.measure(crew.isFirst() ? sender.addresses() : List.of(), sender.rowsSaved());
   }
 
   private Map<String, Waits> byStorms(long nowNanos) {
@@ -155,11 +167,11 @@ final class OpenLoop {
     return waits;
   }
 
-  private void judge(Timeline.Freshness freshness) {
+  private void judge(Timeline.Freshness freshness, long refused) {
     double limitMillis = (double) trial.limit().toNanos() / 1e6;
     double p99 = Math.max(freshness.revisions().p99(), freshness.newEvents().p99());
-    if (timeline.refused() > 0) {
-      misses.add(String.format(Locale.ROOT, "%,d inputs were refused", timeline.refused()));
+    if (refused > 0) {
+      misses.add(String.format(Locale.ROOT, "%,d inputs were refused", refused));
     }
     if (p99 > limitMillis) {
       misses.add(
@@ -194,7 +206,7 @@ final class OpenLoop {
   /** Reports progress, and notes a miss if going on is hopeless. */
   private void watch() {
     long now = elapsedNanos();
-    if (now < watchAtNanos) {
+    if (now < watchAtNanos || unseen.isEmpty()) {
       return;
     }
     watchAtNanos = now + WATCH_GAP_NANOS;
@@ -218,14 +230,14 @@ final class OpenLoop {
               counts.refusals()));
     }
     sender.failure().or(audience::failure).ifPresent(misses::add);
-    if (lag.compareTo(trial.hopelessLag()) > 0) {
+    if (lag.compareTo(trial.hopelessLag()) > 0 && !rig.expectsFaults()) {
       misses.add(
           String.format(
               Locale.ROOT,
               "it was ended %s, %.1f s behind, having saved %,.0f events/s",
               offeredNanos > trial.warmUp().toNanos() ? "early" : "in the warm-up",
               (double) lag.toMillis() / 1000,
-              (double) (sender.rowsSaved() - rowsSavedBefore) * 1e9 / (double) now));
+              (double) (sender.rowsSaved() - rowsSavedBefore) * crew.size() * 1e9 / (double) now));
     } else if (trial.isProbe() && timeline.refused() > 0) {
       misses.add("the probe was ended at the first refusal");
     }

@@ -100,6 +100,11 @@ public final class Sender implements AutoCloseable {
     return rowsSaved.get();
   }
 
+  /** Numbers the next rows from here. */
+  synchronized void skipTo(long ordinal) {
+    rowsSent = ordinal;
+  }
+
   long writesUnanswered() {
     return writesSent.get() - writesDone.get();
   }

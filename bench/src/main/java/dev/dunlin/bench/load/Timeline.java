@@ -1,5 +1,6 @@
 package dev.dunlin.bench.load;
 
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.Inputs;
 import dev.dunlin.client.Saved;
 import java.time.Duration;
@@ -41,12 +42,15 @@ final class Timeline {
 
   private final long startNanos;
   private final long warmUpNanos;
+  private final Crew crew;
   private final Map<Long, List<Slice>> byPosition = new HashMap<>();
   private final Histogram acknowledgments = Waits.newHistogram();
   private long lastTick;
   private long refused;
 
-  Timeline(long startNanos, Duration warmUp) {
+  /** Its waits are those of the whole crew, whose members must all ask for them alike. */
+  Timeline(long startNanos, Duration warmUp, Crew crew) {
+    this.crew = crew;
     this.startNanos = startNanos;
     warmUpNanos = warmUp.toNanos();
   }
@@ -73,7 +77,7 @@ final class Timeline {
   }
 
   synchronized Waits acknowledgments() {
-    return Waits.of(acknowledgments);
+    return Waits.of(acknowledgments, crew);
   }
 
   /** The inputs that were refused before they were saved. */
@@ -101,7 +105,9 @@ final class Timeline {
       }
     });
     return new Freshness(
-        Waits.of(tally.revisions), Waits.of(tally.newEvents), tally.growthMillis());
+        Waits.of(tally.revisions, crew),
+        Waits.of(tally.newEvents, crew),
+        (double) crew.max(Math.round(tally.growthMillis() * 1e6)) / 1e6);
   }
 
   private synchronized void keep(long position, Slice slice, long savedTick, boolean wasRefused) {

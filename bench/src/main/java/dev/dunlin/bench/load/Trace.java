@@ -13,6 +13,13 @@ import java.util.StringJoiner;
 public final class Trace {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** From when a write was planned until the last subscriber had it. */
+  record Wait(long plannedNanos, long shownNanos) {
+    long nanos() {
+      return shownNanos - plannedNanos;
+    }
+  }
+
   private record Write(long plannedNanos, long savedNanos, long version, int rows, long refusals) {}
 
   private final long startMillis = System.currentTimeMillis();
@@ -30,11 +37,7 @@ public final class Trace {
     try (Writer out = Files.newBufferedWriter(file)) {
       out.write("planned_ms,saved_ms,shown_ms,rows,refusals\n");
       for (Write write : writes) {
-        long shownNanos =
-            audience.arrivals().stream()
-                .mapToLong(one -> one.reached(write.version(), NEVER))
-                .max()
-                .orElse(NEVER);
+        long shownNanos = shownNanos(write, audience, NEVER);
         out.write(
             new StringJoiner(",", "", "\n")
                 .add(clockTime(write.plannedNanos()))
@@ -45,6 +48,21 @@ public final class Trace {
                 .toString());
       }
     }
+  }
+
+  /** A write that some subscriber lacks counts as shown now. */
+  synchronized List<Wait> waits(Audience audience) {
+    long nowNanos = System.nanoTime();
+    return writes.stream()
+        .map(write -> new Wait(write.plannedNanos(), shownNanos(write, audience, nowNanos)))
+        .toList();
+  }
+
+  private static long shownNanos(Write write, Audience audience, long ifNever) {
+    return audience.arrivals().stream()
+        .mapToLong(one -> one.reached(write.version(), ifNever))
+        .max()
+        .orElse(ifNever);
   }
 
   private String clockTime(long nanos) {

@@ -3,6 +3,8 @@ package dev.dunlin.bench.tollgate;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Rows for one table, to be sent as one write.
@@ -10,4 +12,27 @@ import java.util.BitSet;
  * @param plannedNanos when each row is due, counted from the start of its stretch
  * @param revisions which rows correct the past: all but payments that are new and on time
  */
-public record Inputs(Table table, Batch rows, LongColumn plannedNanos, BitSet revisions) {}
+public record Inputs(Table table, Batch rows, LongColumn plannedNanos, BitSet revisions) {
+  /** The rows of one of so many generators, if it has any. A key always goes to the same one. */
+  public Optional<Inputs> share(int place, int count) {
+    if (count == 1) {
+      return Optional.of(this);
+    }
+    long[] keys = ((LongColumn) rows.column(0)).values();
+    int[] own =
+        IntStream.range(0, rows.size())
+            .filter(row -> Math.floorMod(keys[row], count) == place)
+            .toArray();
+    BitSet ownRevisions = new BitSet();
+    long[] planned = new long[own.length];
+    for (int row = 0; row < own.length; row++) {
+      ownRevisions.set(row, revisions.get(own[row]));
+      planned[row] = plannedNanos.values()[own[row]];
+    }
+    return own.length == 0
+        ? Optional.empty()
+        : Optional.of(
+            new Inputs(
+                table, rows.gather(own, 0, own.length), new LongColumn(planned), ownRevisions));
+  }
+}

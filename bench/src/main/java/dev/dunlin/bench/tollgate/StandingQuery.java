@@ -1,5 +1,7 @@
 package dev.dunlin.bench.tollgate;
 
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,5 +46,13 @@ public record StandingQuery(String name, String select) {
     Matcher numbered = NUMBERED.matcher(name);
     int place = numbered.matches() ? Integer.parseInt(numbered.group(2)) % SUBSCRIBER_CYCLE : 0;
     return place == 0 || place == SUBSCRIBER_CYCLE / 2;
+  }
+
+  public void write(WireWriter out) {
+    out.writeString(name).writeString(select);
+  }
+
+  public static StandingQuery read(WireReader in) {
+    return new StandingQuery(in.readString(), in.readString());
   }
 }

@@ -2,6 +2,7 @@ package dev.dunlin.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
@@ -95,7 +96,7 @@ class AnswerCheckTest {
   void duckDbRoundsEveryRatioAsPostgresDoes() throws Exception {
     try (InputRecord inputs = new InputRecord(folder);
         Reference reference = new Reference(folder)) {
-      reference.load(inputs, List.of());
+      reference.load(inputs, Crew.ALONE, List.of());
       try (Connection duck = reference.connect()) {
         assertThat(
                 Jdbc.number(
@@ -163,7 +164,7 @@ class AnswerCheckTest {
           };
       return new AnswerCheck(
               _ -> holding(selected), List.of(VIEW), List.of(changes), QueryHistory.NONE)
-          .run(inputs, List.of(QUERY), List.of(1L, 2L, 3L), scratch);
+          .run(inputs, Crew.ALONE, List.of(QUERY), List.of(1L, 2L, 3L), scratch, () -> {});
     }
   }
 

@@ -3,6 +3,7 @@ package dev.dunlin.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.Inputs;
 import dev.dunlin.bench.tollgate.Table;
 import dev.dunlin.client.Saved;
@@ -38,7 +39,7 @@ class TimelineTest {
         times.getLast().put(version, at);
       }
     }
-    Timeline timeline = new Timeline(0, Duration.ofSeconds(1));
+    Timeline timeline = new Timeline(0, Duration.ofSeconds(1), Crew.ALONE);
     List<Long> newWaits = new ArrayList<>();
     List<Long> revisionWaits = new ArrayList<>();
     for (long write = 0; write < 500; write++) {
@@ -72,7 +73,7 @@ class TimelineTest {
 
   @Test
   void aSubscriberThatFallsBehindOrStopsShows() {
-    Timeline timeline = new Timeline(0, Duration.ZERO);
+    Timeline timeline = new Timeline(0, Duration.ZERO, Crew.ALONE);
     Arrivals subscriber = new Arrivals();
     for (long second = 0; second < 100; second++) {
       timeline.add(

@@ -1,0 +1,71 @@
+package dev.dunlin.cli;
+
+import dev.dunlin.bench.load.Rig;
+import dev.dunlin.bench.support.Crew;
+import dev.dunlin.node.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The benchmark's options for a large cluster. */
+final class RigOptions {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--generators",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "Where each of several generators listens for the others. Run the same command on all, with --connect and its own --generator.")
+  List<Address> generators = List.of();
+
+  @Option(
+      names = "--generator",
+      paramLabel = "N",
+      description = "This one's place in --generators, from 0. Generator 0 prints the report.")
+  int place;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How long a generator gathers inputs for one write. Default: 10ms.")
+  Duration batch = Rig.DEFAULT.batch();
+
+  @Option(
+      names = "--ramp",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "Send at rising rates for this long before the warm-up. Default: 0.")
+  Duration ramp = Rig.DEFAULT.ramp();
+
+  @Option(
+      names = "--expect-faults",
+      description = "Go on through any lag, and report each time that members were down.")
+  boolean expectsFaults;
+
+  /** Throws an {@link IllegalArgumentException} if the options do not fit together. */
+  Rig read(boolean connects, boolean findsRate) {
+    if (place < 0 || place >= Math.max(1, generators.size())) {
+      throw new IllegalArgumentException("--generator must be a place in --generators, from 0");
+    }
+    if (!generators.isEmpty() && !connects) {
+      throw new IllegalArgumentException("--generators needs --connect");
+    }
+    if (expectsFaults && findsRate) {
+      throw new IllegalArgumentException("--expect-faults needs a fixed --rate");
+    }
+    return new Rig(Crew.ALONE, batch, ramp, expectsFaults);
+  }
+
+  /** Waits for the other generators, which must have the same {@code terms}. */
+  Crew gather(String terms) throws IOException, InterruptedException {
+    List<InetSocketAddress> all =
+        generators.stream().map(each -> new InetSocketAddress(each.host(), each.port())).toList();
+    return all.isEmpty()
+        ? Crew.ALONE
+        : Crew.gather(all, place, "%s, batch %s, ramp %s".formatted(terms, batch, ramp), PATIENCE);
+  }
+}
