@@ -91,7 +91,7 @@ final class InterfacesCommand implements Callable<Integer> {
     PrintWriter out = new PrintWriter(output, true, StandardCharsets.UTF_8);
     try (Shell shell = Shell.connect(address, out, spec.commandLine().getErr())) {
       Script script = Script.of(new ByteArrayInputStream(text));
-      return shell.run(script, "", () -> CopyData.following(script));
+      return shell.run(script, "", () -> CopyData.following(script), true);
     }
   }
 }

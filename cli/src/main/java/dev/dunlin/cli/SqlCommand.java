@@ -96,7 +96,7 @@ final class SqlCommand implements Callable<Integer> {
 
     if (sources.isEmpty()) {
       if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
-        return run(shell, System.in, "stdin");
+        return run(shell, System.in, "stdin", false);
       }
       try (Terminal terminal = TerminalBuilder.builder().system(true).dumb(true).build()) {
         return shell.interact(terminal);
@@ -113,15 +113,15 @@ final class SqlCommand implements Callable<Integer> {
   private static boolean run(Shell shell, Source source) throws IOException {
     if (source.file == null) {
       byte[] sql = requireNonNull(source.sql).getBytes(StandardCharsets.UTF_8);
-      return shell.run(Script.of(new ByteArrayInputStream(sql)), "", () -> CopyData.of(System.in));
+      return shell.run(Script.of(new ByteArrayInputStream(sql)), "", () -> CopyData.of(System.in), true);
     }
     try (InputStream bytes = Files.newInputStream(source.file)) {
-      return run(shell, bytes, source.file.toString());
+      return run(shell, bytes, source.file.toString(), Files.isRegularFile(source.file));
     }
   }
 
-  private static boolean run(Shell shell, InputStream bytes, String name) throws IOException {
+  private static boolean run(Shell shell, InputStream bytes, String name, boolean readsAhead) throws IOException {
     Script script = Script.of(bytes);
-    return shell.run(script, name, () -> CopyData.following(script));
+    return shell.run(script, name, () -> CopyData.following(script), readsAhead);
   }
 }

@@ -2,6 +2,9 @@ package dev.dunlin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.List;
 import dev.dunlin.node.Address;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
@@ -63,6 +66,32 @@ class SqlCommandTest {
     Path windows = directory.resolve("windows.sql");
     Files.writeString(windows, "\uFEFF" + script.replace("\n", "\r\n"));
     assertThat(sql("-f", windows).assertSuccess()).isEqualTo(expected);
+  }
+
+  @Test
+  void viewsThatAreSentTogetherStopAtTheFirstError() throws Exception {
+    sql("-c", "CREATE TABLE base (id INT PRIMARY KEY); INSERT INTO base VALUES (1)").assertSuccess();
+    List<String> mistakes =
+        List.of("bad AS SELECT '😀', nope FROM base", "bad AS SELECT FROM FROM", "one AS TABLE base");
+    for (String mistake : mistakes) {
+      Path script =
+          Files.writeString(
+              directory.resolve("views.sql"),
+              Stream.of(
+                      "one AS SELECT id, '😀' AS face FROM base",
+                      "two AS SELECT count(*) FROM base",
+                      "three AS SELECT id + 1 AS id FROM one",
+                      mistake,
+                      "never AS TABLE base")
+                  .map(view -> "CREATE MATERIALIZED VIEW " + view + ";\n")
+                  .collect(Collectors.joining()));
+      Run run = sql("-f", script);
+      assertThat(run.out()).isEqualTo("CREATE MATERIALIZED VIEW\n".repeat(3));
+      assertThat(run.errors()).startsWith(script + ":4: ERROR");
+      assertThat(sql("-c", "COPY (TABLE three) TO STDOUT").assertSuccess()).isEqualTo("2\n");
+      assertThat(sql("-c", "TABLE never").errors()).contains("42P01");
+      sql("-c", "DROP MATERIALIZED VIEW one, two, three").assertSuccess();
+    }
   }
 
   @Test

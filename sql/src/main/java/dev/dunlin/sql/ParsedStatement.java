@@ -30,12 +30,16 @@ public final class ParsedStatement {
   private final String text;
   private final long heapBytes;
   private final int parameterCount;
+  private final boolean createsMaterializedView;
   private final Supplier<StatementContext> tree;
 
   /** The last token is the semicolon or EOF. */
   ParsedStatement(List<Token> tokens) {
     text = Tokens.text(tokens.getFirst(), tokens.get(tokens.size() - 2));
     heapBytes = heapBytes(tokens.getFirst(), tokens.size());
+    createsMaterializedView =
+        tokens.get(0).getType() == SqlLexer.CREATE
+            && tokens.get(1).getType() == SqlLexer.MATERIALIZED;
     // The parameters in a PREPARE belong to the statement inside it.
     parameterCount =
         tokens.getFirst().getType() == SqlLexer.PREPARE ? 0 : highestParameter(tokens.stream());
@@ -61,6 +65,7 @@ public final class ParsedStatement {
         highestParameter(
             Trees.findAllTokenNodes(inner, SqlLexer.PARAMETER).stream()
                 .map(node -> ((TerminalNode) node).getSymbol()));
+    createsMaterializedView = false;
     tree = () -> inner;
   }
 
@@ -90,6 +95,11 @@ public final class ParsedStatement {
   /** The highest n of any {@code $n} in it, or 0. */
   public int parameterCount() {
     return parameterCount;
+  }
+
+  /** Whether it starts so, without OR REPLACE. */
+  public boolean createsMaterializedView() {
+    return createsMaterializedView;
   }
 
   Optional<QueryContext> query() {

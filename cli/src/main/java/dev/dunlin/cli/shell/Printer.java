@@ -16,7 +16,7 @@ import org.postgresql.core.ResultHandlerBase;
 import org.postgresql.core.Tuple;
 
 /**
- * Prints what one statement gives. It sits below JDBC, which hides command tags and holds notices
+ * Prints what one text gives. It sits below JDBC, which hides command tags and holds notices
  * back until the statement ends.
  */
 final class Printer extends ResultHandlerBase {
@@ -26,10 +26,16 @@ final class Printer extends ResultHandlerBase {
   private final PrintWriter out;
   private final PrintWriter errors;
   private boolean gaveRows;
+  private int doneCount;
 
   Printer(PrintWriter out, PrintWriter errors) {
     this.out = out;
     this.errors = errors;
+  }
+
+  /** How many statements have succeeded. */
+  int doneCount() {
+    return doneCount;
   }
 
   @Override
@@ -46,6 +52,7 @@ final class Printer extends ResultHandlerBase {
 
   @Override
   public void handleCommandStatus(String status, long updateCount, long insertOid) {
+    doneCount++;
     if (!gaveRows || status.matches("(INSERT|UPDATE|DELETE) .*")) {
       out.println(status);
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.cli.shell;
 
+import static java.util.Objects.requireNonNull;
 import dev.dunlin.client.Login;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -75,13 +76,23 @@ public final class Shell implements AutoCloseable {
    *
    * @param file names the script in errors, unless it is empty
    * @param data where each COPY FROM STDIN reads
+   * @param readsAhead whether the whole script is at hand, so that views can be sent together
    */
-  public boolean run(Script script, String file, Supplier<CopyData> data) throws IOException {
-    for (Script.Statement next = script.next(); next != null; next = script.next()) {
-      if (isQuit(next)) {
-        break;
+  public boolean run(Script script, String file, Supplier<CopyData> data, boolean readsAhead)
+      throws IOException {
+    Script.Statement next = script.next();
+    while (next != null && !isQuit(next)) {
+      ViewBatch views = new ViewBatch();
+      while (readsAhead && next != null && views.add(next)) {
+        next = script.next();
       }
-      if (!execute(next, file, data)) {
+      if (!views.statements().isEmpty()) {
+        if (!create(views, file, data)) {
+          return false;
+        }
+      } else if (execute(requireNonNull(next), file, data)) {
+        next = script.next();
+      } else {
         return false;
       }
     }
@@ -159,6 +170,28 @@ public final class Shell implements AutoCloseable {
     }
   }
 
+  private boolean create(ViewBatch views, String file, Supplier<CopyData> data) throws IOException {
+    Printer printer = new Printer(out, errors);
+    try {
+      query(views.text(), printer);
+      return true;
+    } catch (SQLException e) {
+      if (printer.doneCount() > 0 || !ViewBatch.mayBeOfAnyStatement(e)) {
+        errors.println(views.describe(e, file, printer.doneCount()));
+        return false;
+      }
+    } finally {
+      out.flush();
+      errors.flush();
+    }
+    for (Script.Statement statement : views.statements()) {
+      if (!execute(statement, file, data)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private void runCommand(String command) throws SQLException {
     if (command.equals("\\?")) {
       out.println(HELP);
@@ -179,13 +212,17 @@ public final class Shell implements AutoCloseable {
   }
 
   private void query(String sql) throws SQLException {
+    query(sql, new Printer(out, errors));
+  }
+
+  private void query(String sql, Printer printer) throws SQLException {
     QueryExecutor executor = connection.getQueryExecutor();
     int flags =
         QueryExecutor.QUERY_ONESHOT
             | QueryExecutor.QUERY_EXECUTE_AS_SIMPLE
             | QueryExecutor.QUERY_SUPPRESS_BEGIN
             | QueryExecutor.QUERY_BOTH_ROWS_AND_STATUS;
-    executor.execute(executor.createSimpleQuery(sql), null, new Printer(out, errors), 0, 0, flags);
+    executor.execute(executor.createQuery(sql, false, false).query, null, printer, 0, 0, flags);
   }
 
   private void copyOut(String sql) throws SQLException {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.postgres;
 
+import dev.dunlin.serve.session.SimpleQuery;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.room.ClientMemory;
@@ -120,11 +121,7 @@ final class Conversation {
     if (commands.isEmpty()) {
       backend.signal(Backend.Signal.EMPTY_QUERY);
     }
-    for (Command command : commands) {
-      Portal portal = command.bind(session, List.of(), Formats.TEXT);
-      session.portals().put("", portal, 0);
-      portal.executeWhole();
-    }
+    new SimpleQuery(session, commands).run();
     session.saveHeld();
   }
 }

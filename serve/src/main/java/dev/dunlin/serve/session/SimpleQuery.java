@@ -1,0 +1,113 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.serve.wire.Formats;
+import dev.dunlin.sql.Binder;
+import dev.dunlin.sql.Statement;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/**
+ * Runs the statements of one text in order, up to the first error. A new view waits for two epochs,
+ * so the views that follow it are started meanwhile. One that does not bind yet waits for its turn.
+ */
+public final class SimpleQuery {
+  private static final int STARTED_MAX = 32;
+
+  private final Session session;
+  private final List<Command> commands;
+
+  /** The views of the next statements, by name. */
+  private final SequencedMap<String, PendingDefinition> started = new LinkedHashMap<>();
+
+  public SimpleQuery(Session session, List<Command> commands) {
+    this.session = session;
+    this.commands = commands;
+  }
+
+  public void run() throws IOException {
+    try {
+      for (int place = 0; place < commands.size(); place++) {
+        startViewsFrom(place);
+        Portal portal = portalOf(commands.get(place));
+        session.portals().put("", portal, 0);
+        portal.executeWhole();
+      }
+    } catch (SqlException error) {
+      cancelStarted();
+      throw error;
+    }
+  }
+
+  private void startViewsFrom(int place) {
+    while (commands.size() > 1
+        && place + started.size() < commands.size()
+        && started.size() < STARTED_MAX
+        && started.values().stream().noneMatch(PendingDefinition::hasFailed)) {
+      Optional<Definition.Create> view = newView(commands.get(place + started.size()));
+      if (view.isEmpty()) {
+        return;
+      }
+      started.put(view.get().relation().name(), new PendingDefinition(session, view.get()));
+    }
+  }
+
+  /** Empty for any other statement, and for one with an error, which it then gives in its turn. */
+  private Optional<Definition.Create> newView(Command command) {
+    if (!(command instanceof Command.Parsed sql && sql.parsed().createsMaterializedView())) {
+      return Optional.empty();
+    }
+    session.saveHeld();
+    try {
+      session.transaction().checkNotFailed();
+      session.transaction().checkWritable("CREATE MATERIALIZED VIEW");
+      return Binder.bind(sql.parsed(), new SessionContext(session, List.of()))
+                  instanceof Statement.Define(Definition.Create create)
+              && !started.containsKey(create.relation().name())
+              && session.database().catalog().find(create.relation().name()).isEmpty()
+          ? Optional.of(create)
+          : Optional.empty();
+    } catch (SqlException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Portal portalOf(Command command) {
+    Map.Entry<String, PendingDefinition> view = started.pollFirstEntry();
+    if (view == null) {
+      return command.bind(session, List.of(), Formats.TEXT);
+    }
+    return new Portal(session, Optional.empty(), Formats.TEXT, () -> finish(view.getValue(), command));
+  }
+
+  private Result finish(PendingDefinition view, Command command) throws IOException {
+    try {
+      return session.runner().finish(view);
+    } catch (SqlException error) {
+      if (!error.state().equals(SqlState.OUTDATED_PLAN)) {
+        throw error;
+      }
+      return command.bind(session, List.of(), Formats.TEXT).result();
+    }
+  }
+
+  private void cancelStarted() {
+    started.values().forEach(PendingDefinition::cancel);
+    started.forEach((name, view) -> {
+      if (view.mayHaveTakenEffect()) {
+        session.transaction().noteWrite();
+        session.warn(
+            new SqlException(
+                Session.WARNING,
+                "materialized view \"%s\" was started before the error, and may exist"
+                    .formatted(name)));
+      }
+    });
+  }
+}
