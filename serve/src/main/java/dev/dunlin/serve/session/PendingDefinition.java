@@ -19,26 +19,47 @@ final class PendingDefinition {
 
   private final Session session;
   private final Definition definition;
+  private final CompletableFuture<Database.Defined> result;
   private long noticeAtNanos = System.nanoTime() + FIRST_NOTICE.toNanos();
 
   PendingDefinition(Session session, Definition definition) {
     this.session = session;
     this.definition = definition;
+    result = session.database().define(definition, session.principal().id());
+  }
+
+  Definition definition() {
+    return definition;
+  }
+
+  boolean hasFailed() {
+    return result.isCompletedExceptionally();
+  }
+
+  void cancel() {
+    session.database().cancel(result);
+  }
+
+  /** Waits for the outcome. */
+  boolean mayHaveTakenEffect() {
+    try {
+      return Waiter.outcome(result).changed();
+    } catch (SqlException error) {
+      return error.state().equals(SqlState.OUTCOME_UNKNOWN);
+    }
   }
 
   /**
    * A cancel that comes too late is ignored, as in PostgreSQL. A client that leaves stops nothing.
    */
   Database.Defined await() throws IOException {
-    CompletableFuture<Database.Defined> result =
-        session.database().define(definition, session.principal().id());
     try {
       return session.waiter().await(result, this::report);
     } catch (SqlException stopped) {
-      if (result.isCompletedExceptionally()) {
+      if (hasFailed()) {
         return Waiter.outcome(result);
       }
-      session.database().cancel(result);
+      cancel();
       try {
         return Waiter.outcome(result);
       } catch (SqlException error) {

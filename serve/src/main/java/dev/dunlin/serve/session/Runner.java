@@ -36,6 +36,10 @@ final class Runner {
     inserts.save();
   }
 
+  Result finish(PendingDefinition definition) throws IOException {
+    return writes.finish(definition);
+  }
+
   /** The columns of a statement's rows, if it gives rows. */
   Optional<List<Field>> fields(Statement statement) {
     return switch (statement) {

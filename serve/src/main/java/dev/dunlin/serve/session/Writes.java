@@ -32,8 +32,12 @@ import java.util.concurrent.CompletionException;
 /** Statements that change tables or the catalog. */
 record Writes(Session session, Reads reads) {
   Result define(Definition definition) throws IOException {
-    String tag =
-        switch (definition) {
+    session.transaction().checkWritable(tag(definition));
+    return finish(new PendingDefinition(session, definition));
+  }
+
+  private static String tag(Definition definition) {
+    return switch (definition) {
           case Definition.Create create -> "CREATE " + kind(create.relation().kind());
           case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
           case Definition.ReplacePlain _ -> "CREATE VIEW";
@@ -41,10 +45,13 @@ record Writes(Session session, Reads reads) {
           case Definition.Alter _ -> "ALTER TABLE";
           case Definition.Drop drop -> "DROP " + kind(drop.kind());
         };
-    session.transaction().checkWritable(tag);
+  }
+
+  Result finish(PendingDefinition pending) throws IOException {
+    Definition definition = pending.definition();
     Database.Defined defined;
     try {
-      defined = new PendingDefinition(session, definition).await();
+      defined = pending.await();
     } catch (SqlException error) {
       throw noted(error);
     }
@@ -62,7 +69,7 @@ record Writes(Session session, Reads reads) {
     } else if (definition instanceof Definition.Alter alter) {
       session.notice("nothing to alter in relation \"" + alter.table() + "\", skipping");
     }
-    return Result.done(tag);
+    return Result.done(tag(definition));
   }
 
   /**
