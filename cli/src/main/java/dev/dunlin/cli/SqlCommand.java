@@ -113,14 +113,16 @@ final class SqlCommand implements Callable<Integer> {
   private static boolean run(Shell shell, Source source) throws IOException {
     if (source.file == null) {
       byte[] sql = requireNonNull(source.sql).getBytes(StandardCharsets.UTF_8);
-      return shell.run(Script.of(new ByteArrayInputStream(sql)), "", () -> CopyData.of(System.in), true);
+      return shell.run(
+          Script.of(new ByteArrayInputStream(sql)), "", () -> CopyData.of(System.in), true);
     }
     try (InputStream bytes = Files.newInputStream(source.file)) {
       return run(shell, bytes, source.file.toString(), Files.isRegularFile(source.file));
     }
   }
 
-  private static boolean run(Shell shell, InputStream bytes, String name, boolean readsAhead) throws IOException {
+  private static boolean run(Shell shell, InputStream bytes, String name, boolean readsAhead)
+      throws IOException {
     Script script = Script.of(bytes);
     return shell.run(script, name, () -> CopyData.following(script), readsAhead);
   }

@@ -16,8 +16,8 @@ import org.postgresql.core.ResultHandlerBase;
 import org.postgresql.core.Tuple;
 
 /**
- * Prints what one text gives. It sits below JDBC, which hides command tags and holds notices
- * back until the statement ends.
+ * Prints what one text gives. It sits below JDBC, which hides command tags and holds notices back
+ * until the statement ends.
  */
 final class Printer extends ResultHandlerBase {
   private static final Set<Integer> NUMBERS =

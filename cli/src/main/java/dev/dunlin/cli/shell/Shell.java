@@ -1,6 +1,7 @@
 package dev.dunlin.cli.shell;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.client.Login;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 
 /** Consecutive creations of views, which a node overlaps if it gets them as one text. */
 final class ViewBatch {
-  private static final Pattern CREATES = Pattern.compile("(?is)create\\s+materialized\\s+view\\b.*");
+  private static final Pattern CREATES =
+      Pattern.compile("(?is)create\\s+materialized\\s+view\\b.*");
 
   /** The errors for which a node refuses a whole text before it runs any of it. */
   private static final Pattern UNPARSED = Pattern.compile("42...|22...|0A000|54001");

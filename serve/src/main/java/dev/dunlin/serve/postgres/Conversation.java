@@ -1,14 +1,12 @@
 package dev.dunlin.serve.postgres;
 
-import dev.dunlin.serve.session.SimpleQuery;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Command;
-import dev.dunlin.serve.session.Portal;
 import dev.dunlin.serve.session.Session;
+import dev.dunlin.serve.session.SimpleQuery;
 import dev.dunlin.serve.wire.Backend;
-import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Message;
 import java.io.IOException;

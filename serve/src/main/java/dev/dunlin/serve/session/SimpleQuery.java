@@ -83,7 +83,8 @@ public final class SimpleQuery {
     if (view == null) {
       return command.bind(session, List.of(), Formats.TEXT);
     }
-    return new Portal(session, Optional.empty(), Formats.TEXT, () -> finish(view.getValue(), command));
+    return new Portal(
+        session, Optional.empty(), Formats.TEXT, () -> finish(view.getValue(), command));
   }
 
   private Result finish(PendingDefinition view, Command command) throws IOException {

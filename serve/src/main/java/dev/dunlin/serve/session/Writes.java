@@ -38,13 +38,13 @@ record Writes(Session session, Reads reads) {
 
   private static String tag(Definition definition) {
     return switch (definition) {
-          case Definition.Create create -> "CREATE " + kind(create.relation().kind());
-          case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
-          case Definition.ReplacePlain _ -> "CREATE VIEW";
-          case Definition.ChangeAccess(AccessChange change) -> change.tag();
-          case Definition.Alter _ -> "ALTER TABLE";
-          case Definition.Drop drop -> "DROP " + kind(drop.kind());
-        };
+      case Definition.Create create -> "CREATE " + kind(create.relation().kind());
+      case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
+      case Definition.ReplacePlain _ -> "CREATE VIEW";
+      case Definition.ChangeAccess(AccessChange change) -> change.tag();
+      case Definition.Alter _ -> "ALTER TABLE";
+      case Definition.Drop drop -> "DROP " + kind(drop.kind());
+    };
   }
 
   Result finish(PendingDefinition pending) throws IOException {
