@@ -33,6 +33,9 @@ class MemoryTest {
   private static final int TEXT_LENGTH = 2_000;
   private static final int HEAP_MB = 160;
 
+  private static final String LARGE_GROUPS =
+      "CREATE MATERIALIZED VIEW m AS SELECT k % 49 AS part, length(max(v)) FROM t GROUP BY 1";
+
   @TempDir Path directory;
   private List<NodeProcess> nodes = List.of();
   private long rows;
@@ -56,6 +59,9 @@ class MemoryTest {
     assertThat(run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)")).isEqualTo(SAVED);
     assertThat(run("CREATE MATERIALIZED VIEW c AS SELECT g, count(*) AS n FROM t GROUP BY g"))
         .isEqualTo(SAVED);
+
+    // Tables go to disk, but groups of this size cannot.
+    assertThat(run(LARGE_GROUPS)).isEqualTo(SAVED);
 
     fill();
     assertThat(rows * TEXT_LENGTH).as("an eighth of all heaps").isGreaterThan((long) HEAP_MB << 19);

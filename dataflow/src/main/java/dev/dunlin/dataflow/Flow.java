@@ -12,6 +12,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.store.Probe;
+import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +39,10 @@ final class Flow implements ShardFlow {
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
   private final Map<RelationId, Running> tables = new TreeMap<>();
   private final Sweeper sweeper = new Sweeper(operators);
+
+  /** They may read operators that have left the plan, whose cold state must stay till then. */
+  private final List<SlicedScan> scans = new ArrayList<>();
+
   private final Halts halts = new Halts();
   private final HotValues hotValues = new HotValues();
   private SharedPlan plan = new Graph().plan();
@@ -165,7 +170,8 @@ final class Flow implements ShardFlow {
     Running operator = operators.get(viewPlan.tail().source());
     checkReadable(viewPlan, version);
     sweeper.catchUp(operator, version);
-    return new SlicedScan(viewPlan, operator, version);
+    scans.add(new SlicedScan(viewPlan, operator, version));
+    return scans.getLast();
   }
 
   @Override
@@ -187,7 +193,16 @@ final class Flow implements ShardFlow {
 
   @Override
   public void forgetBefore(long version) {
+    scans.removeIf(scan -> scan.isDone() || scan.version < version);
     sweeper.forgetBefore(Math.min(version, lastOpened - open.size()));
+  }
+
+  @Override
+  public void tiers(Consumer<Tier> out) {
+    scans.forEach(scan -> scan.holder.tiers(out));
+    for (ObjectCursor<Running> operator : operators.values()) {
+      operator.value.holder.tiers(out);
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.dunlin.operators.PartitionedState;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowBag;
+import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,6 +70,9 @@ interface Holder {
   default long bytes() {
     return 0;
   }
+
+  /** Gives the parts of that state which can be on disk. */
+  default void tiers(Consumer<Tier> out) {}
 
   static Holder of(Running running, ShardFlow.Shard shard) {
     Operator operator = running.node.operator();
@@ -204,7 +208,6 @@ interface Holder {
     @Override
     public void absorb() {
       loadInput();
-      state.loaded();
     }
 
     @Override
@@ -221,6 +224,8 @@ interface Holder {
     @Override
     public void load(int part, Batch rows) {
       state.load(part, rows);
+      // Until then its groups count as touched, and cannot go to disk.
+      state.loaded();
     }
 
     @Override
@@ -231,6 +236,11 @@ interface Holder {
     @Override
     public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
       state.snapshot(arc, rows);
+    }
+
+    @Override
+    public void tiers(Consumer<Tier> out) {
+      out.accept(state.tier());
     }
 
     @Override
@@ -273,6 +283,11 @@ interface Holder {
     }
 
     @Override
+    public void tiers(Consumer<Tier> out) {
+      state.tiers(out);
+    }
+
+    @Override
     public long bytes() {
       return state.bytes();
     }
@@ -300,6 +315,11 @@ interface Holder {
     @Override
     public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
       state.scan(arc, rows);
+    }
+
+    @Override
+    public void tiers(Consumer<Tier> out) {
+      out.accept(state.tier());
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.JoinState;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowMultimap;
+import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,6 +41,11 @@ final class JoinHolder implements Multiplier {
             join.rightKey(),
             join.nullsMatch(),
             join.condition());
+    if (lineage.multiplies()) {
+      // Its fuse must blow the same way whichever rows are on disk.
+      state.rows(true).countExactly();
+      state.rows(false).countExactly();
+    }
   }
 
   @Override
@@ -75,6 +81,12 @@ final class JoinHolder implements Multiplier {
   @Override
   public void endArcs() {
     state.rows(arcsByLeft).endArcs();
+  }
+
+  @Override
+  public void tiers(Consumer<Tier> out) {
+    out.accept(state.rows(true).tier());
+    out.accept(state.rows(false).tier());
   }
 
   @Override

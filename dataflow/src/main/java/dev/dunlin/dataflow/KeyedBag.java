@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowMultimap;
+import dev.dunlin.store.Tier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -28,12 +29,12 @@ final class KeyedBag extends Holder.Buffered {
 
   @Override
   public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
-    state.scan(arc, ids -> rows.accept(state.read(ids)));
+    state.scan(arc, (some, _) -> rows.accept(some));
   }
 
   @Override
   public void lookUp(long epoch, Arc arc, Consumer<Batch> rows) {
-    state.scanKeys(arc, ids -> rows.accept(state.read(ids)));
+    state.scanKeys(arc, rows);
   }
 
   @Override
@@ -44,6 +45,11 @@ final class KeyedBag extends Holder.Buffered {
   @Override
   public void endArcs() {
     state.endArcs();
+  }
+
+  @Override
+  public void tiers(Consumer<Tier> out) {
+    out.accept(state.tier());
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.operators.RepeatState;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.Tier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -52,6 +53,11 @@ final class RepeatHolder implements Multiplier {
   @Override
   public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
     state.snapshot(arc, rows);
+  }
+
+  @Override
+  public void tiers(Consumer<Tier> out) {
+    state.tiers(out);
   }
 
   @Override

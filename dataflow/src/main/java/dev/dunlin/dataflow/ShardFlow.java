@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
+import dev.dunlin.store.Tier;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -100,6 +101,9 @@ public interface ShardFlow {
 
   /** About how much memory the operators' state holds. Small states may be a few calls late. */
   long bytes();
+
+  /** Gives the parts of that state which can be on disk. */
+  void tiers(Consumer<Tier> out);
 
   /**
    * Puts rows that an {@link Intake} gave back into state, in any order, and gives no output. The

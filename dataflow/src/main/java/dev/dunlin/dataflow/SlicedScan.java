@@ -13,10 +13,11 @@ public final class SlicedScan {
   private static final long SLICE_ROWS = 8_192;
   private static final long FIRST_SLICES = 4_096;
 
+  final Holder holder;
+  final long version;
   private final ViewPlan view;
   private final Timeline timeline;
   private final List<Integer> key;
-  private final long version;
   private long cursor;
   private long length = Arc.TURN / FIRST_SLICES;
 
@@ -24,6 +25,7 @@ public final class SlicedScan {
   SlicedScan(ViewPlan view, Running operator, long version) {
     this.view = view;
     this.version = version;
+    holder = operator.holder;
     timeline = operator.timeline;
     key = Lineage.places(0, operator.node.operator().step().keyTypes().size());
   }

@@ -8,7 +8,10 @@ import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.Spiller;
+import dev.dunlin.store.StateBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Shards joined by an exchange that folds, orders and delays at random. */
 final class FakeCluster {
@@ -75,7 +79,7 @@ final class FakeCluster {
     List<Runnable> choices = new ArrayList<>();
     for (FakeShard shard : shards) {
       if (shard.busy) {
-        choices.add(() -> shard.busy = shard.flow.advance());
+        choices.add(shard::advance);
       }
       if (!shard.unopened.isEmpty()) {
         choices.add(() -> {
@@ -98,6 +102,12 @@ final class FakeCluster {
     while (busy) {
       busy = step();
     }
+  }
+
+  /** From now on the shards move what state they can to disk. */
+  void spill() {
+    StateBudget none = new StateBudget(1, new MemoryScratch(() -> false));
+    shards.forEach(shard -> shard.spiller = new Spiller(none, shard.flow::tiers));
   }
 
   /** Loses all that is sent into a stage from now on. */
@@ -206,8 +216,22 @@ final class FakeCluster {
     private long finished;
     private long rowsTaken;
 
+    private @Nullable Spiller spiller;
+
     FakeShard(int index) {
       this.index = index;
+    }
+
+    void advance() {
+      busy = flow.advance();
+      if (spiller != null) {
+        spiller.weighed(flow.bytes());
+        spiller.credit(random.nextInt(3_000));
+        int steps = random.nextInt(100);
+        while (steps > 0 && spiller.advance()) {
+          steps--;
+        }
+      }
     }
 
     @Override

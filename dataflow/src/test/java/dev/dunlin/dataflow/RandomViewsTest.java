@@ -52,6 +52,9 @@ class RandomViewsTest {
     Random random = new Random(seed);
     RandomPlans plans = new RandomPlans(random);
     CheckedRun run = new CheckedRun(seed, 1 + random.nextInt(4));
+    if (seed % 4 < 2) {
+      run.cluster().spill();
+    }
     Random layouts = new Random(-seed);
     int nextView = 10;
     for (int epoch = 0; epoch < Sweeper.ROUND_EPOCHS + 10; epoch++) {

@@ -100,7 +100,8 @@ public final class Engine {
             keeper,
             environment.hub(),
             environment.workers(),
-            environment.memory());
+            environment.memory(),
+            environment.disks().cold());
     headroom = new Headroom(environment, residents);
   }
 
@@ -241,7 +242,7 @@ public final class Engine {
     seat = next;
     custody = new Custody(next, log, residents, membership);
     residents.adopt(next.ring, next.self);
-    headroom.adopt(next.ring, next.self);
+    headroom.review();
     if (next.roster.isReadable() && !next.ring.ownedBy(next.self).isEmpty()) {
       run = new Run(next, environment, settings, log, residents, headroom, gateway.events());
       residents.reportTo(run);

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -31,6 +32,7 @@ public final class DataFolder implements Closeable {
   private static final String ROSTER = "roster";
   private static final String CHECKPOINTS = "checkpoints";
   private static final List<String> DISKS = List.of(INPUTS, ROSTER, CHECKPOINTS);
+  private static final String COLD = "cold";
   private static final String LEFT = "left";
 
   /** A node that was killed a moment ago holds its lock until the system has freed its memory. */
@@ -57,7 +59,7 @@ public final class DataFolder implements Closeable {
   }
 
   static DataFolder open(Path path) throws IOException, InterruptedException {
-    for (String name : DISKS) {
+    for (String name : Lists.concat(DISKS, List.of(COLD))) {
       Path disk = path.resolve(name);
       if (!Files.isDirectory(disk)) {
         DurableFiles.createDirectories(disk);
@@ -96,6 +98,10 @@ public final class DataFolder implements Closeable {
 
   Path checkpoints() {
     return path.resolve(CHECKPOINTS);
+  }
+
+  Path cold() {
+    return path.resolve(COLD);
   }
 
   void markLeft() throws IOException {

@@ -23,6 +23,7 @@ final class FreeSpace implements AutoCloseable {
   private final long reserveBytes;
   private final Watcher watcher;
   private volatile boolean isNearlyFull;
+  private volatile boolean isFull;
 
   FreeSpace(Path folder, Optional<Long> reserveBytes, Guard guard) throws IOException {
     this.folder = folder;
@@ -36,6 +37,11 @@ final class FreeSpace implements AutoCloseable {
 
   boolean isNearlyFull() {
     return isNearlyFull;
+  }
+
+  /** Whether half of the reserve is gone. The rest is for the log and the checkpoints alone. */
+  boolean isFull() {
+    return isFull;
   }
 
   @Override
@@ -54,6 +60,7 @@ final class FreeSpace implements AutoCloseable {
 
   private void look() throws IOException {
     long freeBytes = store.getUsableSpace();
+    isFull = freeBytes < reserveBytes / 2;
     // It takes a little more to start again than to stop, so that it does not flap.
     boolean isLow = freeBytes < reserveBytes + (isNearlyFull ? reserveBytes / 8 : 0);
     if (isLow != isNearlyFull) {

@@ -8,6 +8,7 @@ import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.login.Verifier;
+import dev.dunlin.store.DamagedStateError;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
@@ -86,6 +87,11 @@ public final class RunningNode implements AutoCloseable {
     try {
       if (failure instanceof NodeException) {
         LOG.log(Level.ERROR, "stopping: " + failure.getMessage());
+      } else if (failure instanceof DamagedStateError) {
+        LOG.log(
+            Level.ERROR,
+            "stopping: %s. Saved inputs are safe: check the disk, and start the node again"
+                .formatted(failure.getMessage()));
       } else if (failure instanceof OutOfMemoryError) {
         LOG.log(Level.ERROR, "stopping: out of memory. Start the node again with more", failure);
       } else {
@@ -195,13 +201,14 @@ public final class RunningNode implements AutoCloseable {
     LoopThread keeper = new LoopThread("keeper", guard);
     Environment.Disks disks;
     try {
+      FreeSpace space = keep(new FreeSpace(options.directory(), options.diskReserveBytes(), guard));
       disks =
           new Environment.Disks(
               keep(new FileDisk(folder.roster(), hub, guard)),
               keep(new FileDisk(folder.inputs(), hub, guard)),
               keep(new FileDisk(folder.checkpoints(), keeper, guard)),
-              keep(new FreeSpace(options.directory(), options.diskReserveBytes(), guard))
-                  ::isNearlyFull);
+              keep(new FileScratch(folder.cold(), space::isFull)),
+              space::isNearlyFull);
     } finally {
       // Kept after the disks, so that they end before them.
       keep(keeper);

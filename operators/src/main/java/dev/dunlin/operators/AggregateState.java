@@ -8,6 +8,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.operators.aggregate.Floor;
 import dev.dunlin.operators.aggregate.Groups;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -120,6 +121,17 @@ public final class AggregateState {
     groups.scan(
         arc,
         ids -> emitShown(Arrays.stream(ids).filter(id -> !groups.isTouched(id)).toArray(), out));
+    groups.scanCold(
+        arc,
+        cold -> {
+          AggregateState some = new AggregateState(cold, keyCount, false);
+          some.floors = floors;
+          some.snapshot(Arc.WHOLE, out);
+        });
+  }
+
+  public Tier tier() {
+    return groups.tier();
   }
 
   /** About how much memory the state holds. */

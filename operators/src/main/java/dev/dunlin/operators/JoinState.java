@@ -97,6 +97,7 @@ public final class JoinState {
               nullsMatch,
               Arrays.stream(rightRead).map(kept::indexOf).toArray(),
               false);
+      this.right.rows.countExactly();
     } else {
       existenceColumns = null;
       this.right = new JoinSide(right, rightKey, nullsMatch, rightRead, kind == JoinKind.FULL);
@@ -205,6 +206,7 @@ public final class JoinState {
         return false;
       }
       step = start(change.side(), change.rows());
+      setPinned(true);
     }
     Step current = step;
     JoinProbe probe = current.probe;
@@ -222,6 +224,7 @@ public final class JoinState {
       return true;
     }
     step = null;
+    setPinned(false);
     finish(current, out);
     return !waiting.isEmpty();
   }
@@ -235,21 +238,21 @@ public final class JoinState {
     JoinSide side = byLeft ? left : right;
     side.rows.scan(
         arc,
-        ids -> {
+        (rows, matches) -> {
           if (existenceColumns == null) {
-            JoinProbe probe = probe(side, side.rows.read(ids));
+            JoinProbe probe = probe(side, rows);
             while (probe.hasMore()) {
               probe.nextSlice();
               probe.emitPairs(out);
             }
           }
-          snapshotAlone(side, ids, out);
+          emitShown(side, rows, matches, out);
         });
     if (right.standsAlone) {
       List<Column> padding = new ArrayList<>();
       left.addNulls(1, padding);
       if (arc.holds(Hashing.hash(padding, 1)[0])) {
-        right.rows.scan(Arc.WHOLE, ids -> snapshotAlone(right, ids, out));
+        right.rows.scan(Arc.WHOLE, (rows, matches) -> emitShown(right, rows, matches, out));
       }
     }
   }
@@ -377,10 +380,15 @@ public final class JoinState {
     if (side == left ? storesLeft : existenceColumns == null) {
       side.rows.add(rows, side.standsAlone ? done.matches : null);
     }
-    int[] shown = new int[done.matches.length];
+    emitShown(side, rows, done.matches, out);
+  }
+
+  /** Gives those of the rows that show on their own. */
+  private void emitShown(JoinSide side, Batch rows, long[] matches, Consumer<Batch> out) {
+    int[] shown = new int[side.standsAlone ? matches.length : 0];
     int count = 0;
     for (int row = 0; row < shown.length; row++) {
-      if (showsAlone(done.matches[row])) {
+      if (showsAlone(matches[row])) {
         shown[count++] = row;
       }
     }
@@ -389,13 +397,10 @@ public final class JoinState {
     }
   }
 
-  private void snapshotAlone(JoinSide side, int[] ids, Consumer<Batch> out) {
-    if (side.standsAlone) {
-      int[] shown = Arrays.stream(ids).filter(id -> showsAlone(side.rows.note(id))).toArray();
-      if (shown.length > 0) {
-        emitAlone(side, side.rows.read(shown), out);
-      }
-    }
+  /** A probe holds the ids of stored rows. */
+  private void setPinned(boolean pinned) {
+    left.rows.tier().setPinned(pinned);
+    right.rows.tier().setPinned(pinned);
   }
 
   private boolean showsAlone(long matches) {

@@ -6,11 +6,21 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.window.WindowState;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.RowIndex;
+import dev.dunlin.store.SortedRows;
+import dev.dunlin.store.Tier;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** One shard's state of a {@link Rel.Partitioned} step. It is the sum of its input. */
 public interface PartitionedState {
+  /** A state that is all in memory, as a sorted set of the input rows of each partition. */
+  interface Sorted extends PartitionedState {
+    RowIndex partitions();
+
+    SortedRows sorted();
+  }
+
   /** An empty state for a step whose partition is made of plain columns. */
   static PartitionedState of(Rel.Partitioned step) {
     List<Type> types = step.input().types();
@@ -18,8 +28,15 @@ public interface PartitionedState {
         step.partition().stream().map(column -> ((Expr.Input) column).index()).toList();
     return switch (step) {
       case Rel.Rank rank ->
-          new RankState(types, rank.kind(), partition, rank.order(), rank.placeMax());
-      case Rel.Window window -> new WindowState(types, partition, window.order(), window.calls());
+          new TieredPartitions(
+              () -> new RankState(types, rank.kind(), partition, rank.order(), rank.placeMax()),
+              partition,
+              types.size());
+      case Rel.Window window ->
+          new TieredPartitions(
+              () -> new WindowState(types, partition, window.order(), window.calls()),
+              partition,
+              types.size());
       case Rel.Repeat repeat -> new RepeatState(types, repeat.count());
     };
   }
@@ -38,4 +55,7 @@ public interface PartitionedState {
 
   /** About how much memory the state holds. */
   long bytes();
+
+  /** Gives the parts of it that can be on disk. */
+  default void tiers(Consumer<Tier> out) {}
 }

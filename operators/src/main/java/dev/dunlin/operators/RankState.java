@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  * they were and as they are, and no places are stored. Rows whose first term is an error sort
  * first, so the walk knows of them before it gives a place.
  */
-public final class RankState implements PartitionedState {
+public final class RankState implements PartitionedState.Sorted {
   private static final int ROOT = 0;
 
   /** How many of a partition's rows this epoch has touched. */
@@ -124,6 +124,16 @@ public final class RankState implements PartitionedState {
           }
         });
     output.emit();
+  }
+
+  @Override
+  public RowIndex partitions() {
+    return partitionIndex;
+  }
+
+  @Override
+  public SortedRows sorted() {
+    return sorted;
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowBag;
+import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +51,11 @@ public final class RepeatState implements PartitionedState {
   @Override
   public void snapshot(Arc arc, Consumer<Batch> out) {
     rows.scan(arc, batch -> repeat(batch, out));
+  }
+
+  @Override
+  public void tiers(Consumer<Tier> out) {
+    out.accept(rows.tier());
   }
 
   @Override

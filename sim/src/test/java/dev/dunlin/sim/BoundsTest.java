@@ -93,6 +93,9 @@ class BoundsTest {
   @Test
   void aWriteThatFillsTheMemoryOnItsWayStopsInPart() {
     start(3, Settings.DEFAULT);
+    // Groups that are this large cannot go to disk.
+    console.define(
+        database, "CREATE MATERIALIZED VIEW m AS SELECT k % 12, max(v || k) FROM t GROUP BY 1");
     assertThat(console.outcome(insert("t", 0, 4_000))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
     assertThat(console.countRows(database, "SELECT k FROM t")).isBetween(1_000, 3_000);
     assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(SqlState.OUT_OF_MEMORY);

@@ -17,6 +17,17 @@ public record Age(long time, long hash) {
     return time < other.time || (time == other.time && hash < other.hash);
   }
 
+  Age orEarlier(Age other) {
+    return isBefore(other) ? this : other;
+  }
+
+  /** The first point after this one, unless this is the last. */
+  Age next() {
+    return hash < Long.MAX_VALUE
+        ? new Age(time, hash + 1)
+        : LAST.equals(this) ? LAST : new Age(time + 1, Long.MIN_VALUE);
+  }
+
   public void write(WireWriter out) {
     out.writeLong(time).writeLong(hash);
   }

@@ -95,6 +95,24 @@ final class AgeIndex {
     return Age.LAST;
   }
 
+  /** The age of the row that has this many before it, or {@link Age#LAST}. */
+  Age exactlyAfter(long rowCount) {
+    long left = rowCount;
+    for (Leaf leaf : leaves) {
+      if (left < leaf.ids.size()) {
+        int id = IndirectSort.mergesort(leaf.ids.toArray(), this::compare)[(int) left];
+        return new Age(time(id), keys.hash(id));
+      }
+      left -= leaf.ids.size();
+    }
+    return Age.LAST;
+  }
+
+  /** Whether a row has a time, and comes before a point. */
+  boolean hasBefore(int id, Age point) {
+    return rows.mark(id, cell) == Marks.VALUE && isBefore(id, point);
+  }
+
   /** The earliest time of any row, or the largest long. */
   long earliest() {
     return Arrays.stream(leaves.getFirst().ids.toArray())

@@ -88,13 +88,29 @@ public final class RowIndex {
 
   /** The same for the rows that the index holds. */
   void scanIndexed(Arc arc, Consumer<int[]> out) {
-    IntArrayList found = new IntArrayList();
-    slots.forEachOn(arc, found::add);
-    for (int from = 0; from < found.size(); from += SCAN_ROWS) {
-      int[] ids = Arrays.copyOfRange(found.buffer, from, Math.min(found.size(), from + SCAN_ROWS));
+    int[] found = find(arc);
+    for (int from = 0; from < found.length; from += SCAN_ROWS) {
+      int[] ids = Arrays.copyOfRange(found, from, Math.min(found.length, from + SCAN_ROWS));
       rows.warm(ids, ids.length);
       out.accept(ids);
     }
+  }
+
+  /** The same all at once, for a short arc. */
+  int[] idsOn(Arc arc) {
+    int[] ids = find(arc);
+    rows.warm(ids, ids.length);
+    return ids;
+  }
+
+  private int[] find(Arc arc) {
+    IntArrayList found = new IntArrayList();
+    slots.forEachOn(arc, found::add);
+    return found.toArray();
+  }
+
+  public int size() {
+    return slots.size();
   }
 
   /** Takes a row out of the index and out of the store. */

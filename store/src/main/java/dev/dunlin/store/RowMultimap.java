@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Distinct weighted rows, chained by key. A key's first row, its head, is indexed by the key, and
  * each of the others by all its cells. So every row has one index entry, and is found without
  * walking its chain. Each row has a <em>note</em>, a number for the owner to use.
+ *
+ * <p>Rows are added without reading those on disk, so a delete may wait in memory with a negative
+ * weight. Asking for a key brings its cold rows back, and they add up.
  */
 public final class RowMultimap {
   private static final int WEIGHT = 0;
@@ -23,11 +27,21 @@ public final class RowMultimap {
   private static final int PREVIOUS = 2;
   private static final int NOTE = 3;
 
+  /** Set in a head whose key is known to have no rows on disk. */
+  private static final int WHOLE = 4;
+
+  /** Takes some rows, and their notes. */
+  public interface Noted {
+    void accept(Batch rows, long[] notes);
+  }
+
   private final List<Integer> key;
   private final RowStore rows;
   private final RowIndex heads;
   private final RowIndex followers;
   private final int width;
+  private final Tier tier;
+  private boolean isExact;
 
   /**
    * While arcs are scanned, the heads on the first {@link #pagesIndexed} pages by all their cells.
@@ -38,15 +52,30 @@ public final class RowMultimap {
 
   public RowMultimap(List<Type> types, List<Integer> key) {
     this.key = key;
-    rows = new RowStore(types, NOTE + 1);
+    rows = new RowStore(types, WHOLE + 1);
     heads = new RowIndex(rows, key);
     width = types.size();
     followers = new RowIndex(rows, width);
     headsByRow = new RowIndex(rows, width);
+    tier = new Tier(new Form(key, Form.Keys.CROWDED), new InMemory());
+  }
+
+  public Tier tier() {
+    return tier;
+  }
+
+  /**
+   * Makes each change ask for its key first, so that {@link #size} and what {@link #add} returns do
+   * not depend on which rows are on disk. To be called before any are.
+   */
+  public void countExactly() {
+    isExact = true;
   }
 
   /** The head of each key, or {@link RowStore#NONE}. */
   public int[] heads(List<Column> keys, int size) {
+    thaw(keys, size);
+    tier.noteUses(size);
     return heads.find(keys, size);
   }
 
@@ -57,7 +86,7 @@ public final class RowMultimap {
 
   /** The id of each of these rows, or {@link RowStore#NONE}. */
   public int[] find(Batch sought) {
-    int[] ids = heads.find(sought.columns(key), sought.size());
+    int[] ids = heads(sought.columns(key), sought.size());
     int[] followerIds = followers.find(sought.columns(), sought.size());
     Column[] columns = RowStore.array(sought.columns());
     for (int row = 0; row < ids.length; row++) {
@@ -73,6 +102,14 @@ public final class RowMultimap {
    * its row came, -1 if it went, and otherwise 0.
    */
   public long[] add(Batch changes, long @Nullable [] notes) {
+    if (isExact) {
+      thaw(changes.columns(key), changes.size());
+      tier.noteUses(changes.size());
+    }
+    return addInMemory(changes, notes);
+  }
+
+  private long[] addInMemory(Batch changes, long @Nullable [] notes) {
     List<Column> keyColumns = changes.columns(key);
     long[] keyHashes = Hashing.hash(keyColumns, changes.size());
     long[] rowHashes = Hashing.hash(changes.columns(), changes.size());
@@ -137,63 +174,119 @@ public final class RowMultimap {
   }
 
   /**
-   * Gives the ids of the rows whose cells hash onto an arc. Going by the key's hash would put all
-   * of a hot key on one point.
+   * Gives the rows whose cells hash onto an arc. Going by the key's hash would put all of a hot key
+   * on one point.
    */
-  public void scan(Arc arc, Consumer<int[]> ids) {
+  public void scan(Arc arc, Noted out) {
+    Consumer<int[]> give = ids -> out.accept(read(ids), rows.numbers(ids, NOTE));
+    Consumer<Batch> giveCold = cold -> out.accept(cellsOf(cold), notesOf(cold));
     if (arc.isWhole()) {
-      rows.scan(ids);
+      tier.scan(arc, giveCold);
+      rows.scan(give);
       return;
     }
     boolean more = true;
     while (more) {
       more = prepareArcs();
     }
-    headsByRow.scanIndexed(arc, ids);
-    followers.scanIndexed(arc, ids);
+    tier.scanByRow(arc, giveCold);
+    headsByRow.scanIndexed(arc, give);
+    followers.scanIndexed(arc, give);
   }
 
-  /** Gives the ids of the rows whose keys hash onto an arc. */
-  public void scanKeys(Arc arc, Consumer<int[]> out) {
-    heads.scanIndexed(
-        arc,
-        headIds -> {
-          IntArrayList ids = new IntArrayList();
-          for (int head : headIds) {
-            for (int id = head; id != NONE; id = next(id)) {
-              ids.add(id);
-            }
-          }
-          out.accept(ids.toArray());
-        });
+  /** Gives the rows whose keys hash onto an arc. */
+  public void scanKeys(Arc arc, Consumer<Batch> out) {
+    tier.scan(arc, cold -> out.accept(cellsOf(cold)));
+    heads.scanIndexed(arc, headIds -> out.accept(read(chains(headIds))));
   }
 
-  /** Does a page of what the first scan of an arc would have to do, and says if more is left. */
-  public boolean prepareArcs() {
-    if (pagesIndexed == Integer.MAX_VALUE) {
-      return false;
+  /** The ids of all rows with the keys of these heads, key by key. Some may be no row. */
+  public int[] chains(int[] headIds) {
+    IntArrayList ids = new IntArrayList(headIds.length);
+    for (int head : headIds) {
+      for (int id = head; id != NONE; id = next(id)) {
+        ids.add(id);
+      }
     }
-    boolean more = rows.scanPage(pagesIndexed++, this::indexHeads);
-    pagesIndexed = more ? pagesIndexed : Integer.MAX_VALUE;
-    return more;
+    return ids.toArray();
+  }
+
+  /** Whether the key of a head, or of none, has at most this many rows in memory. */
+  public boolean hasAtMost(int head, long rowsMax) {
+    long count = 0;
+    for (int id = head; id != NONE && count <= rowsMax; id = next(id)) {
+      count++;
+    }
+    return count <= rowsMax;
+  }
+
+  /** Does a step of what the first scan of an arc would have to do, and says if more is left. */
+  public boolean prepareArcs() {
+    if (pagesIndexed < Integer.MAX_VALUE && rows.scanPage(pagesIndexed++, this::indexHeads)) {
+      return true;
+    }
+    pagesIndexed = Integer.MAX_VALUE;
+    return tier.prepareByRow(width);
   }
 
   /** Frees what scanning arcs needs, which costs memory and time with each change. */
   public void endArcs() {
+    tier.endByRow();
     if (pagesIndexed > 0) {
       headsByRow = new RowIndex(rows, width);
       pagesIndexed = 0;
     }
   }
 
-  /** The number of distinct rows. */
-  public int size() {
-    return rows.size();
+  /** The number of distinct rows. Unless it counts exactly, one on disk may count several times. */
+  public long size() {
+    return rows.size() + tier.size();
   }
 
   /** About how much memory the rows hold. */
   public long bytes() {
+    return hotBytes() + tier.bytes();
+  }
+
+  private long hotBytes() {
     return rows.bytes() + heads.bytes() + followers.bytes() + headsByRow.bytes();
+  }
+
+  private void thaw(List<Column> keyColumns, int size) {
+    if (!tier.hasRows()) {
+      return;
+    }
+    long[] hashes = Hashing.hash(keyColumns, size);
+    Column[] keys = RowStore.array(keyColumns);
+    IntArrayList asked = new IntArrayList();
+    Batch cold =
+        tier.take(
+            hashes,
+            row -> {
+              int head = heads.find(keys, row, hashes[row]);
+              boolean isWanted = head == NONE || rows.number(head, WHOLE) == 0;
+              if (isWanted) {
+                asked.add(row);
+              }
+              return isWanted;
+            });
+    if (cold != null) {
+      addInMemory(cellsOf(cold), notesOf(cold));
+    }
+    for (int row : asked.toArray()) {
+      int head = heads.find(keys, row, hashes[row]);
+      if (head != NONE) {
+        rows.setNumber(head, WHOLE, 1);
+      }
+    }
+  }
+
+  private Batch cellsOf(Batch cold) {
+    return cold.withColumns(cold.columns().subList(0, width));
+  }
+
+  private long[] notesOf(Batch cold) {
+    return ((LongColumn) cold.column(width)).values();
   }
 
   private void indexHeads(int[] ids) {
@@ -240,5 +333,32 @@ public final class RowMultimap {
       rows.setLink(next, PREVIOUS, NONE);
     }
     rows.remove(id);
+  }
+
+  private final class InMemory implements Tier.Hot {
+    @Override
+    public long keyCount() {
+      return heads.size();
+    }
+
+    @Override
+    public long bytes() {
+      return hotBytes();
+    }
+
+    @Override
+    public Batch evict(Arc arc) {
+      int[] ids = chains(heads.idsOn(arc));
+      List<Column> columns = rows.columns(ids);
+      long[] rowHashes = Hashing.hash(columns, ids.length);
+      columns.add(new LongColumn(rows.numbers(ids, NOTE)));
+      Batch evicted = new Batch(columns, rows.numbers(ids, WEIGHT));
+      long[] keyHashes = tier.form.hashes(evicted);
+      // From the end of each chain, so that no follower has to become its head.
+      for (int row = ids.length - 1; row >= 0; row--) {
+        remove(ids[row], keyHashes[row], rowHashes[row]);
+      }
+      return evicted;
+    }
   }
 }

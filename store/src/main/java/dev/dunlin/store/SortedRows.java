@@ -8,6 +8,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -183,6 +184,27 @@ public final class SortedRows {
   /** The row after the one that the walk last gave, which is {@code id}. */
   public int walkOn(int id) {
     return lowestFrom(rows.link(id, HIGHER));
+  }
+
+  /** Leaves out the owners whose sets are too large to go to disk. */
+  public int[] smallOnes(int[] ownerIds, Tier tier) {
+    long rowsMax = tier.keyRowsMax(rows.size(), rows.bytes());
+    return rows.size() <= rowsMax
+        ? ownerIds
+        : Arrays.stream(ownerIds).filter(owner -> hasAtMost(owner, rowsMax)).toArray();
+  }
+
+  private boolean hasAtMost(int owner, long rowsMax) {
+    long count = 0;
+    for (int id = startWalk(owner); id != NONE && count <= rowsMax; id = walkOn(id)) {
+      count++;
+    }
+    return count <= rowsMax;
+  }
+
+  /** The first cells of these rows, with their weights. */
+  public Batch read(int[] ids, int cellCount) {
+    return new Batch(rows.columns(ids, cellCount), rows.numbers(ids, WEIGHT));
   }
 
   private long[] prefixes(Batch batch) {

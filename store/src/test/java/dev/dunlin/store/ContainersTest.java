@@ -101,7 +101,7 @@ class ContainersTest {
           add(expected, changes.row(row), changes.weights()[row]);
           presence[row] = (long) expected.size() - sizeBefore;
         }
-        assertThat(bag.addDistinct(changes)).as("seed %d", seed).isEqualTo(presence);
+        bag.add(changes);
         assertThat(multimap.add(changes, null)).as("seed %d", seed).isEqualTo(presence);
         assertThat(
                 Arrays.stream(multimap.find(changes))
@@ -197,8 +197,7 @@ class ContainersTest {
   private static void scanChecked(RowMultimap multimap, Arc arc, Consumer<Batch> out) {
     multimap.scan(
         arc,
-        ids -> {
-          Batch rows = multimap.read(ids);
+        (rows, _) -> {
           assertThat(Arrays.stream(Hashing.hash(rows.columns(), rows.size())).allMatch(arc::holds))
               .isTrue();
           out.accept(rows);

@@ -3,6 +3,7 @@ package dev.dunlin.engine.api;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.disk.Disk;
+import dev.dunlin.core.disk.Scratch;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -47,15 +48,17 @@ public record Environment(
   }
 
   /**
-   * A node's three folders.
+   * A node's folders.
    *
    * @param roster used on the hub
    * @param log used on the hub
    * @param checkpoints used on the keeper
+   * @param cold for the state that does not fit in memory. Used on the workers
    * @param isNearlyFull whether too little room is left to take more input. Called on the hub,
    *     often
    */
-  public record Disks(Disk roster, Disk log, Disk checkpoints, BooleanSupplier isNearlyFull) {}
+  public record Disks(
+      Disk roster, Disk log, Disk checkpoints, Scratch cold, BooleanSupplier isNearlyFull) {}
 
   /** Hears what the node's operator should know. Called on the hub. */
   public interface Observer {

@@ -6,14 +6,23 @@ import java.util.function.BooleanSupplier;
  * A node's heap, and the share of it that each use may take. The shares add up to more than the
  * whole, since they seldom peak together. {@code isNearlyFull} is for when they do.
  *
+ * @param hotBytesMax what tables and operators may take before their least used rows go to disk
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
  */
-public record Memory(long heapBytes, BooleanSupplier isNearlyFull) {
+public record Memory(long heapBytes, long hotBytesMax, BooleanSupplier isNearlyFull) {
   /** What an idle node holds, with room for the buffers of a load and a compaction. */
   private static final long FIXED_BYTES = 64L << 20;
 
-  /** Tables and operators, with those that the node would take over from a failed mate. */
+  public Memory(long heapBytes, BooleanSupplier isNearlyFull) {
+    this(heapBytes, stateBytesMax(heapBytes) / 3 * 2, isNearlyFull);
+  }
+
+  /** What tables and operators may take if it cannot go to disk. */
   public long stateBytesMax() {
+    return stateBytesMax(heapBytes);
+  }
+
+  private static long stateBytesMax(long heapBytes) {
     return (heapBytes - Math.min(FIXED_BYTES, heapBytes / 4)) / 20 * 11;
   }
 

@@ -1,14 +1,9 @@
 package dev.dunlin.engine.resident;
 
-import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.shard.Footprint;
-import dev.dunlin.overlay.Ring;
-import dev.dunlin.overlay.Shard;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Says what this node is short of, so that the cluster stops taking input in time. Used on the hub.
@@ -16,9 +11,6 @@ import java.util.Map;
 public final class Headroom {
   private final Environment environment;
   private final Residents residents;
-
-  /** How many times as many shards it would own if its closest mate failed. */
-  private double takeOverFactor = 1;
 
   private boolean isFull;
   private boolean isTight;
@@ -28,19 +20,6 @@ public final class Headroom {
   public Headroom(Environment environment, Residents residents) {
     this.environment = environment;
     this.residents = residents;
-  }
-
-  /** Each of a failed node's shards goes to one of its two other replicas. */
-  public void adopt(Ring ring, NodeId self) {
-    Map<NodeId, Integer> keptFor = new HashMap<>();
-    for (Shard shard : ring.keptBy(self)) {
-      keptFor.merge(shard.owner(), 1, Integer::sum);
-    }
-    int owned = Math.max(1, keptFor.getOrDefault(self, 0));
-    keptFor.remove(self);
-    int most = keptFor.values().stream().reduce(0, Math::max);
-    takeOverFactor = 1 + (double) Math.ceilDiv(most, 2) / owned;
-    review();
   }
 
   /** The {@link Shortage#bit bits} of the last review. */
@@ -74,14 +53,14 @@ public final class Headroom {
       stateBytes += footprint.stateBytes();
       recentBytes += footprint.recentBytes();
     }
-    long stateBytesMax = (long) (memory.stateBytesMax() / takeOverFactor);
+    long stateBytesMax = memory.stateBytesMax();
     reviewState(stateBytes, stateBytesMax);
     hasRoomForBuilds = stateBytes < stateBytesMax / 8 * 7;
     long recentBytesMax = memory.recentBytesMax() / (isFull ? 2 : 1);
     isTight = recentBytes > recentBytesMax / 2;
     // Operators put off the input of versions that are still readable, and it is not state till
     // then.
-    residents.setTight(isTight || stateBytes > stateBytesMax / 4 * 3);
+    residents.setTight(isTight || stateBytes > stateBytesMax / 8 * 7);
     shortages =
         (environment.disks().isNearlyFull().getAsBoolean() ? Shortage.DISK.bit() : 0)
             | (isFull || memory.isNearlyFull().getAsBoolean() ? Shortage.STATE.bit() : 0)
@@ -95,7 +74,7 @@ public final class Headroom {
       environment
           .observer()
           .log(
-              "its tables and views take %d MB of memory, and may take %d MB: %s"
+              "its tables and views take %d MB of memory that cannot go to disk, and may take %d MB: %s"
                   .formatted(
                       bytes >> 20,
                       bytesMax >> 20,

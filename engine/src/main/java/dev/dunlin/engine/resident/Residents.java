@@ -7,6 +7,7 @@ import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.core.disk.Scratch;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Ledger;
@@ -15,6 +16,7 @@ import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.engine.shard.WorkerThread;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.store.StateBudget;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class Residents {
   private final Loop hub;
   private final List<WorkerThread> threads;
   private final Memory memory;
+  private final StateBudget stateBudget;
   private final Loader loader;
   private final Horizon horizon = new Horizon();
   private final Map<ShardId, Shard> shards = new TreeMap<>();
@@ -56,7 +59,13 @@ public final class Residents {
   private @Nullable Listener listener;
 
   public Residents(
-      Ledger ledger, Archive archive, Loop hub, List<Executor> threads, Memory memory) {
+      Ledger ledger,
+      Archive archive,
+      Loop hub,
+      List<Executor> threads,
+      Memory memory,
+      Scratch cold) {
+    stateBudget = new StateBudget(memory.hotBytesMax(), cold);
     this.memory = memory;
     this.ledger = ledger;
     this.archive = archive;
@@ -223,6 +232,7 @@ public final class Residents {
         .values()
         .forEach(resident ->
             resident.worker().limitHistory(memory.historyBytesMax() / residents.size()));
+    stateBudget.shareAmong(residents.size());
     loader.skipAbandoned();
     ownedWorkers = owned.stream().map(Resident::worker).toList();
     ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax(), owned.size()));
@@ -243,7 +253,11 @@ public final class Residents {
             shard,
             thread,
             new ShardWorker(
-                shard, thread, task -> hub.execute(() -> events.unlessAbandoned(task)), events));
+                shard,
+                thread,
+                stateBudget,
+                task -> hub.execute(() -> events.unlessAbandoned(task)),
+                events));
     events.resident = resident;
     residents.put(id, resident);
     return resident;

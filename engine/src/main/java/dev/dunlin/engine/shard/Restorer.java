@@ -2,10 +2,12 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.rules.Rules;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Puts a checkpoint's chunks back into a shard's state, a slice at a time. */
 final class Restorer {
@@ -35,12 +37,13 @@ final class Restorer {
   }
 
   /** Loads a few milliseconds' worth of rows, and says whether any may be left. */
-  boolean advance() {
+  boolean advance(LongConsumer loadedBytes) {
     int budgetRows = TURN_ROWS;
     while (budgetRows > 0) {
       if (done < rows.size()) {
         Batch slice = rows.slice(done, Math.min(rows.size(), done + TURN_ROWS));
         load(sieve.keep(store, slice));
+        loadedBytes.accept(RowBytes.onHeap(slice));
         done += slice.size();
         budgetRows -= slice.size();
       } else if (chunks.hasNext()) {

@@ -26,6 +26,8 @@ import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.Spiller;
+import dev.dunlin.store.StateBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -85,6 +87,7 @@ public final class ShardWorker {
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
   private final Outputs outputs;
   private final Switches switches = new Switches(flow);
+  private final Spiller spiller;
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Answers answers;
@@ -105,6 +108,7 @@ public final class ShardWorker {
 
   private boolean advanceQueued;
   private boolean tidyQueued;
+  private boolean spillQueued;
   private volatile boolean abandoned;
   private volatile long outcomeBytesMax = Long.MAX_VALUE;
   private volatile Optional<Command.Forget> excessOutcomes = Optional.empty();
@@ -112,13 +116,22 @@ public final class ShardWorker {
   /** The newest connection, as the hub knows it. The worker's may lag. */
   private volatile @Nullable Connection newest;
 
-  public ShardWorker(Shard shard, WorkerThread worker, Executor hubThread, Hub hub) {
+  public ShardWorker(
+      Shard shard, WorkerThread worker, StateBudget budget, Executor hubThread, Hub hub) {
     this.shard = shard;
     this.worker = worker;
     this.hubThread = hubThread;
     this.hub = hub;
     tables = new Tables(shard);
-    footprint = new Footprint(() -> tables.bytes() + flow.bytes());
+    spiller =
+        new Spiller(
+            budget,
+            tiers -> {
+              tables.tiers(tiers);
+              flow.tiers(tiers);
+            });
+    footprint =
+        new Footprint(() -> spiller.weighed(tables.bytes() + flow.bytes()), spiller::credit);
     history = new History(shard.id());
     outputs = new Outputs(history);
     answers = new Answers(shard, tables, flow, history, samples);
@@ -324,6 +337,7 @@ public final class ShardWorker {
   /** Skips all work from now on. */
   public void abandon() {
     abandoned = true;
+    worker.execute(spiller::close);
   }
 
   /** A piece that cannot be read is skipped, on every replay alike, and so never acknowledged. */
@@ -357,7 +371,8 @@ public final class ShardWorker {
 
   private void queueLoad(Restorer restorer, Runnable done) {
     addSlice(() -> {
-      if (restorer.advance()) {
+      // What has come must find room before more does.
+      if (spiller.advance() || restorer.advance(footprint::addLoaded)) {
         queueLoad(restorer, done);
       } else {
         done.run();
@@ -378,7 +393,26 @@ public final class ShardWorker {
       }
       answerWaiting();
       queueTidy();
+      queueSpill();
     });
+  }
+
+  private void queueSpill() {
+    if (!spillQueued && spiller.hasWork()) {
+      spillQueued = true;
+      if (spiller.isBehind()) {
+        addSlice(this::spill);
+      } else {
+        worker.addChore(() -> run(this::spill));
+      }
+    }
+  }
+
+  private void spill() {
+    spillQueued = false;
+    if (spiller.advance()) {
+      queueSpill();
+    }
   }
 
   /** Encodes what is kept for recovery, after the rows themselves have gone on. */

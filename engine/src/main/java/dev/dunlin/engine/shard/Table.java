@@ -15,6 +15,7 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Age;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
+import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -203,6 +204,13 @@ final class Table {
 
   long bytes() {
     return rows.rows.bytes() + (revisions == null ? 0 : revisions.tombstones().rows.bytes());
+  }
+
+  void tiers(Consumer<Tier> out) {
+    out.accept(rows.rows.tier());
+    if (revisions != null) {
+      out.accept(revisions.tombstones().rows.tier());
+    }
   }
 
   void forgetBefore(long version) {

@@ -18,6 +18,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
+import dev.dunlin.store.Tier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +175,10 @@ final class Tables {
 
   long bytes() {
     return producers.bytes() + tables.values().stream().mapToLong(Table::bytes).sum();
+  }
+
+  void tiers(Consumer<Tier> out) {
+    tables.values().forEach(table -> table.tiers(out));
   }
 
   void removeDropped(CatalogVersion catalog) {

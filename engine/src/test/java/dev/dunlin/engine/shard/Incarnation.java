@@ -11,6 +11,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.dataflow.Intake;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Command;
@@ -23,6 +24,7 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.store.StateBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -74,6 +76,8 @@ final class Incarnation implements ShardWorker.Hub {
         new ShardWorker(
             script.ring.roster().shards().get(index),
             new WorkerThread(workerTasks::add),
+            new StateBudget(
+                index % 2 == 0 ? 1 : Long.MAX_VALUE / 2, new MemoryScratch(() -> false)),
             hubTasks::add,
             this);
   }

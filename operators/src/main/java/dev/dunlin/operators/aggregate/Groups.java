@@ -9,15 +9,18 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.order.RowOrder;
 import dev.dunlin.store.Arc;
-import dev.dunlin.store.RowBag;
 import dev.dunlin.store.RowIndex;
+import dev.dunlin.store.RowMultimap;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
+import dev.dunlin.store.Tier;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,24 +30,30 @@ import org.jspecify.annotations.Nullable;
 public final class Groups {
   final RowStore store;
 
-  private final AggregateLayout layout;
-  private final RowIndex index;
+  final AggregateLayout layout;
+  final RowIndex index;
+  private final Tier tier;
 
   /** For each bag, one of these two is made when its first value comes. */
   private final @Nullable SortedRows[] sortedBags;
 
-  private final @Nullable RowBag[] hashedBags;
+  private final @Nullable RowMultimap[] hashedBags;
 
   public Groups(AggregateLayout layout) {
     this.layout = layout;
     store = new RowStore(layout.cellTypes, layout.numberCount);
     index = new RowIndex(store, layout.keyCount);
     sortedBags = new SortedRows[layout.bags.size()];
-    hashedBags = new RowBag[layout.bags.size()];
+    hashedBags = new RowMultimap[layout.bags.size()];
+    tier = new Tier(IntStream.range(0, layout.keyCount).boxed().toList(), new InMemory());
   }
 
   /** The group of each key. A new one has no rows. */
   public int[] findOrAdd(List<Column> key, int size) {
+    Batch cold = tier.isActive() ? tier.takeMissing(index, key, size) : null;
+    if (cold != null) {
+      ColdGroups.restore(this, cold);
+    }
     return index.findOrAdd(key, size);
   }
 
@@ -62,10 +71,7 @@ public final class Groups {
     }
     Bag bag = layout.bags.get(partNumber - 1);
     Column values = rows.column(layout.keyCount);
-    long[] presence =
-        bag.sorted
-            ? addSorted(bag, ids, values, rows.weights())
-            : addHashed(bag, ids, values, rows.weights());
+    long[] presence = addValues(bag, ids, values, rows.weights());
     List<Column> terms = new ArrayList<>();
     for (Total total : bag.distinctTotals) {
       total.term().contribute(values, presence, terms);
@@ -131,17 +137,39 @@ public final class Groups {
     index.delete(id);
   }
 
-  /** Gives the ids of the groups whose keys hash onto an arc, a few thousand at a time. */
+  /**
+   * Gives the ids of the groups in memory whose keys hash onto an arc, a few thousand at a time.
+   */
   public void scan(Arc arc, Consumer<int[]> ids) {
     index.scan(arc, ids);
   }
 
+  /** Gives those on disk, a few thousand at a time, as groups of their own. */
+  public void scanCold(Arc arc, Consumer<Groups> out) {
+    tier.scan(
+        arc,
+        cold -> {
+          Groups some = new Groups(layout);
+          ColdGroups.restore(some, cold);
+          out.accept(some);
+        });
+  }
+
+  /** Only a touched group is sure to stay in memory, and to keep its id. */
+  public Tier tier() {
+    return tier;
+  }
+
   public long bytes() {
+    return hotBytes() + tier.bytes();
+  }
+
+  private long hotBytes() {
     long bytes = store.bytes() + index.bytes();
     for (SortedRows values : sortedBags) {
       bytes += values == null ? 0 : values.rows().bytes();
     }
-    for (RowBag values : hashedBags) {
+    for (RowMultimap values : hashedBags) {
       bytes += values == null ? 0 : values.bytes();
     }
     return bytes;
@@ -150,6 +178,20 @@ public final class Groups {
   /** A sorted bag's values, or null if it has never had any. */
   @Nullable SortedRows sorted(Bag bag) {
     return sortedBags[bag.index];
+  }
+
+  /** A hashed bag's groups and values, or null if it has never had any. */
+  @Nullable RowMultimap hashed(Bag bag) {
+    return hashedBags[bag.index];
+  }
+
+  /** Returns +1 for each value that came, -1 for each that went, and otherwise 0. */
+  long[] addValues(Bag bag, int[] ids, Column values, long[] weights) {
+    return bag.sorted ? addSorted(bag, ids, values, weights) : addHashed(bag, ids, values, weights);
+  }
+
+  static Column column(int[] ids) {
+    return new LongColumn(Arrays.stream(ids).asLongStream().toArray());
   }
 
   private void addTotals(List<Total> totals, int[] ids, List<Column> columns, int first) {
@@ -176,15 +218,30 @@ public final class Groups {
   }
 
   private long[] addHashed(Bag bag, int[] ids, Column values, long[] weights) {
-    RowBag hashed = hashedBags[bag.index];
+    RowMultimap hashed = hashedBags[bag.index];
     if (hashed == null) {
-      hashed = new RowBag(List.of(Type.INTEGER, bag.type));
+      hashed = new RowMultimap(List.of(Type.INTEGER, bag.type), List.of(0));
       hashedBags[bag.index] = hashed;
     }
-    long[] groups = new long[ids.length];
-    for (int row = 0; row < ids.length; row++) {
-      groups[row] = ids[row];
+    return hashed.add(new Batch(List.of(column(ids), values), weights), null);
+  }
+
+  private final class InMemory implements Tier.Hot {
+    @Override
+    public long keyCount() {
+      return layout.keyCount == 0 ? 0 : store.size();
     }
-    return hashed.addDistinct(new Batch(List.of(new LongColumn(groups), values), weights));
+
+    @Override
+    public long bytes() {
+      return hotBytes();
+    }
+
+    @Override
+    public Batch evict(Arc arc) {
+      return ColdGroups.remove(
+          Groups.this,
+          Arrays.stream(tier.unused(index, arc)).filter(id -> !isTouched(id)).toArray());
+    }
   }
 }

@@ -50,8 +50,8 @@ final class PartitionTrees {
 
   final RowStore rows;
   private final RowStore partitions;
-  private final RowIndex partitionIndex;
-  private final SortedRows sorted;
+  final RowIndex partitionIndex;
+  final SortedRows sorted;
   private final List<Observer> observers = new ArrayList<>();
 
   private final IntArrayList touchedPartitions = new IntArrayList(0);

@@ -10,6 +10,8 @@ import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Cells;
+import dev.dunlin.store.RowIndex;
+import dev.dunlin.store.SortedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,7 +23,7 @@ import java.util.stream.IntStream;
  * One shard's partitions of a {@link Rel.Window}. It stores the input and no results: a row's old
  * results are computed again, beside its new ones, when a change reaches its frame.
  */
-public final class WindowState implements PartitionedState {
+public final class WindowState implements PartitionedState.Sorted {
   private final int width;
   private final List<Integer> partition;
   private final List<Type> resultTypes;
@@ -100,6 +102,16 @@ public final class WindowState implements PartitionedState {
     ChangeWalk walk = new ChangeWalk(trees, before, after, countsRows, output);
     trees.forEachRoot(arc, root -> walk.giveWhole(root, hasSeenErrors));
     output.emit();
+  }
+
+  @Override
+  public RowIndex partitions() {
+    return trees.partitionIndex;
+  }
+
+  @Override
+  public SortedRows sorted() {
+    return trees.sorted;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.dunlin.sim.world;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
@@ -41,6 +42,7 @@ public final class Cluster {
   private final Network network;
   private final Map<String, Machine> everMade = new LinkedHashMap<>();
   private List<Machine> machines = List.of();
+  private long hotBytesMax = Long.MAX_VALUE;
   private Consumer<Machine> watcher = _ -> {};
 
   /** Founds a cluster. Its nodes start one by one. */
@@ -60,6 +62,16 @@ public final class Cluster {
     founding =
         Founding.roster(members, layout.shardsPerNode(), layout.gridWidth(), layout.standby());
     rosters = new Rosters(scheduler, founding);
+  }
+
+  /** Nodes that start from now on move their state to disk once it takes this much. */
+  public void spillPast(long bytes) {
+    hotBytesMax = bytes;
+  }
+
+  Memory memoryOf(Machine machine) {
+    Memory usual = new Memory(machine.heapBytes(), () -> false);
+    return new Memory(usual.heapBytes(), Math.min(hotBytesMax, usual.hotBytesMax()), () -> false);
   }
 
   public Scheduler scheduler() {

@@ -5,14 +5,15 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.api.Memory;
 import dev.dunlin.log.UnusableLogException;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.store.DamagedStateError;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class NodeProcess {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Lane hub;
+  private final MemoryScratch cold;
   private final Engine engine;
   private final List<Lane> background = new ArrayList<>();
   private final Gate threads = new Gate();
@@ -74,6 +76,7 @@ public final class NodeProcess {
   private long linkBacklogBytes;
   private long workerLagMicros;
   private boolean isAlive = true;
+  private boolean hadColdFlip;
 
   NodeProcess(Machine machine, Origin origin, Cluster cluster, SplittableRandom random) {
     this.machine = machine;
@@ -90,6 +93,7 @@ public final class NodeProcess {
       background.add(new Lane(() -> layout.task().draw(random) + workerLagMicros));
       workers.add(background.getLast());
     }
+    cold = new MemoryScratch(machine::isNearlyFull);
     mount(machine.roster(), hub);
     mount(machine.log(), hub);
     mount(machine.checkpoints(), keeper);
@@ -101,8 +105,12 @@ public final class NodeProcess {
             task -> after(layout.task().draw(random), task),
             new Wires(),
             new Environment.Disks(
-                machine.roster(), machine.log(), machine.checkpoints(), machine::isNearlyFull),
-            new Memory(machine.heapBytes(), () -> false),
+                machine.roster(),
+                machine.log(),
+                machine.checkpoints(),
+                cold,
+                machine::isNearlyFull),
+            cluster.memoryOf(machine),
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),
             new Observer());
@@ -166,6 +174,16 @@ public final class NodeProcess {
   /** Each task of a worker comes this much later, so work of many turns takes long. */
   public void setWorkerLag(long micros) {
     workerLagMicros = micros;
+  }
+
+  public MemoryScratch cold() {
+    return cold;
+  }
+
+  /** Flips a bit in each file of cold state. */
+  public void damageColdState() {
+    cold.damage(random);
+    hadColdFlip = true;
   }
 
   /** What the engine is told waits for its links. They deliver as fast as before. */
@@ -240,9 +258,10 @@ public final class NodeProcess {
     }
     try {
       task.run();
-    } catch (RuntimeException | AssertionError failure) {
+    } catch (RuntimeException | AssertionError | DamagedStateError failure) {
       scheduler.note(() -> machine + " stops on " + failure);
-      if (!(failure instanceof UnusableLogException && machine.log().hadFlip())) {
+      if (!(failure instanceof UnusableLogException && machine.log().hadFlip())
+          && !(failure instanceof DamagedStateError && hadColdFlip)) {
         throw failure;
       }
       // The node has found a flipped bit. It exits, as it must, and its supervisor starts it again.

@@ -1,0 +1,77 @@
+package dev.dunlin.store;
+
+import java.util.Arrays;
+
+/**
+ * The order of cold rows. A row's position starts with its key's point on the circle of {@link Arc
+ * arcs}. The bits below tell the rows of one key apart, if a key can have very many.
+ */
+final class Positions {
+  static final int ROW_BITS = 30;
+  static final long END = Arc.TURN << ROW_BITS;
+
+  private static final int INSERTION_SORT_MAX = 24;
+
+  private Positions() {}
+
+  /** Where the rows of a key begin. */
+  static long first(long keyHash) {
+    return (keyHash & (Arc.TURN - 1)) << ROW_BITS;
+  }
+
+  static long after(long keyHash) {
+    return first(keyHash) + (1L << ROW_BITS);
+  }
+
+  /** The places of the positions, from the lowest. Hashes are even, so buckets sort them fast. */
+  static int[] order(long[] positions) {
+    int[] order = new int[positions.length];
+    Arrays.setAll(order, place -> place);
+    sort(positions, order, 0, order.length);
+    return order;
+  }
+
+  private static void sort(long[] positions, int[] order, int from, int to) {
+    if (to - from <= INSERTION_SORT_MAX) {
+      insertionSort(positions, order, from, to);
+      return;
+    }
+    long least = END;
+    long most = 0;
+    for (int i = from; i < to; i++) {
+      least = Math.min(least, positions[order[i]]);
+      most = Math.max(most, positions[order[i]]);
+    }
+    if (least == most) {
+      return;
+    }
+    int shift =
+        Math.max(0, Long.numberOfLeadingZeros(to - from) - Long.numberOfLeadingZeros(most - least));
+    int[] places = Arrays.copyOfRange(order, from, to);
+    int[] ends = new int[(int) ((most - least) >>> shift) + 2];
+    for (int place : places) {
+      ends[(int) ((positions[place] - least) >>> shift) + 1]++;
+    }
+    ends[0] = from;
+    for (int bucket = 1; bucket < ends.length; bucket++) {
+      ends[bucket] += ends[bucket - 1];
+    }
+    for (int place : places) {
+      order[ends[(int) ((positions[place] - least) >>> shift)]++] = place;
+    }
+    for (int bucket = 0; bucket < ends.length - 1; bucket++) {
+      sort(positions, order, bucket == 0 ? from : ends[bucket - 1], ends[bucket]);
+    }
+  }
+
+  private static void insertionSort(long[] positions, int[] order, int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      int place = order[i];
+      int at = i;
+      for (; at > from && positions[order[at - 1]] > positions[place]; at--) {
+        order[at] = order[at - 1];
+      }
+      order[at] = place;
+    }
+  }
+}

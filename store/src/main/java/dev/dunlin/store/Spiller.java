@@ -1,0 +1,171 @@
+package dev.dunlin.store;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one shard within its part of a node's {@link StateBudget}, by moving its least used rows to
+ * disk. It works in steps of about a millisecond, at a pace that follows the shard's input.
+ */
+public final class Spiller {
+  /** Each time that it is over the budget, it frees this part of its state beyond the excess. */
+  private static final int FREED_PART = 8;
+
+  /** What one more run on disk costs, counted in reads. */
+  private static final int RUN_COST_USES = 256;
+
+  /** How many times its size a change may cost in eviction and merging, before that has to wait. */
+  private static final int WORK_FACTOR = 2;
+
+  private static final int CREDIT_STEPS_MAX = 32;
+
+  private final StateBudget budget;
+  private final Shelf shelf;
+  private final Consumer<Consumer<Tier>> containers;
+
+  /** Those that have had rows on disk, in the order of their turns. */
+  private final SequencedSet<Tier> spilled = new LinkedHashSet<>();
+
+  private final Deque<Tier> victims = new ArrayDeque<>();
+  private long stateBytes;
+  private long creditBytes;
+  private long periodBytes;
+  private boolean isWatching;
+  private boolean wasUrgent;
+
+  /** Those that may have work. The others are passed over until the next input. */
+  private final Deque<Tier> due = new ArrayDeque<>();
+
+  /** {@code containers} gives the tiers of all the shard's state. */
+  public Spiller(StateBudget budget, Consumer<Consumer<Tier>> containers) {
+    this.budget = budget;
+    this.containers = containers;
+    shelf = new Shelf(budget.disk, Grain.of(budget.bytesMax()));
+  }
+
+  /** Takes what the shard's containers now weigh, and returns that with its own memory. */
+  public long weighed(long containerBytes) {
+    long bytes = containerBytes + shelf.heldBytes();
+    budget.add(bytes - stateBytes);
+    stateBytes = bytes;
+    boolean isOver = victims.isEmpty() && budget.excess(bytes) > 0;
+    boolean startsWatch = !isWatching && budget.isNear();
+    if (isOver || startsWatch || !spilled.isEmpty()) {
+      Set<Tier> tiers = new LinkedHashSet<>();
+      containers.accept(tiers::add);
+      closeAllBut(tiers);
+      if (isOver) {
+        choose(tiers, budget.excess(bytes) + bytes / FREED_PART);
+      }
+      // While writes are refused, no key may seem to have gone out of use.
+      if ((isOver && periodBytes > bytes / FREED_PART) || startsWatch) {
+        isWatching = true;
+        periodBytes = 0;
+        tiers.forEach(Tier::startPeriod);
+      }
+    }
+    return bytes;
+  }
+
+  /** The shard has taken this much input, in decoded bytes. */
+  public void credit(long changeBytes) {
+    periodBytes += changeBytes;
+    long step = shelf.grain.stepBytes();
+    creditBytes =
+        Math.min(
+            Math.max(creditBytes, 0) + step / 4 + WORK_FACTOR * changeBytes,
+            Math.max(CREDIT_STEPS_MAX * step, WORK_FACTOR * changeBytes));
+    if (due.isEmpty()) {
+      due.addAll(spilled);
+    }
+  }
+
+  /** Whether {@link #advance} may find anything to do. */
+  public boolean hasWork() {
+    return !victims.isEmpty() || !due.isEmpty();
+  }
+
+  /** Whether its work cannot wait for the thread to be idle. */
+  public boolean isBehind() {
+    return wasUrgent || (!victims.isEmpty() && budget.isFarOver());
+  }
+
+  /** Does a step of work, and says whether there was one that it could afford. */
+  public boolean advance() {
+    wasUrgent = false;
+    boolean worked = shelf.retry() || evict() || tidy();
+    creditBytes -= worked ? shelf.grain.stepBytes() : 0;
+    return worked;
+  }
+
+  public long diskBytes() {
+    return shelf.diskBytes();
+  }
+
+  /** The shard is gone. */
+  public void close() {
+    budget.add(-stateBytes);
+    stateBytes = 0;
+    shelf.close();
+  }
+
+  private boolean evict() {
+    if (victims.isEmpty() || (creditBytes <= 0 && !budget.isFarOver())) {
+      return false;
+    }
+    Tier victim = victims.getFirst();
+    if (!victim.isPassing()) {
+      spilled.add(victim);
+      victim.beginPass(shelf);
+    }
+    boolean worked = victim.evict();
+    if (!victim.isPassing()) {
+      due.add(victims.removeFirst());
+    }
+    return worked;
+  }
+
+  private boolean tidy() {
+    for (int left = due.size(); left > 0; left--) {
+      Tier tier = due.removeFirst();
+      wasUrgent = tier.prepare() || (tier.isUntidy() && tier.tidy());
+      if (wasUrgent || (creditBytes > 0 && tier.tidy())) {
+        // The others get a look too, in case one of them cannot wait.
+        due.addAll(due.isEmpty() ? spilled : List.of(tier));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Those first whose bytes save the fewest reads. */
+  private void choose(Set<Tier> tiers, long wantedBytes) {
+    record Candidate(Tier tier, long bytes) {}
+    List<Candidate> candidates =
+        tiers.stream()
+            .map(tier -> new Candidate(tier, tier.hotBytes()))
+            .filter(each -> each.bytes() > shelf.grain.blockBytes())
+            .sorted(
+                Comparator.comparingDouble(
+                    each -> (double) (each.tier().uses() + RUN_COST_USES) / each.bytes()))
+            .toList();
+    long bytes = 0;
+    for (int next = 0; next < candidates.size() && bytes < wantedBytes; next++) {
+      victims.add(candidates.get(next).tier());
+      bytes += candidates.get(next).bytes();
+    }
+  }
+
+  private void closeAllBut(Set<Tier> live) {
+    spilled.stream().filter(tier -> !live.contains(tier)).forEach(Tier::close);
+    spilled.retainAll(live);
+    victims.retainAll(live);
+    due.retainAll(live);
+  }
+}
