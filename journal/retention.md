@@ -71,3 +71,8 @@ up one timestamp, and no one length suits both a second and a year.
 A tombstone may go once every revision that it beats would be refused for its age. A delete that comes first has no event time, so it
 takes the shard's clock. That clock lags by a second or two, and in 2 seeds of 400 a deleted row came back through the gap. Tombstones are
 now dated ten seconds ahead.
+
+That was still wrong, in 2 seeds of 4,000. With one clock 27 years slow and one node that owned nothing, the lower bound was the slow clock's, and a
+new shard took it. Its tombstones were 27 years old when the bounds closed. So a tombstone is no longer dated at the delete, but by the next expiry whose
+bounds are within an hour of each other, from the upper one. Keeping the upper bound in each shard was the other way (argued), and needs more state in the checkpoints. The price
+is that each tombstone is written twice.

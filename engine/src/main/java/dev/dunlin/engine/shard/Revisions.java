@@ -9,6 +9,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
@@ -28,18 +29,20 @@ import java.util.stream.IntStream;
  * leaves a <em>tombstone</em>, which beats every revision up to its own. Between two rows of one
  * revision, the later wins.
  *
- * <p>A tombstone is its key, its revision and a time: the later of the clock at the delete and the
- * event times that the key has shown. It goes when that time passes out of the table's retention,
- * since an earlier revision is then refused for its age.
+ * <p>A tombstone is its key, its revision and a time: the later of the cluster's time after the
+ * delete and the event times that the key has shown. It goes when that time passes out of the
+ * table's retention, since an earlier revision is then refused for its age.
+ *
+ * <p>The shard's clock may be far behind at the delete, so a tombstone starts <em>undated</em>: its
+ * time is minus the latest event time. That makes it the first in line at the next expiry, which
+ * dates it.
  */
 final class Revisions {
-  /** The time of a tombstone that was made while its table had no retention. */
-  private static final long UNDATED = 0;
-
-  /**
-   * A shard's clock lags by a second or two, so what was deleted may be dated a little after it.
-   */
+  /** The cluster's time lags by a second or two, so a deleted row may be dated a little after it. */
   private static final long CLOCK_LAG_MICROS = 10 * Timestamps.SECOND;
+
+  /** If the bounds on the time are further apart, a wrong clock has set one of them. */
+  private static final long DOUBT_MICROS_MAX = 3600 * Timestamps.SECOND;
 
   private final int keyWidth;
   private final List<Type> types;
@@ -62,21 +65,26 @@ final class Revisions {
     tombstones.rows.ageBy(expiring ? OptionalInt.of(keyWidth + 1) : OptionalInt.empty());
   }
 
-  /** Removes the tombstones before a point. One with no date gets today's instead. */
-  void expire(Age end, long clockMicros) {
+  /** Removes the tombstones before a point. An undated one gets its date instead. */
+  void expire(Age end, ClusterTime now) {
+    if (now.latestMicros() - now.earliestMicros() > DOUBT_MICROS_MAX) {
+      return;
+    }
     Batch removed = tombstones.removeBefore(end);
     long[] times = longs(removed, keyWidth + 1);
-    int[] undated = IntStream.range(0, times.length).filter(row -> times[row] == UNDATED).toArray();
+    int[] undated = IntStream.range(0, times.length).filter(row -> times[row] <= 0).toArray();
     Batch kept = removed.gather(undated, 0, undated.length).negate();
-    long[] today = new long[undated.length];
-    Arrays.fill(today, clockMicros + CLOCK_LAG_MICROS);
+    long[] dates =
+        Arrays.stream(undated)
+            .mapToLong(row -> Math.max(-times[row], now.latestMicros() + CLOCK_LAG_MICROS))
+            .toArray();
     tombstones.apply(
         kept.withColumns(
-            Lists.concat(kept.columns().subList(0, keyWidth + 1), List.of(new LongColumn(today)))));
+            Lists.concat(kept.columns().subList(0, keyWidth + 1), List.of(new LongColumn(dates)))));
   }
 
   /** What a mutation comes to, once the rows that lose are left out. */
-  Effects effectsOf(Mutation mutation, Relation.Table table, KeyedRows stored, long clockMicros) {
+  Effects effectsOf(Mutation mutation, Relation.Table table, KeyedRows stored) {
     int revision = table.options().revision().orElseThrow();
     Batch puts =
         switch (mutation) {
@@ -100,7 +108,7 @@ final class Revisions {
           }
           default -> Effects.of(mutation, table, stored).puts();
         };
-    return new Contest(puts, table, stored, clockMicros).effects();
+    return new Contest(puts, table, stored).effects();
   }
 
   /** An INSERT may not give a stored revision other values. */
@@ -134,7 +142,6 @@ final class Revisions {
 
     private final LongColumn revisions;
     private final long[] eventTimes;
-    private final long deletedAtMicros;
     private final int[] storedRow;
     private final BitSet hadTombstone = new BitSet();
 
@@ -144,7 +151,7 @@ final class Revisions {
     private final long[] leadingRevision;
     private final long[] latestTime;
 
-    Contest(Batch puts, Relation.Table table, KeyedRows stored, long clockMicros) {
+    Contest(Batch puts, Relation.Table table, KeyedRows stored) {
       this.puts = puts;
       keys = puts.columns(table.primaryKey());
       first = Grouping.firstRows(keys, puts.size());
@@ -154,8 +161,6 @@ final class Revisions {
       Optional<TableOptions.Retention> retention = table.options().retention();
       eventTimes =
           retention.map(kept -> longs(rows, kept.column())).orElseGet(() -> new long[rows.size()]);
-      deletedAtMicros =
-          retention.isPresent() && clockMicros != 0 ? clockMicros + CLOCK_LAG_MICROS : UNDATED;
       leader = new int[puts.size()];
       Arrays.fill(leader, NOTHING);
       leadingRevision = new long[puts.size()];
@@ -171,7 +176,7 @@ final class Revisions {
             buried.places()[i],
             TOMBSTONE,
             longs(buried.stored(), keyWidth)[i],
-            longs(buried.stored(), keyWidth + 1)[i]);
+            Math.abs(longs(buried.stored(), keyWidth + 1)[i]));
         hadTombstone.set(buried.places()[i]);
       }
     }
@@ -200,7 +205,7 @@ final class Revisions {
             graves.column(c).addFrom(keys.get(c), key);
           }
           graves.column(keyWidth).addLong(leadingRevision[key]);
-          graves.column(keyWidth + 1).addLong(latestTime[key]);
+          graves.column(keyWidth + 1).addLong(-latestTime[key]);
           graves.endRow(isDeleted ? 1 : -1);
         }
       }
@@ -218,16 +223,16 @@ final class Revisions {
             || revision > leadingRevision[key]
             || (revision == leadingRevision[key] && leader[key] != TOMBSTONE)) {
           lead(key, row, revision, eventTimes[row]);
-        } else if (latestTime[key] != UNDATED) {
+        } else {
           lead(key, leader[key], leadingRevision[key], eventTimes[row]);
         }
       } else if (revisions.mark(row) == Marks.NULL) {
         // A delete that names no revision has that of the row which it finds.
         if (leader[key] >= 0) {
-          lead(key, TOMBSTONE, leadingRevision[key], deletedAtMicros);
+          lead(key, TOMBSTONE, leadingRevision[key], 0);
         }
       } else if (isFirst || revision >= leadingRevision[key]) {
-        lead(key, TOMBSTONE, revision, deletedAtMicros);
+        lead(key, TOMBSTONE, revision, 0);
       }
     }
 

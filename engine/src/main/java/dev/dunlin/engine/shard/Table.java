@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.AddedColumns;
@@ -77,7 +78,7 @@ final class Table {
     Effects effects =
         revisions == null
             ? Effects.of(mutation, definition, rows.rows)
-            : revisions.effectsOf(mutation, definition, rows.rows, clockMicros);
+            : revisions.effectsOf(mutation, definition, rows.rows);
     if (setsTime(mutation)) {
       Violations.checkAge(definition, effects.puts(), clockMicros);
     }
@@ -123,7 +124,7 @@ final class Table {
   }
 
   /** Removes what is both in a slice and past the retention. */
-  void expire(Command.Slice slice, long clockMicros) {
+  void expire(Command.Slice slice, long clockMicros, ClusterTime now) {
     definition
         .options()
         .retention()
@@ -131,7 +132,7 @@ final class Table {
           long horizon = retention.horizon(clockMicros);
           rows.removeBefore(slice.rowsEnd().atMost(horizon));
           if (revisions != null) {
-            revisions.expire(slice.tombstonesEnd().atMost(horizon), clockMicros);
+            revisions.expire(slice.tombstonesEnd().atMost(horizon), now);
           }
         });
   }

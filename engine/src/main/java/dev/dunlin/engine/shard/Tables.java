@@ -95,7 +95,7 @@ final class Tables {
     for (Command.Slice slice : tick.slices()) {
       Table table = tables.get(slice.table());
       if (table != null && !catalog.isDropped(slice.table())) {
-        table.expire(slice, clockMicros);
+        table.expire(slice, clockMicros, tick.time());
       }
     }
   }

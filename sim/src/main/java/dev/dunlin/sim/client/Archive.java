@@ -275,11 +275,19 @@ final class Archive {
         users.begin(sql));
   }
 
-  /** No two revisions of a key are equal. Rows with no key are often the same. */
+  /**
+   * No two revisions of a key are equal. Rows with no key are often the same. Their revision spells
+   * out the added columns, which the subscriber that reports their expiry does not see.
+   */
   private Row draw(int key, int columns) {
     long revision = hasKey ? users.random.nextLong(50) * 1_000_000 + sequence : 1;
-    Row row = Row.of(key, revision, timeOfKey.get(key), users.random.nextInt(3));
-    return row.plus(users.random.ints(columns - FIRST_WIDTH, 0, 3).boxed().toArray());
+    int value = users.random.nextInt(3);
+    int[] added = users.random.ints(columns - FIRST_WIDTH, 0, 3).toArray();
+    for (int i = 0; !hasKey && i < added.length; i++) {
+      revision = 10 * revision + added[i];
+    }
+    return Row.of(key, revision, timeOfKey.get(key), value)
+        .plus(IntStream.of(added).boxed().toArray());
   }
 
   private static String text(Row row, int columns) {
