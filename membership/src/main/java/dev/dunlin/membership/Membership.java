@@ -291,7 +291,9 @@ public final class Membership {
     }
   }
 
-  /** It does not wait for the sync: until then the disk keeps the vote, as a majority's do. */
+  /**
+   * A failover does not wait for the sync: until then the disk keeps the vote, as a majority's do.
+   */
   private void adopt(Roster roster, boolean isInterim, Pledge pledge) {
     tempo.fitTo(roster.members().size());
     View view = new View(self, roster, isInterim, watch::hasFailed);
@@ -313,6 +315,8 @@ public final class Membership {
         wasNamed
             ? Memory.SURE
             : member.isPresent() || roster.number() == 1 ? Memory.UNVERIFIED : Memory.BLANK;
+    boolean grows =
+        sitting != null && roster.members().size() > sitting.view.roster.members().size();
     out.log(Bulletin.of(sitting == null ? null : sitting.view, view));
     if (sitting != null) {
       sitting.end();
@@ -328,7 +332,16 @@ public final class Membership {
     } else {
       sitting.advanceSoon();
     }
-    if (!isInterim) {
+    if (grows && !isInterim && !isRemoved) {
+      // Whoever is told of a new member counts on it for a majority, after a power cut too.
+      file.save(
+          pledge,
+          () -> {
+            if (roster.number() == newestNumber()) {
+              out.adopted(roster);
+            }
+          });
+    } else if (!isInterim) {
       out.adopted(roster);
     }
     if (isRemoved) {

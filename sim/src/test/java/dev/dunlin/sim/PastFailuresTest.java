@@ -53,6 +53,11 @@ class PastFailuresTest {
   }
 
   @Test
+  void aJoinOutlastsAPowerCut() {
+    Simulation.run(10008928);
+  }
+
+  @Test
   void aWriteThatFailedItsTrialStaysRefusedOnceTheConflictIsGone() {
     SplittableRandom random = new SplittableRandom(1);
     Console console = new Console(Layout.draw(random), random);

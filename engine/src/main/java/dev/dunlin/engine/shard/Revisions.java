@@ -38,7 +38,9 @@ import java.util.stream.IntStream;
  * dates it.
  */
 final class Revisions {
-  /** The cluster's time lags by a second or two, so a deleted row may be dated a little after it. */
+  /**
+   * The cluster's time lags by a second or two, so a deleted row may be dated a little after it.
+   */
   private static final long CLOCK_LAG_MICROS = 10 * Timestamps.SECOND;
 
   /** If the bounds on the time are further apart, a wrong clock has set one of them. */
@@ -144,6 +146,7 @@ final class Revisions {
     private final long[] eventTimes;
     private final int[] storedRow;
     private final BitSet hadTombstone = new BitSet();
+    private final BitSet isDated = new BitSet();
 
     /** A place in {@link #rows}, {@link #NOTHING} or {@link #TOMBSTONE}. */
     private final int[] leader;
@@ -178,6 +181,7 @@ final class Revisions {
             longs(buried.stored(), keyWidth)[i],
             Math.abs(longs(buried.stored(), keyWidth + 1)[i]));
         hadTombstone.set(buried.places()[i]);
+        isDated.set(buried.places()[i], longs(buried.stored(), keyWidth + 1)[i] > 0);
       }
     }
 
@@ -205,7 +209,9 @@ final class Revisions {
             graves.column(c).addFrom(keys.get(c), key);
           }
           graves.column(keyWidth).addLong(leadingRevision[key]);
-          graves.column(keyWidth + 1).addLong(-latestTime[key]);
+          graves
+              .column(keyWidth + 1)
+              .addLong(isDated.get(key) ? latestTime[key] : -latestTime[key]);
           graves.endRow(isDeleted ? 1 : -1);
         }
       }
@@ -229,11 +235,16 @@ final class Revisions {
       } else if (revisions.mark(row) == Marks.NULL) {
         // A delete that names no revision has that of the row which it finds.
         if (leader[key] >= 0) {
-          lead(key, TOMBSTONE, leadingRevision[key], 0);
+          bury(key, leadingRevision[key]);
         }
       } else if (isFirst || revision >= leadingRevision[key]) {
-        lead(key, TOMBSTONE, revision, 0);
+        bury(key, revision);
       }
+    }
+
+    private void bury(int key, long revision) {
+      lead(key, TOMBSTONE, revision, 0);
+      isDated.clear(key);
     }
 
     private void lead(int key, int newLeader, long revision, long time) {

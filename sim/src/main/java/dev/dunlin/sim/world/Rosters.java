@@ -27,8 +27,9 @@ public final class Rosters {
     return newest;
   }
 
+  /** Nodes rest between the steps of a move or a split, but another roster must still follow. */
   public long stillForMicros() {
-    return scheduler.nowMicros() - changedMicros;
+    return newest.isRearranging() ? 0 : scheduler.nowMicros() - changedMicros;
   }
 
   /** {@code watcher} hears of each adoption by each node. */

@@ -1,0 +1,75 @@
+package dev.dunlin.engine.shard;
+
+import static dev.dunlin.expr.value.Timestamps.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+
+class TombstonesTest {
+  private static final long NOW = 1_800_000_000 * SECOND;
+  private static final long RETENTION = 60 * SECOND;
+  private static final Relation.Table DECLARED =
+      new Relation.Table(
+              new RelationId(1),
+              "t",
+              List.of(
+                  new Field("k", Type.BIGINT, false),
+                  new Field("rev", Type.BIGINT, false),
+                  new Field("at", Type.TIMESTAMP, false)),
+              List.of(0),
+              List.of())
+          .with(
+              new TableOptions(
+                  OptionalInt.of(1),
+                  Optional.of(new TableOptions.Retention(2, RETENTION)),
+                  List.of(),
+                  List.of()));
+
+  private final Table table = new Table(DECLARED);
+
+  @Test
+  void aDeleteUnderASlowClockOutlastsTheRevisionsBeforeIt() {
+    long slow = NOW / 2;
+    put(-1, 5, NOW, slow);
+    expire(new ClusterTime(slow, NOW));
+    expire(new ClusterTime(NOW, NOW));
+    long last = NOW + RETENTION;
+    expire(new ClusterTime(last, last));
+
+    put(1, 4, NOW, last);
+    assertThat(table.size()).isZero();
+  }
+
+  @Test
+  void aTombstoneGoesOneRetentionAfterItsDate() {
+    put(-1, 5, NOW, NOW);
+    expire(new ClusterTime(NOW, NOW));
+    long later = NOW + RETENTION + 11 * SECOND;
+    expire(new ClusterTime(later, later));
+
+    put(1, 4, later, later);
+    assertThat(table.size()).isOne();
+  }
+
+  private void put(long weight, long revision, long atMicros, long clockMicros) {
+    Mutation put =
+        new Mutation.Put(
+            new BatchBuilder(DECLARED.types(), 1).add(weight, 1L, revision, atMicros).build());
+    table.apply(table.effectsOf(put, clockMicros));
+  }
+
+  private void expire(ClusterTime now) {
+    table.expire(table.nextSlice().orElseThrow(), now.earliestMicros(), now);
+  }
+}
