@@ -225,7 +225,7 @@ public final class LocalCluster {
   private boolean isReady(Set<NodeProcess> launched) throws IOException {
     for (NodeProcess node :
         members().stream().sorted(Comparator.comparing(one -> !launched.contains(one))).toList()) {
-      if (node.ask().filter(NodeInfo::ready).isEmpty()) {
+      if (!node.isReady()) {
         return false;
       }
     }

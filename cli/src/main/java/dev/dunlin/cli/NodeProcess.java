@@ -6,6 +6,7 @@ import dev.dunlin.client.DunlinClient;
 import dev.dunlin.client.Login;
 import dev.dunlin.client.NodeInfo;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.DataFolder;
 import java.io.File;
@@ -74,12 +75,31 @@ public final class NodeProcess {
 
   /** What the node says of itself, if it answers. */
   public Optional<NodeInfo> ask() {
-    Optional<Login> login = settings.credentials().map(Login::admin);
     try {
-      return Optional.of(DunlinClient.status(address().toString(), login, STATUS_TIMEOUT));
+      return Optional.of(status());
     } catch (SqlException _) {
       return Optional.empty();
     }
+  }
+
+  /** Throws if the node refuses the login, which no waiting would mend. */
+  boolean isReady() {
+    try {
+      return status().ready();
+    } catch (SqlException e) {
+      if (List.of(SqlState.LOGIN_REFUSED, SqlState.INVALID_PASSWORD).contains(e.state())) {
+        throw new CommandFailure(
+            "cannot log in to node %d: %s. If its credentials have changed, stop the cluster first"
+                .formatted(index, e.getMessage()),
+            e);
+      }
+      return false;
+    }
+  }
+
+  private NodeInfo status() {
+    return DunlinClient.status(
+        address().toString(), settings.credentials().map(Login::admin), STATUS_TIMEOUT);
   }
 
   /** Sends SIGKILL, as in a crash, and does not wait. */

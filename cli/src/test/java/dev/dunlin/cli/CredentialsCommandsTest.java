@@ -53,6 +53,9 @@ class CredentialsCommandsTest {
                 + node.process().orElseThrow().info().commandLine();
         assertThat(shown).doesNotContain(password, "sesame", "SCRAM-SHA-256$");
       }
+
+      Run.dunlin("rotate", "--credentials", credentials, "--password").assertSuccess();
+      Run.start(cluster.directory()).assertFailure("cannot log in to node 0");
     } finally {
       LocalCluster.open(cluster.directory()).stop();
     }

@@ -17,7 +17,6 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -83,10 +82,12 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   }
 
   @Override
-  public synchronized void admit() {
-    waitingBytesMax = WAITING_BYTES_MAX;
-    output.widen();
-    if (!ended) {
+  public void admit() {
+    synchronized (this) {
+      waitingBytesMax = WAITING_BYTES_MAX;
+    }
+    output.begin();
+    if (channel.isOpen()) {
       channel.eventLoop().execute(() -> lobby.leave(channel));
     }
   }
@@ -218,16 +219,29 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     }
   }
 
-  /** Small until the client is admitted. Nothing else may write while it widens. */
-  private final class Buffer extends BufferedOutputStream {
-    private static final int FIRST_BYTES = 512;
+  /**
+   * It takes its memory only once the client is admitted. Until then each write goes straight out.
+   */
+  private final class Buffer extends OutputStream {
+    private volatile OutputStream target = new Output();
 
-    Buffer() {
-      super(new Output(), FIRST_BYTES);
+    void begin() {
+      target = new BufferedOutputStream(new Output(), OUTPUT_BUFFER_BYTES);
     }
 
-    void widen() {
-      buf = Arrays.copyOf(buf, OUTPUT_BUFFER_BYTES);
+    @Override
+    public void write(int value) throws IOException {
+      target.write(value);
+    }
+
+    @Override
+    public void write(byte[] bytes, int from, int length) throws IOException {
+      target.write(bytes, from, length);
+    }
+
+    @Override
+    public void flush() throws IOException {
+      target.flush();
     }
   }
 

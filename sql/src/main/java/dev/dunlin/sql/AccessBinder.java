@@ -1,5 +1,7 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
@@ -40,6 +42,7 @@ record AccessBinder(BindContext context) {
     };
   }
 
+  /** Its errors have no position, since a client would then print the line with the password. */
   private AccessChange setUser(SetUserContext node) {
     Optional<String> verifier = Optional.empty();
     Set<Power> added = EnumSet.noneOf(Power.class);
@@ -66,10 +69,11 @@ record AccessBinder(BindContext context) {
             "NOREPLICATION",
             "NOBYPASSRLS" -> {}
         case "PASSWORD" ->
-            throw Errors.syntax(option, "PASSWORD takes a text in single quotes, or NULL");
+            throw new SqlException(
+                SqlState.SYNTAX_ERROR, "PASSWORD takes a text in single quotes, or NULL");
         default ->
-            throw Errors.unsupported(
-                option, "an option of a user other than PASSWORD, [NO]LOGIN and [NO]SUPERUSER");
+            throw SqlException.notSupported(
+                "an option of a user other than PASSWORD, [NO]LOGIN and [NO]SUPERUSER");
       }
     }
     return new AccessChange.SetUser(

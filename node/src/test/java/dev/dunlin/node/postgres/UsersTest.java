@@ -184,6 +184,17 @@ class UsersTest {
   }
 
   @Test
+  void aViewDoesNotComeToReadARelationThatWasNamedLater() throws SQLException {
+    run(admin, "GRANT SELECT ON secret TO ann; GRANT CREATE ON SCHEMA public TO ann");
+    run(
+        ann,
+        "CREATE VIEW counted AS SELECT count(*) FROM pg_matviews; CREATE VIEW pg_matviews AS TABLE secret");
+    run(admin, "REVOKE SELECT ON secret FROM ann");
+    assertThat(rows(ann, "TABLE counted")).containsExactly("0");
+    run(ann, "DROP VIEW counted");
+  }
+
+  @Test
   void aRevokeEndsWhatIsOpen() throws Exception {
     run(admin, "GRANT SELECT, INSERT ON pay TO ann");
     run(ann, "PREPARE p AS TABLE pay; DECLARE c CURSOR WITH HOLD FOR TABLE pay");

@@ -141,10 +141,12 @@ public final class Binding {
 
   Optional<Relation> find(NameContext name) {
     Optional<Relation> found = lookUp(name);
-    // What a view's text names is read with the rights of that view's owner.
-    if (!plainViews.isInside()) {
-      found.ifPresent(context::checkRead);
+    if (plainViews.isInside()) {
+      // A view reads with its owner's rights, which are judged by the inputs that it was defined
+      // with.
+      return found.filter(plainViews::isInput);
     }
+    found.ifPresent(context::checkRead);
     return found;
   }
 

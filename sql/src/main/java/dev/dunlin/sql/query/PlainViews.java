@@ -48,6 +48,14 @@ public final class PlainViews {
     return inside != null;
   }
 
+  /**
+   * A relation that was created later may have the name of a system relation that the view reads.
+   */
+  boolean isInput(Relation relation) {
+    return inside != null
+        && inside.stream().anyMatch(input -> input.name().equals(relation.name()));
+  }
+
   /** The part of a relation's range that the text being bound can see. */
   Range visible(Relation relation, Range range) {
     if (inside == null) {
