@@ -208,6 +208,7 @@ interface Holder {
     @Override
     public void absorb() {
       loadInput();
+      state.loaded();
     }
 
     @Override
