@@ -142,7 +142,12 @@ public final class Complexity {
     return switch (plan) {
       case Rel.Scan _, Rel.Values _ -> Collections.nCopies(width, Extent.LEAF);
       case Rel.Filter _, Rel.Join _ -> read.subList(0, width);
-      case Rel.Project _, Rel.Aggregate _ -> own.subList(0, width);
+      case Rel.Project _ -> own.subList(0, width);
+      // A filter may move below the keys, but nothing is merged with a call's argument.
+      case Rel.Aggregate aggregate ->
+          Lists.concat(
+              own.subList(0, aggregate.keys().size()),
+              Collections.nCopies(aggregate.calls().size(), Extent.LEAF));
       case Rel.Partitioned _ ->
           Lists.concat(read, Collections.nCopies(width - read.size(), Extent.LEAF));
       case Rel.Union _ ->
