@@ -4,7 +4,7 @@
 
 `dunlin sql -f` of the 3,000 queries took 33 to 112 s on a shared machine, against a goal of 30 s. The benchmark creates the same
 views in 6 to 12 s, over several connections. We first blamed the load on that machine, and then work that grows with the catalog.
-Both were wrong. On five idle machines it took 55 s, and in a local run the last 500 views took no longer than the second 500.
+Both were wrong. On five idle machines it took 55 s (commit 488b580), and in a local run the last 500 views took no longer than the second 500.
 
 The cause is waiting. A view is logged in one epoch and reported once the next has finished everywhere. `SHOW last_version` went up
 by two for each. Each epoch waits for syncs on three nodes and a word from every shard, and one session did nothing meanwhile.

@@ -43,3 +43,17 @@ One cheap read now ends each step.
 - `variance` and `stddev` refused `DISTINCT`.
 - A `CASE` did not guard a subquery that takes a first row.
 - Timestamps end 30 years before PostgreSQL's, which was not listed as a difference.
+
+## What the long runs found
+
+The first 101,478 cases had one difference, and the next 107,856 had one refusal. Each is now a fixed history.
+
+| seed | what it showed | what we did |
+|---|---|---|
+| 201382 | A sum of only `-0` was `0`. We had listed that as a difference, and the comparison hid it wherever a query groups | Sums count their negative zeros. Exempting sums from the comparison would have hidden more |
+| 308645 | Three nested variances were over the limit on an expression's terms | The measure took an aggregate's argument for part of what reads its result, which no planner merges |
+
+One random query of the shorter test was over the limit on a plan's steps. We first took it for a guard that failed, and then
+thought of skipping large queries. The cause was `< ALL`: a union of a semi and an anti join, which holds both sides twice or more.
+It now compares with the subquery's least or greatest value. Subqueries that are correlated by an inequality still double the
+plan unless they are a whole condition of `WHERE`, and about one history in a thousand is given up for a plan over the limits.
