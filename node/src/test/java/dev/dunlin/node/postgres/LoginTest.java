@@ -5,19 +5,28 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.util.TlsServerEndpoint;
 import dev.dunlin.client.ClientOptions;
 import dev.dunlin.client.DunlinClient;
 import dev.dunlin.client.Login;
 import dev.dunlin.client.TableWriter;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.node.Credentials;
+import dev.dunlin.serve.login.Logins;
+import dev.dunlin.serve.login.ScramExchange;
+import dev.dunlin.serve.login.Verifier;
 import java.io.BufferedReader;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -112,6 +121,67 @@ class LoginTest {
       assertThat(output.readAllAsString()).contains("canceling statement due to user request");
     } finally {
       psql.destroy();
+    }
+  }
+
+  @Test
+  void psqlSetsAPasswordAndLogsInWithIt() throws Exception {
+    // With no terminal of its own, psql reads the password from its input.
+    Process setting =
+        CLUSTER
+            .client("setsid", "psql", "-X", "-c", "CREATE USER ann", "-c", "\\password ann")
+            .start();
+    try (Writer input = setting.outputWriter()) {
+      input.write("sesame\nsesame\n");
+    }
+    try (BufferedReader output = setting.inputReader()) {
+      assertThat(output.readAllAsString()).doesNotContain("ERROR");
+    }
+    ProcessBuilder asAnn = CLUSTER.client("psql", "-XAt", "-U", "ann", "-c", "SELECT current_user");
+    asAnn.environment().put("PGPASSWORD", "sesame");
+    try (BufferedReader output = asAnn.start().inputReader()) {
+      assertThat(output.readAllAsString()).isEqualTo("ann\n");
+    }
+  }
+
+  @Test
+  void aLoginThatIsBoundToAnotherCertificateOrWasDowngradedFails() throws Exception {
+    Logins logins = new Logins(CLUSTER.nodes().database(0), Optional.of(Verifier.of("root")));
+    byte[] ours = {1};
+    ScramClient client =
+        ScramClient.builder()
+            .advertisedMechanisms(List.of(ScramExchange.BOUND))
+            .username("*")
+            .password("root".toCharArray())
+            .channelBinding(TlsServerEndpoint.TLS_SERVER_END_POINT, new byte[] {2})
+            .build();
+    ScramExchange relayed =
+        logins.begin("admin", ScramExchange.BOUND, client.clientFirstMessage().toString(), ours);
+    client.serverFirstMessage(relayed.challenge());
+    assertThatThrownBy(() -> relayed.finish(client.clientFinalMessage().toString()))
+        .hasMessageContaining("binding check failed");
+    assertThatThrownBy(() -> logins.begin("admin", ScramExchange.UNBOUND, "y,,n=,r=abc", ours))
+        .hasMessageContaining("negotiation error");
+    assertThatThrownBy(() -> logins.begin("admin", ScramExchange.UNBOUND, "n,,", ours))
+        .hasMessageContaining("malformed");
+  }
+
+  @Test
+  void silentConnectionsTakeNoPlaceFromUsers() throws Exception {
+    List<Socket> silent = new ArrayList<>();
+    try (Connection before = CLUSTER.connect(2, CLUSTER.admin())) {
+      while (silent.size() < 1100) {
+        silent.add(new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(2)));
+      }
+      assertThat(silent.getFirst().getInputStream().read()).isNegative();
+      try (Connection after = CLUSTER.connect(2, CLUSTER.admin())) {
+        run(after, "CREATE TABLE crowded AS SELECT 1 AS one");
+      }
+      assertThat(rows(before, "TABLE crowded")).containsExactly("1");
+    } finally {
+      for (Socket socket : silent) {
+        socket.close();
+      }
     }
   }
 

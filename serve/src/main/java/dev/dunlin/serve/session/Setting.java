@@ -44,6 +44,8 @@ enum Setting {
   IN_HOT_STANDBY("in_hot_standby", "off"),
   IDENTIFIER_LENGTH_MAX("max_identifier_length", "63"),
   INDEX_KEYS_MAX("max_index_keys", "32"),
+  /** psql's \password asks for it. */
+  PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", oneOf("scram-sha-256")),
   COLLATION("lc_collate", "C");
 
   /** Those whose values a client is told, at start-up and after each change. */
