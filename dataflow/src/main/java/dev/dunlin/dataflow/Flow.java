@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * finishes every earlier epoch, and then switches, so all state always belongs to one plan.
  */
 final class Flow implements ShardFlow {
-  private static final int TURN_ROWS = 16_384;
+  private static final int TURN_ROWS = 4_096;
   private static final int OPERATORS_PER_WEIGHING = 256;
   private static final int WEIGHING_TURNS_MAX = 8;
   private static final long SMALL_BYTES_MAX = 1 << 20;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Pairs some rows of one side of a join with the other side's stored rows, a slice at a time. */
 final class JoinProbe {
-  static final int PAIRS_MAX = 4096;
+  static final int PAIRS_MAX = 2048;
 
   final JoinSide own;
   final JoinSide other;
