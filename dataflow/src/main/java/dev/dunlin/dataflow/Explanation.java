@@ -69,7 +69,12 @@ final class Explanation {
       text.add("lane " + operator.inlets().getFirst().firstLane());
     }
     if (operator.isSplit()) {
-      text.add("split by value");
+      text.add(
+          operator.feeds().stream()
+              .filter(feed -> feed.source() > operator.number())
+              .map(feed -> Integer.toString(feed.source()))
+              .distinct()
+              .collect(Collectors.joining(" and ", "split by value over ", "")));
     } else if (operator.inlets().size() > JoinLayout.SIDES
         && JoinLayout.of(operator) != JoinLayout.BY_KEY) {
       text.add(lowerCase(JoinLayout.of(operator)));

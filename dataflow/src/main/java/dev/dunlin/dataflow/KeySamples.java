@@ -27,8 +27,8 @@ public final class KeySamples {
   private static final int SAMPLES_PER_ROUTE = 256;
   private static final long EPOCHS_KEPT = 500;
 
-  /** The cells of a key, which stand for {@code rowCount} rows. */
-  public record Sample(int route, long epoch, int lane, List<@Nullable Object> key, long rowCount) {
+  /** The cells of a key, which stand for {@code rowCount} rows, and its point on the ring. */
+  public record Sample(int route, long epoch, int lane, List<@Nullable Object> key, long point, long rowCount) {
     /** A family's rows start with their operator's number. Only a partial's first part counts. */
     Optional<Shown> show(Inlet inlet, IntTrie<Node> nodes) {
       int operator =
@@ -40,28 +40,42 @@ public final class KeySamples {
         return Optional.empty();
       }
       Step step = node.operator().step();
-      List<Type> types =
-          inlet instanceof Inlet.JoinSide side
-                  && side.target() instanceof Section.ByKey(List<Integer> columns)
-              ? columns.stream()
-                  .map(Arm.types(step.inputs().get(side.side() % JoinLayout.SIDES))::get)
-                  .toList()
-              : step.keyTypes();
+      List<Type> types = step.keyTypes();
+      Handling handling = inlet instanceof Inlet.Partials ? Handling.FOLDED : Handling.ROWS;
+      if (inlet instanceof Inlet.JoinSide side && step instanceof Step.Join join) {
+        List<Type> all = Arm.types(join.inputs().get(side.side() % JoinLayout.SIDES));
+        types = joinKey(join, side).stream().map(all::get).toList();
+        handling = side.side() < JoinLayout.SIDES ? Handling.ROWS : Handling.SPREAD;
+      } else if (node.operator().isSplit()) {
+        handling = Handling.SPLIT;
+      }
       StringJoiner text = new StringJoiner(", ", "(", ")");
       for (int c = 0; c < types.size(); c++) {
         Object cell = key.get(key.size() - types.size() + c);
         text.add(cell == null ? "NULL" : TextFormat.format(types.get(c), cell));
       }
-      return Optional.of(new Shown(operator, text.toString()));
+      return Optional.of(new Shown(operator, text.toString(), handling));
     }
   }
 
   /** A key as text, and the operator that it was on its way to. */
-  public record Shown(int operator, String key) {}
+  public record Shown(int operator, String key, Handling handling) {}
+
+  /** What becomes of a key's rows on their way. */
+  public enum Handling {
+    /** They all go to its root. */
+    ROWS,
+    /** Each hop folds them into partials. */
+    FOLDED,
+    /** As well, their values go to many shards. */
+    SPLIT,
+    /** They go to all shards, so it has no root. */
+    SPREAD
+  }
 
   private final Map<Integer, Deque<Sample>> byRoute = new TreeMap<>();
 
-  public void add(int route, long epoch, List<Section> sections) {
+  public void add(int route, long epoch, List<Section> sections, Plan plan) {
     long total = 0;
     for (Section section : sections) {
       for (long weight : section.rows().weights()) {
@@ -77,7 +91,7 @@ public final class KeySamples {
         if (untilNext < 0) {
           long rowCount = Math.ceilDiv(-untilNext, stride) * stride;
           untilNext += rowCount;
-          keep(route, epoch, section, row, rowCount);
+          keep(route, epoch, section, row, rowCount, (SharedPlan) plan);
         }
       }
     }
@@ -94,10 +108,16 @@ public final class KeySamples {
     byRoute.values().removeIf(Deque::isEmpty);
   }
 
-  private void keep(int route, long epoch, Section section, int row, long rowCount) {
-    if (!(section.target() instanceof Section.ByKey(List<Integer> columns))) {
+  private void keep(int route, long epoch, Section section, int row, long rowCount, SharedPlan plan) {
+    if (!(section.target() instanceof Section.ByKey(List<Integer> routing))) {
       return;
     }
+    // A key stays hot when its join is spread, though it then routes nothing.
+    List<Integer> columns =
+        plan.inletsByLane().find(section.lane()) instanceof Inlet.JoinSide side
+            ? joinKey((Step.Join) plan.nodes().get(side.join()).operator().step(), side)
+            : routing;
+    long point = Hashing.hash(section.rows().slice(row, row + 1).columns(columns), 1)[0];
     if (!byRoute.containsKey(route)) {
       forgetOld(epoch);
     }
@@ -107,7 +127,11 @@ public final class KeySamples {
     if (kept.size() == SAMPLES_PER_ROUTE) {
       kept.removeFirst();
     }
-    kept.add(new Sample(route, epoch, section.lane(), key, rowCount));
+    kept.add(new Sample(route, epoch, section.lane(), key, point, rowCount));
+  }
+
+  private static List<Integer> joinKey(Step.Join join, Inlet.JoinSide side) {
+    return side.side() % JoinLayout.SIDES == 0 ? join.leftKey() : join.rightKey();
   }
 
   /**

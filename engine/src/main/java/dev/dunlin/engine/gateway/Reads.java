@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.overlay.Ring;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -94,10 +95,11 @@ final class Reads {
       result.completeExceptionally(Desk.unavailable());
       return;
     }
+    Ring ring = desk.place().ring();
     gathers.ask(
         cluster.finished(),
         new Question.Samples(),
-        samples -> desk.compute(result, () -> HotKeys.ofCluster(samples)),
+        samples -> desk.compute(result, () -> HotKeys.ofCluster(samples, ring)),
         result::completeExceptionally);
   }
 

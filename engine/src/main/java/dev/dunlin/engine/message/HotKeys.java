@@ -1,5 +1,8 @@
 package dev.dunlin.engine.message;
 
+import dev.dunlin.overlay.Ring;
+import java.util.Optional;
+import dev.dunlin.core.NodeId;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -22,8 +25,8 @@ import java.util.stream.IntStream;
 public final class HotKeys {
   private static final int KEYS_PER_ROUTE = 10;
 
-  /** Route, key and operator. A row's weight is the number of rows that it stands for. */
-  private static final List<Type> TYPES = List.of(Type.INTEGER, Type.TEXT, Type.INTEGER);
+  /** Route, key, operator, handling and point. A row's weight is the number of rows that it stands for. */
+  private static final List<Type> TYPES = List.of(Type.INTEGER, Type.TEXT, Type.INTEGER, Type.TEXT, Type.BIGINT);
 
   private HotKeys() {}
 
@@ -33,16 +36,15 @@ public final class HotKeys {
       plan.show(sample)
           .ifPresent(shown ->
               rows.add(
-                  sample.rowCount(), (long) sample.route(), shown.key(), (long) shown.operator()));
+                  sample.rowCount(), (long) sample.route(), shown.key(), (long) shown.operator(), shown.handling().name(), sample.point()));
     }
     return Folding.consolidate(rows.build());
   }
 
   /** By route, and then the hottest first. */
-  public static List<HotKey> ofCluster(List<Tagged> answers) {
+  public static List<HotKey> ofCluster(List<Tagged> answers, Ring ring) {
     Batch rows = Folding.consolidate(Batch.concat(answers.stream().map(Tagged::rows).toList()));
     long[] routes = ((LongColumn) rows.column(0)).values();
-    long[] operators = ((LongColumn) rows.column(2)).values();
     long[] counts = rows.weights();
     int[] first = Grouping.firstRows(rows.columns().subList(0, 2), rows.size());
     long[] keyTotals = new long[rows.size()];
@@ -57,16 +59,31 @@ public final class HotKeys {
     routeTotals.forEach((route, total) ->
         IntStream.range(0, rows.size())
             .filter(row -> first[row] == row && routes[row] == route)
-            .mapToObj(row ->
-                new HotKey(
-                    route.intValue(),
-                    (String) requireNonNull(rows.column(1).cell(row)),
-                    keyTotals[row],
-                    (double) keyTotals[row] / total,
-                    (int) operators[busiest[row]]))
+            .mapToObj(row -> hotKey(rows, busiest[row], keyTotals[row], total, ring))
             .sorted(Comparator.comparingLong(HotKey::rowCount).reversed())
             .limit(KEYS_PER_ROUTE)
             .forEach(hottest::add));
     return hottest;
+  }
+
+  private static HotKey hotKey(Batch rows, int row, long rowCount, long routeTotal, Ring ring) {
+    KeySamples.Handling handling = KeySamples.Handling.valueOf(text(rows, 3, row));
+    NodeId root = ring.roster().shards().get(ring.indexOf(number(rows, 4, row))).owner();
+    return new HotKey(
+        (int) number(rows, 0, row),
+        text(rows, 1, row),
+        rowCount,
+        (double) rowCount / routeTotal,
+        (int) number(rows, 2, row),
+        handling,
+        handling == KeySamples.Handling.SPREAD ? Optional.empty() : Optional.of(root));
+  }
+
+  private static long number(Batch rows, int column, int row) {
+    return ((LongColumn) rows.column(column)).values()[row];
+  }
+
+  private static String text(Batch rows, int column, int row) {
+    return (String) requireNonNull(rows.column(column).cell(row));
   }
 }

@@ -555,7 +555,7 @@ public final class ShardWorker {
 
     @Override
     public void send(int route, long epoch, List<Section> sections) {
-      samples.add(route, epoch, sections);
+      samples.add(route, epoch, sections, rulesOf(epoch).plan());
       exchange(route, epoch, sections);
     }
 

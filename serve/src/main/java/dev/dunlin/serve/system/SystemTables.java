@@ -1,5 +1,6 @@
 package dev.dunlin.serve.system;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -152,14 +153,16 @@ public record SystemTables(
   }
 
   private Listing listHotKeys() {
-    Listing rows = new Listing("route:INTEGER, key, rows:BIGINT, share:DOUBLE, operator:INTEGER");
+    Listing rows = new Listing("route:INTEGER, key, rows:BIGINT, share:DOUBLE, operator:INTEGER, handling, root:INTEGER");
     for (HotKey hot : hotKeys.get()) {
       rows.add(
           hot.route(),
           hot.key(),
           hot.rowCount(),
           Double.doubleToLongBits(Math.round(1000 * hot.share()) / 1000.0),
-          hot.operator());
+          hot.operator(),
+ hot.handling().name().toLowerCase(Locale.ROOT),
+ hot.root().map(NodeId::number).orElse(null));
     }
     return rows;
   }
