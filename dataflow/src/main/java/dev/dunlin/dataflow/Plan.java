@@ -31,6 +31,9 @@ public interface Plan {
   /** Whether new views take a table's rows a slice at a time. */
   boolean isLarge(RelationId table);
 
+  /** Whether a store's rows have no hash, so that both halves of a shard keep them all. */
+  boolean isOnEveryShard(long store);
+
   boolean readsLargeTable(RelationId view);
 
   /** The scans that builds wait for, but for those of operators that are still being built. */

@@ -122,23 +122,29 @@ record SharedPlan(
   }
 
   @Override
+  public boolean isOnEveryShard(long store) {
+    return Intake.isHalt(store) || inletOf(store).target() instanceof Section.EveryShard;
+  }
+
+  private Inlet inletOf(long store) {
+    List<Inlet> inlets = nodes.get(Intake.operatorOf(store)).operator().inlets();
+    return inlets.get(inlets.getFirst() instanceof Inlet.JoinSide ? Intake.partOf(store) : 0);
+  }
+
+  @Override
   public Batch within(long store, Batch rows, LongPredicate holds) {
-    if (Intake.isHalt(store)) {
+    if (isOnEveryShard(store)) {
       return rows;
     }
-    Operator operator = nodes.get(Intake.operatorOf(store)).operator();
-    Inlet inlet = operator.inlets().getFirst();
+    Inlet inlet = inletOf(store);
     List<Column> travelled = new ArrayList<>(rows.columns());
-    if (inlet instanceof Inlet.JoinSide) {
-      inlet = operator.inlets().get(Intake.partOf(store));
-    } else {
+    if (!(inlet instanceof Inlet.JoinSide)) {
       long[] tags = new long[rows.size()];
-      Arrays.fill(tags, operator.number());
+      Arrays.fill(tags, Intake.operatorOf(store));
       travelled.addFirst(new LongColumn(tags));
     }
-    return inlet.target() instanceof Section.ByKey(List<Integer> key)
-        ? Hashing.within(rows, rows.withColumns(travelled).columns(key), holds)
-        : rows;
+    List<Integer> key = ((Section.ByKey) inlet.target()).columns();
+    return Hashing.within(rows, rows.withColumns(travelled).columns(key), holds);
   }
 
   @Override

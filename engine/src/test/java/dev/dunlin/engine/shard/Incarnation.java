@@ -167,15 +167,15 @@ final class Incarnation implements ShardWorker.Hub {
 
   /**
    * A split could not place a row that another shard would take too, or that its own would not. A
-   * halt is for all.
+   * halt is for all, and so is a join's copied side.
    */
   private void requireOneHome(Chunk chunk, Rules rules) {
     Batch rows = chunk.rows();
-    boolean isHalt =
-        Store.of(chunk.store()) == Store.OPERATOR && Intake.isHalt(Store.idOf(chunk.store()));
+    boolean isForAll =
+        Store.of(chunk.store()) == Store.OPERATOR && rules.plan().isOnEveryShard(Store.idOf(chunk.store()));
     for (Shard shard : script.ring.roster().shards()) {
       assertThat(new ShardSieve(shard, rules, 0, 0).keep(chunk.store(), rows).size())
-          .isEqualTo(isHalt || script.ring.indexOf(shard.first()) == index ? rows.size() : 0);
+          .isEqualTo(isForAll || script.ring.indexOf(shard.first()) == index ? rows.size() : 0);
     }
   }
 
