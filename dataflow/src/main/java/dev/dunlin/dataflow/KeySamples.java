@@ -28,7 +28,8 @@ public final class KeySamples {
   private static final long EPOCHS_KEPT = 500;
 
   /** The cells of a key, which stand for {@code rowCount} rows, and its point on the ring. */
-  public record Sample(int route, long epoch, int lane, List<@Nullable Object> key, long point, long rowCount) {
+  public record Sample(
+      int route, long epoch, int lane, List<@Nullable Object> key, long point, long rowCount) {
     /** A family's rows start with their operator's number. Only a partial's first part counts. */
     Optional<Shown> show(Inlet inlet, IntTrie<Node> nodes) {
       int operator =
@@ -108,7 +109,8 @@ public final class KeySamples {
     byRoute.values().removeIf(Deque::isEmpty);
   }
 
-  private void keep(int route, long epoch, Section section, int row, long rowCount, SharedPlan plan) {
+  private void keep(
+      int route, long epoch, Section section, int row, long rowCount, SharedPlan plan) {
     if (!(section.target() instanceof Section.ByKey(List<Integer> routing))) {
       return;
     }

@@ -1,8 +1,9 @@
 package dev.dunlin.engine.api;
 
-import java.util.Optional;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.dataflow.KeySamples;
+import java.util.Optional;
+
 /**
  * A key that has lately made many of a route's rows, as estimated from a sample.
  *
@@ -10,4 +11,11 @@ import dev.dunlin.dataflow.KeySamples;
  * @param operator the one that took most of them
  * @param root the node where that operator's tree for the key ends, unless the key is spread
  */
-public record HotKey(int route, String key, long rowCount, double share, int operator, KeySamples.Handling handling, Optional<NodeId> root) {}
+public record HotKey(
+    int route,
+    String key,
+    long rowCount,
+    double share,
+    int operator,
+    KeySamples.Handling handling,
+    Optional<NodeId> root) {}

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.overlay.Ring;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -18,6 +17,7 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.SplitQuery;
+import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;

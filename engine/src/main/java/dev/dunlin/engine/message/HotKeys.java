@@ -1,8 +1,5 @@
 package dev.dunlin.engine.message;
 
-import dev.dunlin.overlay.Ring;
-import java.util.Optional;
-import dev.dunlin.core.NodeId;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -10,14 +7,17 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.engine.api.HotKey;
+import dev.dunlin.overlay.Ring;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -25,8 +25,12 @@ import java.util.stream.IntStream;
 public final class HotKeys {
   private static final int KEYS_PER_ROUTE = 10;
 
-  /** Route, key, operator, handling and point. A row's weight is the number of rows that it stands for. */
-  private static final List<Type> TYPES = List.of(Type.INTEGER, Type.TEXT, Type.INTEGER, Type.TEXT, Type.BIGINT);
+  /**
+   * Route, key, operator, handling and point. A row's weight is the number of rows that it stands
+   * for.
+   */
+  private static final List<Type> TYPES =
+      List.of(Type.INTEGER, Type.TEXT, Type.INTEGER, Type.TEXT, Type.BIGINT);
 
   private HotKeys() {}
 
@@ -36,7 +40,12 @@ public final class HotKeys {
       plan.show(sample)
           .ifPresent(shown ->
               rows.add(
-                  sample.rowCount(), (long) sample.route(), shown.key(), (long) shown.operator(), shown.handling().name(), sample.point()));
+                  sample.rowCount(),
+                  (long) sample.route(),
+                  shown.key(),
+                  (long) shown.operator(),
+                  shown.handling().name(),
+                  sample.point()));
     }
     return Folding.consolidate(rows.build());
   }

@@ -12,7 +12,6 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.MemoryScratch;
-import dev.dunlin.dataflow.Intake;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -57,6 +56,8 @@ final class Incarnation implements ShardWorker.Hub {
   private long lastAsk;
   private int inputsTaken;
   private long loaded;
+  private long lastCut;
+  private long savedThrough;
   private long expiredThrough;
 
   /** {@code chain} is the shard's deltas by their cuts, which outlive it. */
@@ -112,6 +113,15 @@ final class Incarnation implements ShardWorker.Hub {
     return true;
   }
 
+  /** The last cut whose delta it has loaded or given. That may come after later epochs. */
+  long saved() {
+    return Math.max(loaded, savedThrough);
+  }
+
+  boolean hasSavedAll() {
+    return saved() >= lastCut;
+  }
+
   /** Runs a task of the worker or the hub, if there is any. */
   boolean runTask() {
     Runnable task =
@@ -149,12 +159,15 @@ final class Incarnation implements ShardWorker.Hub {
   @Override
   public void finished(ShardId shard, long epoch) {
     assertThat(epoch).isEqualTo(++finished);
-    assertThat(chain.containsKey(epoch)).isEqualTo(ledger.isCut(epoch));
+    lastCut = ledger.isCut(epoch) ? epoch : lastCut;
   }
 
   @Override
   public void cut(ShardId shard, long after, long through, List<Chunk> chunks) {
-    assertThat(through).isEqualTo(finished + 1);
+    assertThat(ledger.isCut(through)).isTrue();
+    assertThat(after).isEqualTo(saved());
+    assertThat(through).isLessThanOrEqualTo(finished + 1);
+    savedThrough = through;
     observations.see(List.of(after, Chains.sum(chunks)), "delta", index, through);
     chain.put(through, chunks);
     for (Chunk chunk : chunks) {
@@ -172,7 +185,8 @@ final class Incarnation implements ShardWorker.Hub {
   private void requireOneHome(Chunk chunk, Rules rules) {
     Batch rows = chunk.rows();
     boolean isForAll =
-        Store.of(chunk.store()) == Store.OPERATOR && rules.plan().isOnEveryShard(Store.idOf(chunk.store()));
+        Store.of(chunk.store()) == Store.OPERATOR
+            && rules.plan().isOnEveryShard(Store.idOf(chunk.store()));
     for (Shard shard : script.ring.roster().shards()) {
       assertThat(new ShardSieve(shard, rules, 0, 0).keep(chunk.store(), rows).size())
           .isEqualTo(isForAll || script.ring.indexOf(shard.first()) == index ? rows.size() : 0);

@@ -85,7 +85,7 @@ final class ScriptedRun {
     while (moved) {
       moved = stepAll(lastEpoch);
     }
-    assertThat(shards).allMatch(shard -> shard.finished == lastEpoch);
+    assertThat(shards).allMatch(shard -> shard.finished == lastEpoch && shard.hasSavedAll());
   }
 
   private boolean stepAll(long lastEpoch) {
@@ -124,7 +124,11 @@ final class ScriptedRun {
   }
 
   private void raiseSafeCut() {
-    long finished = shards.stream().mapToLong(shard -> shard.finished).min().orElseThrow();
+    long finished =
+        shards.stream()
+            .mapToLong(shard -> Math.min(shard.finished, shard.saved()))
+            .min()
+            .orElseThrow();
     Long cut = chains.getFirst().floorKey(finished);
     if (cut != null && cut > safeCut && connected.size() == shards.size()) {
       safeCut = cut;

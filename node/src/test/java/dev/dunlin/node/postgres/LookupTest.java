@@ -80,14 +80,25 @@ class LookupTest {
       }
       assertThat(rows(other, "SELECT key FROM dunlin.hot_keys WHERE share > 0.5 AND rows > 1000"))
           .containsExactlyInAnyOrder("(big)", "(2027-01-04, big)");
-      assertThat(rows(other, "SELECT handling FROM dunlin.hot_keys JOIN dunlin.nodes ON node_id = root WHERE share > 0.5 AND rows > 1000"))
+      assertThat(
+              rows(
+                  other,
+                  "SELECT handling FROM dunlin.hot_keys JOIN dunlin.nodes ON node_id = root WHERE share > 0.5 AND rows > 1000"))
           .containsExactlyInAnyOrder("rows", "folded");
 
-      run(connection, "CREATE MATERIALIZED VIEW newest AS SELECT shop, max(id) FROM sales GROUP BY 1");
-      String query = "SELECT handling, root IS NULL FROM dunlin.hot_keys WHERE key = '(big)' AND handling <> 'rows' ORDER BY 1";
-      for (int first = 10_000; !rows(other, query).equals(List.of("split|f", "spread|t")); first += 1000) {
+      run(
+          connection,
+          "CREATE MATERIALIZED VIEW newest AS SELECT shop, max(id) FROM sales GROUP BY 1");
+      String query =
+          "SELECT handling, root IS NULL FROM dunlin.hot_keys WHERE key = '(big)' AND handling <> 'rows' ORDER BY 1";
+      for (int first = 10_000;
+          !rows(other, query).equals(List.of("split|f", "spread|t"));
+          first += 1000) {
         assertThat(first).as("%s", rows(other, query)).isLessThan(1_000_000);
-        run(connection, "INSERT INTO sales SELECT id, 'big', NULL FROM generate_series(%d, %d) id".formatted(first, first + 999));
+        run(
+            connection,
+            "INSERT INTO sales SELECT id, 'big', NULL FROM generate_series(%d, %d) id"
+                .formatted(first, first + 999));
       }
     }
   }

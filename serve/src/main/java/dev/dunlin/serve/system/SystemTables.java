@@ -1,6 +1,5 @@
 package dev.dunlin.serve.system;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -21,6 +20,7 @@ import dev.dunlin.sql.BindContext;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -153,7 +153,9 @@ public record SystemTables(
   }
 
   private Listing listHotKeys() {
-    Listing rows = new Listing("route:INTEGER, key, rows:BIGINT, share:DOUBLE, operator:INTEGER, handling, root:INTEGER");
+    Listing rows =
+        new Listing(
+            "route:INTEGER, key, rows:BIGINT, share:DOUBLE, operator:INTEGER, handling, root:INTEGER");
     for (HotKey hot : hotKeys.get()) {
       rows.add(
           hot.route(),
@@ -161,8 +163,8 @@ public record SystemTables(
           hot.rowCount(),
           Double.doubleToLongBits(Math.round(1000 * hot.share()) / 1000.0),
           hot.operator(),
- hot.handling().name().toLowerCase(Locale.ROOT),
- hot.root().map(NodeId::number).orElse(null));
+          hot.handling().name().toLowerCase(Locale.ROOT),
+          hot.root().map(NodeId::number).orElse(null));
     }
     return rows;
   }
