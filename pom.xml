@@ -29,6 +29,8 @@
     <module>bench</module>
     <module>chaos</module>
     <module>cli</module>
+    <module>examples</module>
+    <module>dist</module>
   </modules>
 
   <properties>

@@ -1,0 +1,35 @@
+# shellcheck shell=bash
+# What the launchers of a checkout and of a package share.
+
+fail() {
+  echo "dunlin: $*" >&2
+  exit 1
+}
+
+has() { command -v "$1" >/dev/null; }
+
+# Exports the JAVA_HOME of a JDK 25. Maven must run on it too.
+find_jdk() {
+  local on_path='' home
+  if has javac; then on_path=$(dirname "$(dirname "$(readlink -f "$(command -v javac)")")"); fi
+  for home in "${JAVA_HOME:-}" "$on_path" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home; do
+    if [[ -x $home/bin/javac ]] && grep -qs '^JAVA_VERSION="25[".]' "$home/release"; then
+      export JAVA_HOME=$home
+      return
+    fi
+  done
+  fail "found no JDK 25. Install one (from https://adoptium.net, or the package" \
+    "openjdk-25-jdk or openjdk@25), or point JAVA_HOME at yours."
+}
+
+# Replaces the shell with the command. The first argument is the folder of its jars.
+launch() {
+  local jars=$1 options=(--enable-native-access=ALL-UNNAMED) extra
+  shift
+  if [[ ${1:-} == node ]]; then options=("@$jars/node-jvm.options" -XX:MaxRAMPercentage=70); fi
+  read -r -a extra <<<"${DUNLIN_JAVA_OPTIONS:-}"
+  exec "$JAVA_HOME/bin/java" "${options[@]}" ${extra[@]+"${extra[@]}"} -jar "$jars/dunlin.jar" "$@"
+}

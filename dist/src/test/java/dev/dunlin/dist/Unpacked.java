@@ -1,0 +1,45 @@
+package dev.dunlin.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+
+/** The package, unpacked in a folder of its own. */
+record Unpacked(Path home) {
+  static final String VERSION = System.getProperty("dunlin.version");
+  static final Path JDK = Path.of(System.getProperty("java.home"));
+
+  static Unpacked in(Path parent) throws Exception {
+    Path folder = Files.createDirectory(parent.resolve("a folder's name"));
+    Path archive = Path.of("target", "dunlin-" + VERSION + ".tar.gz").toAbsolutePath();
+    new Unpacked(folder).run("tar", "-xzf", archive);
+    return new Unpacked(folder.resolve("dunlin-" + VERSION));
+  }
+
+  /** A command with no environment but the system's own programs and the JDK. */
+  ProcessBuilder command(Object... words) {
+    ProcessBuilder command =
+        new ProcessBuilder(Arrays.stream(words).map(String::valueOf).toList())
+            .directory(home.toFile())
+            .redirectErrorStream(true);
+    command.environment().clear();
+    command.environment().putAll(Map.of("PATH", "/usr/bin:/bin", "JAVA_HOME", JDK.toString()));
+    return command;
+  }
+
+  /** Returns the output of a command that must succeed. */
+  String run(Object... words) throws IOException, InterruptedException {
+    Process process = command(words).start();
+    try (var reader = process.inputReader()) {
+      String output = reader.readAllAsString();
+      assertThat(process.waitFor()).as(output).isZero();
+      return output;
+    } finally {
+      process.destroy();
+    }
+  }
+}

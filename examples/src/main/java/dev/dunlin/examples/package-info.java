@@ -1,0 +1,2 @@
+/** Short programs that use Dunlin. */
+package dev.dunlin.examples;
