@@ -1,5 +1,7 @@
 package dev.dunlin.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -12,8 +14,11 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** Netty's epoll transport where it loads, and NIO elsewhere. */
@@ -24,6 +29,9 @@ final class Transport {
   private static final long TASK_QUANTUM_MILLIS = 1;
 
   private static final long STOP_WAIT_SECONDS = 10;
+
+  private static final RawUnixChannelOption TCP_CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 16);
 
   private Transport() {}
 
@@ -48,10 +56,27 @@ final class Transport {
   }
 
   static Channel newChannel() {
-    return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    return EPOLL ? avoidBbr(new EpollSocketChannel()) : new NioSocketChannel();
   }
 
+  /** The connections that it accepts inherit its congestion control. */
   static ServerChannel newServerChannel() {
-    return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    return EPOLL ? avoidBbr(new EpollServerSocketChannel()) : new NioServerSocketChannel();
+  }
+
+  static String congestionControl(Channel channel) {
+    return US_ASCII.decode(channel.config().getOption(TCP_CONGESTION)).toString().trim();
+  }
+
+  /**
+   * BBR spaces out each burst, and every 10 s all but stops a connection for 200 ms to time its
+   * round trip. Every epoch waits for every link. Reno is the one choice that Linux always allows.
+   */
+  private static <C extends Channel> C avoidBbr(C channel) {
+    if (congestionControl(channel).startsWith("bbr")) {
+      byte[] name = Arrays.copyOf("reno".getBytes(US_ASCII), TCP_CONGESTION.length());
+      channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(name));
+    }
+    return channel;
   }
 }
