@@ -67,7 +67,7 @@ final class HeapWarmer implements AutoCloseable {
       while (Files.isReadable(MAPS)) {
         long heapBytes = Runtime.getRuntime().totalMemory();
         if (heapBytes > Math.max(lastBytes, HEAP_BYTES_MIN)) {
-          warm();
+          warm(lastBytes > HEAP_BYTES_MIN ? lastBytes : 0);
         }
         lastBytes = heapBytes;
         Thread.sleep(PAUSE);
@@ -80,9 +80,8 @@ final class HeapWarmer implements AutoCloseable {
     }
   }
 
-  /** Pages that are backed already cost next to nothing. */
   @SuppressWarnings("restricted")
-  private static void warm() throws Throwable {
+  private static void warm(long warmBytes) throws Throwable {
     Linker linker = Linker.nativeLinker();
     MethodHandle madvise =
         linker.downcallHandle(
@@ -90,10 +89,11 @@ final class HeapWarmer implements AutoCloseable {
             FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     Range heap = heapIn(Files.readAllLines(MAPS, StandardCharsets.ISO_8859_1)).orElseThrow();
     int status = 0;
-    // It also fails if the heap has shrunk meanwhile.
-    for (long at = heap.start(); status == 0 && at < heap.end(); at += STEP_BYTES) {
-      status =
-          (int) madvise.invokeExact(at, Math.min(STEP_BYTES, heap.end() - at), MADV_POPULATE_WRITE);
+    long start = heap.start() + warmBytes;
+    // From the top, where G1 puts new objects. It also fails if the heap has shrunk meanwhile.
+    for (long end = heap.end(); status == 0 && end > start; end -= STEP_BYTES) {
+      long length = Math.min(STEP_BYTES, end - start);
+      status = (int) madvise.invokeExact(end - length, length, MADV_POPULATE_WRITE);
     }
   }
 }
