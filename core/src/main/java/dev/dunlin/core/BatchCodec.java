@@ -20,6 +20,7 @@ public final class BatchCodec {
   private static final byte UUID_CELL = 4;
   private static final byte INTERVAL = 5;
   private static final byte BYTES = 6;
+  private static final byte SHORT_DECIMAL = 7;
 
   private BatchCodec() {}
 
@@ -78,6 +79,8 @@ public final class BatchCodec {
       case null -> out.writeByte(NULL);
       case String text -> out.writeByte(TEXT).writeString(text);
       case Long number -> out.writeByte(LONG).writeLong(number);
+      case BigDecimal number when Decimals.isShort(number) ->
+          out.writeByte(SHORT_DECIMAL).writeLong(Decimals.lowBits(number)).writeInt(number.scale());
       case BigDecimal number ->
           out.writeByte(DECIMAL)
               .writeBytes(number.unscaledValue().toByteArray())
@@ -102,6 +105,7 @@ public final class BatchCodec {
       case NULL -> null;
       case TEXT -> in.readString();
       case LONG -> in.readLong();
+      case SHORT_DECIMAL -> BigDecimal.valueOf(in.readLong(), in.readInt());
       case DECIMAL -> readDecimal(in);
       case UUID_CELL -> new UUID(in.readLong(), in.readLong());
       case INTERVAL -> new Interval(in.readInt(), in.readInt(), in.readLong());
@@ -140,9 +144,12 @@ public final class BatchCodec {
     List<@Nullable Object> dictionary = new ArrayList<>();
     long[] codes = new long[values.length];
     for (int row = 0; row < values.length; row++) {
-      int slot = ((Objects.hashCode(values[row]) * 0x9E3779B9) >>> 16) & mask;
-      if (cache[slot] == 0 || !Objects.equals(dictionary.get(cache[slot] - 1), values[row])) {
-        dictionary.add(values[row]);
+      Object cell = values[row];
+      // A direct call: the one in Objects is shared by all callers, so it is never inlined.
+      int hash = cell instanceof String text ? text.hashCode() : Objects.hashCode(cell);
+      int slot = ((hash * 0x9E3779B9) >>> 16) & mask;
+      if (cache[slot] == 0 || !Objects.equals(dictionary.get(cache[slot] - 1), cell)) {
+        dictionary.add(cell);
         cache[slot] = dictionary.size();
       }
       codes[row] = cache[slot] - 1L;

@@ -62,7 +62,7 @@ public final class Hashing {
     return switch (cell) {
       case null -> 0;
       case String text -> text.hashCode();
-      case BigDecimal number -> combine(number.unscaledValue().longValue(), number.scale());
+      case BigDecimal number -> combine(Decimals.lowBits(number), number.scale());
       case UUID id -> combine(id.getMostSignificantBits(), id.getLeastSignificantBits());
       case Interval span -> combine(combine(span.micros(), span.days()), span.months());
       case Bytes bytes -> bytes.hashCode();
