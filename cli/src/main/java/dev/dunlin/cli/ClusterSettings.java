@@ -52,6 +52,11 @@ public record ClusterSettings(
     }
   }
 
+  long heapMib() {
+    long number = Long.parseLong(memoryPerNode.substring(0, memoryPerNode.length() - 1));
+    return memoryPerNode.matches(".*[gG]") ? number << 10 : number;
+  }
+
   public List<Address> addresses() {
     return Address.loopbackRange(port, nodes);
   }

@@ -166,6 +166,8 @@ public final class NodeProcess {
     command.add("-Xmx" + settings.memoryPerNode());
     command.add("-XX:ActiveProcessorCount=" + settings.coresPerNode());
     command.addAll(standardJavaOptions());
+    // Small heaps, so that dozens of nodes fit on one machine.
+    command.addAll(List.of("-Xms32m", "-XX:MaxHeapFreeRatio=70"));
     command.addAll(settings.javaOptions());
     command.addAll(javaOptions);
     command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));

@@ -1,6 +1,7 @@
 package dev.dunlin.cli;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.dunlin.core.Lists;
 import dev.dunlin.node.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,6 +57,15 @@ final class Scratch implements AutoCloseable {
     return folder;
   }
 
+  /** For a long, heavy load: half of each heap is there from the start. */
+  LocalCluster startRoomyCluster(ClusterOptions options) throws IOException, InterruptedException {
+    sizeHeaps(options);
+    ClusterSettings settings = options.withDefaults();
+    options.javaOptions =
+        Lists.concat(List.of("-Xms" + settings.heapMib() / 2 + "m"), settings.javaOptions());
+    return startCluster(options);
+  }
+
   /**
    * Where the options do not say, it takes free ports, the usual ones if it can, and heaps that
    * suit the machine.
@@ -66,17 +76,7 @@ final class Scratch implements AutoCloseable {
     if (options.port == null && !usual.addresses().stream().allMatch(Address::isFree)) {
       options.port = 0;
     }
-    if (options.memoryPerNode == null) {
-      long machineMib =
-          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-              >> 20;
-      options.memoryPerNode =
-          Math.clamp(
-                  (long) (HEAPS_SHARE * (double) machineMib) / usual.nodes(),
-                  HEAP_MIB_MIN,
-                  HEAP_MIB_MAX)
-              + "m";
-    }
+    sizeHeaps(options);
     LocalCluster started = LocalCluster.start(clusterFolder(), options, log);
     started.settings().adoptLogin();
     cluster = started;
@@ -91,6 +91,20 @@ final class Scratch implements AutoCloseable {
       Runtime.getRuntime().removeShutdownHook(hook);
     } catch (IllegalStateException _) {
       // The process is ending, and the hook has nothing left to do.
+    }
+  }
+
+  private static void sizeHeaps(ClusterOptions options) {
+    if (options.memoryPerNode == null) {
+      long machineMib =
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+              >> 20;
+      options.memoryPerNode =
+          Math.clamp(
+                  (long) (HEAPS_SHARE * (double) machineMib) / options.withDefaults().nodes(),
+                  HEAP_MIB_MIN,
+                  HEAP_MIB_MAX)
+              + "m";
     }
   }
 

@@ -72,7 +72,7 @@ abstract class SoloCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     boolean isRight = true;
     try (Scratch scratch = new Scratch(cluster.directory, spec.commandLine().getErr()::println)) {
-      List<String> nodes = scratch.startCluster(cluster).addresses();
+      List<String> nodes = scratch.startRoomyCluster(cluster).addresses();
       for (StandingQuery query :
           Collections.nCopies(rounds, queries).stream().flatMap(List::stream).toList()) {
         SoloRun.Outcome outcome = solo.run(query, nodes, scratch.folder());

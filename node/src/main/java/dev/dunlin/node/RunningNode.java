@@ -179,7 +179,7 @@ public final class RunningNode implements AutoCloseable {
                     + (tls.isPresent() ? ", TLS by " + Tls.engineName() : ", no credentials"),
                 options.cores(),
                 options.directory()));
-    keep(new HeapWarmer());
+    keep(new HeapWarmer(guard));
     Memory memory =
         new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull);
     Links links =

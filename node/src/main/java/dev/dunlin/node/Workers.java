@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -9,18 +10,30 @@ import java.util.stream.Stream;
 
 /** A node's threads for computing: one for each core's shards, and a pool for one-off queries. */
 final class Workers implements AutoCloseable {
+  /** Just over the longest that Linux gives a thread by default. */
+  private static final Duration TIME_SLICE = Duration.ofMillis(4);
+
   private final Guard guard;
   private final List<ExecutorService> forShards;
   private final ExecutorService forQueries;
 
   Workers(int cores, Guard guard) {
     this.guard = guard;
-    ThreadFactory threads = Thread.ofPlatform().daemon().name("worker-", 0).factory();
+    ThreadFactory threads = patient("worker-");
     forShards =
         Stream.generate(() -> Executors.newSingleThreadExecutor(threads)).limit(cores).toList();
     forQueries =
-        Executors.newFixedThreadPool(
-            cores, Thread.ofPlatform().daemon().name("query-", 0).factory());
+        Executors.newFixedThreadPool(cores, Thread.ofPlatform().daemon().name("query-", 0).factory());
+  }
+
+  /** All workers start on an epoch at once, and the hub, the disks and the clients must get by. */
+  private static ThreadFactory patient(String name) {
+    ThreadFactory threads = Thread.ofPlatform().daemon().name(name, 0).factory();
+    return work ->
+        threads.newThread(() -> {
+          Linux.setTimeSlice(TIME_SLICE);
+          work.run();
+        });
   }
 
   List<Executor> forShards() {

@@ -1,0 +1,69 @@
+package dev.dunlin.node;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.time.Duration;
+
+/** Hints to Linux for which the JDK has no call. A kernel may refuse one, which only costs time. */
+final class Linux {
+  private static final String ARCHITECTURE = System.getProperty("os.arch");
+  private static final boolean IS_X86 = ARCHITECTURE.equals("amd64");
+
+  /** The numbers of system calls differ from one processor to another. */
+  static final boolean IS_KNOWN =
+      System.getProperty("os.name").equals("Linux") && (IS_X86 || ARCHITECTURE.equals("aarch64"));
+
+  private static final long MADVISE = IS_X86 ? 28 : 233;
+  private static final long SCHED_SETATTR = IS_X86 ? 314 : 274;
+  private static final long SCHED_GETATTR = IS_X86 ? 315 : 275;
+
+  private static final long MADV_POPULATE_WRITE = 23;
+  private static final long SCHED_ATTR_BYTES = 48;
+  private static final long SCHED_RUNTIME_OFFSET = 24;
+  private static final long THIS_THREAD = 0;
+
+  private Linux() {}
+
+  /** Backs some memory as a write would, but changes no byte. From Linux 5.14 on. */
+  static boolean populate(long address, long length) {
+    return call(MADVISE, address, length, MADV_POPULATE_WRITE);
+  }
+
+  /**
+   * Sets the calling thread's time slice. From Linux 6.12 on, a thread that wakes need not wait for
+   * one with a longer slice than its own. Their shares of the processor stay the same.
+   */
+  static void setTimeSlice(Duration slice) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+      if (call(SCHED_GETATTR, THIS_THREAD, attributes.address(), SCHED_ATTR_BYTES)) {
+        attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, slice.toNanos());
+        var _ = call(SCHED_SETATTR, THIS_THREAD, attributes.address(), 0);
+      }
+    }
+  }
+
+  private static boolean call(long number, long first, long second, long third) {
+    try {
+      return IS_KNOWN && (long) Library.SYSCALL.invokeExact(number, first, second, third, 0L) == 0;
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot make system call " + number, failure);
+    }
+  }
+
+  /** Linked at first use, since other systems lack the function. */
+  private static final class Library {
+    @SuppressWarnings("restricted")
+    static final MethodHandle SYSCALL =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                Linker.Option.firstVariadicArg(1));
+  }
+}
