@@ -6,12 +6,13 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Writes Dunlin's binary form, which {@link WireReader} reads. Numbers are zigzag varints. */
 public final class WireWriter {
@@ -20,8 +21,8 @@ public final class WireWriter {
 
   private static final int SCRATCH_BYTES_MAX = 2 << 20;
 
-  /** Empty while it is lent, so that a nested call makes its own. */
-  private static final ThreadLocal<@Nullable WireWriter> SCRATCH = new ThreadLocal<>();
+  /** Those that are not lent. There are as many as were ever in use at once. */
+  private static final Deque<WireWriter> SCRATCH = new ConcurrentLinkedDeque<>();
 
   private byte[] bytes;
   private int size;
@@ -35,19 +36,18 @@ public final class WireWriter {
   }
 
   /**
-   * What {@code body} writes, which must not keep the writer. It goes through a buffer that the
-   * thread keeps, since one that grows afresh leaves three times the result as garbage.
+   * What {@code body} writes, which must not keep the writer. It goes through a buffer that is
+   * used again, since one that grows afresh leaves three times the result as garbage.
    */
   public static byte[] encode(Consumer<WireWriter> body) {
-    WireWriter out = Objects.requireNonNullElseGet(SCRATCH.get(), WireWriter::new);
-    SCRATCH.set(null);
+    WireWriter out = Objects.requireNonNullElseGet(SCRATCH.pollFirst(), WireWriter::new);
     out.size = 0;
     body.accept(out);
-    // Each client has a virtual thread, so there may be thousands.
-    if (out.bytes.length <= SCRATCH_BYTES_MAX && !Thread.currentThread().isVirtual()) {
-      SCRATCH.set(out);
+    byte[] encoded = out.toBytes();
+    if (out.bytes.length <= SCRATCH_BYTES_MAX) {
+      SCRATCH.addFirst(out);
     }
-    return out.toBytes();
+    return encoded;
   }
 
   public int size() {
