@@ -1,7 +1,7 @@
 package dev.dunlin.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.offset;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
@@ -28,7 +28,7 @@ class SampleTest {
       sample.add(Chunk.of(STORE, 0, rows(seed).negate()));
     }
 
-    assertThat(sample.keptBytes()).isCloseTo(liveBytes, offset(liveBytes / 10));
+    assertThat(sample.keptBytes()).isCloseTo(liveBytes, within(liveBytes / 10));
   }
 
   private static Batch rows(int seed) {

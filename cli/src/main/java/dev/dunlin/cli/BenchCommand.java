@@ -171,7 +171,10 @@ final class BenchCommand implements Callable<Integer> {
         Scratch scratch = new Scratch(cluster.directory, this::log)) {
       Rig rig = alone.with(crew);
       if (connect == null) {
-        LocalCluster local = cards < Scale.FULL.cards() ? scratch.startCluster(cluster) : scratch.startRoomyCluster(cluster);
+        LocalCluster local =
+            cards < Scale.FULL.cards()
+                ? scratch.startCluster(cluster)
+                : scratch.startRoomyCluster(cluster);
         ClusterSettings settings = local.settings();
         log(
             "started %d nodes from port %d, each with %d cores and a heap of %s"

@@ -36,8 +36,8 @@ public final class WireWriter {
   }
 
   /**
-   * What {@code body} writes, which must not keep the writer. It goes through a buffer that is
-   * used again, since one that grows afresh leaves three times the result as garbage.
+   * What {@code body} writes, which must not keep the writer. It goes through a buffer that is used
+   * again, since one that grows afresh leaves three times the result as garbage.
    */
   public static byte[] encode(Consumer<WireWriter> body) {
     WireWriter out = Objects.requireNonNullElseGet(SCRATCH.pollFirst(), WireWriter::new);

@@ -53,7 +53,9 @@ final class HeapWarmer implements AutoCloseable {
         .map(ANONYMOUS::matcher)
         .filter(Matcher::matches)
         .map(line ->
-            new Range(Long.parseUnsignedLong(line.group(1), 16), Long.parseUnsignedLong(line.group(2), 16)))
+            new Range(
+                Long.parseUnsignedLong(line.group(1), 16),
+                Long.parseUnsignedLong(line.group(2), 16)))
         .max(Comparator.comparingLong(range -> range.end() - range.start()));
   }
 
@@ -76,7 +78,8 @@ final class HeapWarmer implements AutoCloseable {
   /** From the top, where G1 puts new objects. A step fails if the heap has shrunk meanwhile. */
   private void warm(Range heap) {
     long end = heap.end();
-    while (end - STEP_BYTES >= heap.start() + warmBytes && Linux.populate(end - STEP_BYTES, STEP_BYTES)) {
+    while (end - STEP_BYTES >= heap.start() + warmBytes
+        && Linux.populate(end - STEP_BYTES, STEP_BYTES)) {
       end -= STEP_BYTES;
     }
   }

@@ -31,7 +31,8 @@ final class Transport {
   private static final long STOP_WAIT_SECONDS = 10;
 
   private static final RawUnixChannelOption TCP_CONGESTION =
-      new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 16);
+      new RawUnixChannelOption(
+          "TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 16);
 
   private Transport() {}
 

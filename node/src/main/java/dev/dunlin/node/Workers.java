@@ -23,7 +23,8 @@ final class Workers implements AutoCloseable {
     forShards =
         Stream.generate(() -> Executors.newSingleThreadExecutor(threads)).limit(cores).toList();
     forQueries =
-        Executors.newFixedThreadPool(cores, Thread.ofPlatform().daemon().name("query-", 0).factory());
+        Executors.newFixedThreadPool(
+            cores, Thread.ofPlatform().daemon().name("query-", 0).factory());
   }
 
   /** All workers start on an epoch at once, and the hub, the disks and the clients must get by. */

@@ -49,7 +49,8 @@ class TransportTest {
               .channel();
 
       assertThat(Transport.congestionControl(caller)).isEqualTo(expected);
-      assertThat(Transport.congestionControl(accepted.get(1, TimeUnit.MINUTES))).isEqualTo(expected);
+      assertThat(Transport.congestionControl(accepted.get(1, TimeUnit.MINUTES)))
+          .isEqualTo(expected);
     } finally {
       Transport.stop(loop);
     }
