@@ -48,9 +48,7 @@ final class Brokers implements AutoCloseable {
   /** Waits for the brokers, if they are still starting. Each leads one partition of each topic. */
   void createTopics(List<String> names)
       throws IOException, ExecutionException, InterruptedException {
-    try (Admin admin =
-        Admin.create(
-            Map.of("bootstrap.servers", addresses(), "default.api.timeout.ms", PATIENCE_MILLIS))) {
+    try (Admin admin = admin()) {
       while (admin.describeCluster().nodes().get().size() < COUNT) {
         // Throws if one has ended.
         cpuSeconds();
@@ -61,6 +59,13 @@ final class Brokers implements AutoCloseable {
               names.stream().map(name -> new NewTopic(name, COUNT, (short) COUNT)).toList())
           .all()
           .get();
+    }
+  }
+
+  /** Frees the disk for the next job. */
+  void deleteTopics() throws ExecutionException, InterruptedException {
+    try (Admin admin = admin()) {
+      admin.deleteTopics(admin.listTopics().names().get()).all().get();
     }
   }
 
@@ -77,6 +82,11 @@ final class Brokers implements AutoCloseable {
     processes.forEach(Jvm::close);
   }
 
+  private Admin admin() {
+    return Admin.create(
+        Map.of("bootstrap.servers", addresses(), "default.api.timeout.ms", PATIENCE_MILLIS));
+  }
+
   private String settings(int id, Path data) {
     return """
     process.roles=broker,controller
@@ -86,6 +96,7 @@ final class Brokers implements AutoCloseable {
     controller.quorum.voters=%s
     log.dirs=%s
     min.insync.replicas=2
+    log.segment.delete.delay.ms=1000
     """
         .formatted(
             id,

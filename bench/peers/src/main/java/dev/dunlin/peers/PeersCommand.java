@@ -162,6 +162,7 @@ public final class PeersCommand implements Callable<Integer> {
         outcomes.add(
             peer.run(job, rate, Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(seconds)));
         print(job, outcomes.getLast());
+        brokers.deleteTopics();
       }
     } finally {
       FileUtils.deleteDirectory(folder.toFile());
