@@ -65,6 +65,7 @@ final class Topics implements AutoCloseable {
   }
 
   /** A delete is a key with no value. */
+  @SuppressWarnings("NullAway") // Kafka does not declare that a value may be null.
   void send(TableRows inputs) {
     String topic = prefix + inputs.table();
     boolean isRead = tablesRead.contains(inputs.table());

@@ -33,7 +33,9 @@ enum Format {
   byte[] file(List<List<@Nullable Object>> rows) {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     file.writeBytes((this == BINARY ? BINARY_HEADER : "").getBytes(ISO_8859_1));
-    rows.forEach(row -> file.writeBytes(row(row)));
+    for (List<@Nullable Object> row : rows) {
+      file.writeBytes(row(row));
+    }
     return file.toByteArray();
   }
 

@@ -17,6 +17,8 @@ public enum Shape {
   PARCELS(0.05, Kind.IDENTIFIER, Kind.MEASURE, Kind.FLAG, Kind.DAY, Kind.INSTANT, Kind.PROSE);
 
   private final double nullShare;
+
+  @SuppressWarnings("ImmutableEnumChecker") // It is never changed.
   private final Kind[] kinds;
 
   Shape(double nullShare, Kind... kinds) {

@@ -9,7 +9,6 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -59,7 +58,9 @@ public final class PlainRows implements DeserializationFormatFactory {
         scratch.put((byte) text.length).put(text);
       }
     }
-    return Arrays.copyOf(scratch.array(), scratch.position());
+    byte[] bytes = new byte[scratch.position()];
+    scratch.get(0, bytes);
+    return bytes;
   }
 
   @Override
@@ -127,7 +128,7 @@ public final class PlainRows implements DeserializationFormatFactory {
         }
         default -> {
           in.position(in.position() + length);
-          yield StringData.fromBytes(in.array(), in.position() - length, length);
+          yield StringData.fromBytes(in.array(), in.arrayOffset() + in.position() - length, length);
         }
       };
     }

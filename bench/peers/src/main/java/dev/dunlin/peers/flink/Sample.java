@@ -42,7 +42,8 @@ public final class Sample implements Serializable {
   /** A row that was taken back more often than it was given counts too, and so fails the check. */
   public synchronized List<List<@Nullable Object>> rows() {
     return copies.entrySet().stream()
-        .flatMap(row -> Collections.nCopies(Math.abs(row.getValue()), row.getKey()).stream())
+        .<List<@Nullable Object>>flatMap(
+            row -> Collections.nCopies(Math.abs(row.getValue()), row.getKey()).stream())
         .toList();
   }
 
