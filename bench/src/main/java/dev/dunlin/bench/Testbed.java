@@ -94,9 +94,13 @@ public final class Testbed implements AutoCloseable {
     if (crew.size() > 1 && crew.size() > workload.queries().subscribed().size()) {
       throw new BenchException("there are more generators than subscribers");
     }
+    if (crew.size() > 1 && workload.scale().retention().isPresent()) {
+      throw new BenchException("a run with a retention has one generator");
+    }
     try (DunlinClient client = DunlinClient.connect(addresses)) {
       if (crew.isFirst()) {
         Definitions.createTables(addresses.getFirst(), client);
+        workload.scale().retention().ifPresent(kept -> Retention.begin(addresses.getFirst(), kept));
       }
       crew.meet();
       inputs = new InputRecord(scratch);
@@ -172,7 +176,14 @@ public final class Testbed implements AutoCloseable {
     if (failure.isPresent()) {
       return CheckResult.impossible(failure.get());
     }
-    long first = crew.max(audience.firstCommonVersion());
+    // Nobody knows which rows had expired at an earlier position.
+    Optional<Retention.End> end =
+        workload.scale().retention().map(kept -> Retention.end(addresses.getFirst(), kept));
+    long first = crew.max(end.map(Retention.End::position).orElseGet(audience::firstCommonVersion));
+    failure = audience.await(first);
+    if (failure.isPresent()) {
+      return CheckResult.impossible(failure.get());
+    }
     long last = Math.max(first, crew.max(sender.lastVersion()));
     List<Long> positions =
         LongStream.rangeClosed(1, POSITIONS)
@@ -200,7 +211,11 @@ public final class Testbed implements AutoCloseable {
     List<String> live = Census.addresses(sender.addresses());
     CheckResult result =
         new AnswerCheck(
-                position -> connectForReading(live, position), views, changes, readHistory(live))
+                position -> connectForReading(live, position),
+                views,
+                changes,
+                readHistory(live),
+                end.map(Retention.End::start))
             .run(
                 inputs,
                 crew,

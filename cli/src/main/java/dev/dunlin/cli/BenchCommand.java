@@ -136,6 +136,13 @@ final class BenchCommand implements Callable<Integer> {
   long history = Scale.FULL.history();
 
   @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "Let payments expire after this long. Needs --history 0.")
+  @Nullable Duration retention;
+
+  @Option(
       names = "--fleet-payments",
       paramLabel = "N",
       description =
@@ -217,9 +224,10 @@ final class BenchCommand implements Callable<Integer> {
           new Workload(
               readQueries(),
               Scenario.named(scenario),
-              fleetPayments == null
-                  ? new Scale(cards, history)
-                  : new Scale(cards, history, fleetPayments),
+              (fleetPayments == null
+                      ? new Scale(cards, history)
+                      : new Scale(cards, history, fleetPayments))
+                  .keeping(Optional.ofNullable(retention)),
               seed);
       if (rate == null && !findRate) {
         throw new IllegalArgumentException("give a --rate, or --find-rate");

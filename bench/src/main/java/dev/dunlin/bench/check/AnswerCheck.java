@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,13 +50,18 @@ public final class AnswerCheck {
   private final List<RelationInfo> views;
   private final List<ChangeRecord> subscribers;
   private final QueryHistory history;
+  private final Optional<LocalDateTime> keptFrom;
 
-  /** {@code subscribers} follow some of {@code views}. */
+  /**
+   * {@code subscribers} follow some of {@code views}. Payments before {@code keptFrom} are gone.
+   */
   public AnswerCheck(
       Cluster cluster,
       List<RelationInfo> views,
       List<ChangeRecord> subscribers,
-      QueryHistory history) {
+      QueryHistory history,
+      Optional<LocalDateTime> keptFrom) {
+    this.keptFrom = keptFrom;
     this.history = history;
     this.cluster = cluster;
     this.views = views;
@@ -78,7 +84,7 @@ public final class AnswerCheck {
     subscribers.forEach(changes -> wrongLabel(changes).ifPresent(problems::add));
     List<Switch> switches = switchesBefore(positions.getLast());
     List<Finding> findings = new ArrayList<>();
-    try (Reference reference = new Reference(folder)) {
+    try (Reference reference = new Reference(folder, keptFrom)) {
       List<Selected> selected =
           Parallel.map(
               "could not read a view", views, THREADS, view -> select(view, positions.getLast()));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
+import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.bench.tollgate.Table;
@@ -14,9 +15,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
@@ -26,8 +30,11 @@ import org.duckdb.DuckDBConnection;
  */
 final class Reference implements AutoCloseable {
   private final DuckDBConnection database;
+  private final Optional<LocalDateTime> keptFrom;
 
-  Reference(Path folder) throws SQLException {
+  /** Payments whose time is before {@code keptFrom} do not count. */
+  Reference(Path folder, Optional<LocalDateTime> keptFrom) throws SQLException {
+    this.keptFrom = keptFrom;
     database = DuckDb.open(folder);
   }
 
@@ -76,9 +83,12 @@ final class Reference implements AutoCloseable {
           database,
           """
           CREATE OR REPLACE VIEW %1$s AS SELECT * EXCLUDE (_weight, _ordinal, _from, _until) FROM %1$s_inputs
-          WHERE _weight = 1 AND _from <= %2$d AND _until > %2$d
+          WHERE _weight = 1 AND _from <= %2$d AND _until > %2$d %3$s
           """
-              .formatted(table.sqlName(), position));
+              .formatted(
+                  table.sqlName(),
+                  position,
+                  keptFrom(table).map("AND event_time >= '%s'"::formatted).orElse("")));
     }
   }
 
@@ -90,6 +100,10 @@ final class Reference implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     database.close();
+  }
+
+  private Optional<LocalDateTime> keptFrom(Table table) {
+    return keptFrom.filter(_ -> table == Table.PAYMENTS);
   }
 
   /** An input counts until the position of the next one that the client was given for its key. */
@@ -132,10 +146,21 @@ final class Reference implements AutoCloseable {
     return stripe;
   }
 
-  private static void append(InputRecord.Write write, DuckDBAppender out) throws SQLException {
+  private void append(InputRecord.Write write, DuckDBAppender out) throws SQLException {
     Batch rows = write.rows();
     List<Type> types = write.table().types();
+    // No version of a payment that is this much too old can count, or replace one that does.
+    Optional<Long> floorMicros =
+        keptFrom(write.table())
+            .map(start ->
+                start.minus(Generator.MOVE_MAX.multipliedBy(2)).toEpochSecond(ZoneOffset.UTC)
+                    * 1_000_000);
     for (int row = 0; row < rows.size(); row++) {
+      if (floorMicros.isPresent()
+          && rows.columns().getLast().cell(row) instanceof Long micros
+          && micros < floorMicros.get()) {
+        continue;
+      }
       DuckDb.beginRow(types, rows, row, out);
       out.append(rows.weights()[row])
           .append(write.firstOrdinal() + row)

@@ -37,11 +37,18 @@ public final class Generator {
 
   private static final long HISTORY_MICROS = Duration.ofHours(6).toNanos() / 1000;
   private static final long DELAY_MICROS_MAX = Duration.ofSeconds(2).toNanos() / 1000;
-  private static final long MOVE_MICROS_MAX = Duration.ofMinutes(10).toNanos() / 1000;
+
+  /** The most that a revision changes a payment's time. */
+  public static final Duration MOVE_MAX = Duration.ofMinutes(10);
 
   private final Workload workload;
   private final Scale scale;
   private final long historyEndMicros;
+
+  /** How old a payment may be when it is sent or revised. */
+  private final long reachMicros;
+
+  private final long moveMicrosMax;
   private final Parties parties;
   private final Dice payments;
   private final Dice inputs;
@@ -53,6 +60,9 @@ public final class Generator {
     this.workload = workload;
     this.historyEndMicros = historyEndMicros;
     scale = workload.scale();
+    long keptMicros = scale.retention().map(kept -> kept.toMillis() * 1000).orElse(Long.MAX_VALUE);
+    reachMicros = keptMicros / 20 * 17;
+    moveMicrosMax = Math.min(MOVE_MAX.toMillis() * 1000, keptMicros / 20);
     parties = new Parties(workload.seed());
     payments = new Dice(workload.seed(), Dice.Stream.PAYMENT);
     inputs = new Dice(workload.seed(), Dice.Stream.INPUT);
@@ -126,7 +136,7 @@ public final class Generator {
       switch (REPLACED_COLUMN.draw(inputs)) {
         case 0 -> payment.drawAmount(inputs);
         case 1 -> moveToAnotherMerchant();
-        default -> payment.timeMicros += inputs.nextLong(-MOVE_MICROS_MAX, MOVE_MICROS_MAX + 1);
+        default -> payment.timeMicros += inputs.nextLong(-moveMicrosMax, moveMicrosMax + 1);
       }
     }
     payment.addTo(rows);
@@ -141,15 +151,17 @@ public final class Generator {
 
   /** Makes again a payment from before this slot: half of the time from the history. */
   private void drawEarlier(Stretch stretch, long slot) {
+    long now = stretch.startMicros() + stretch.plannedNanos(slot) / 1000;
+    long first = Math.max(scale.history(), slot - (long) (reachMicros / 1e6 * stretch.rate()));
     while (true) {
       if (scale.history() > 0 && (slot == scale.history() || inputs.nextBoolean())) {
         drawHistory(inputs.nextLong(scale.history()));
         return;
       }
-      long earlier = inputs.nextLong(scale.history(), slot);
+      long earlier = inputs.nextLong(first, slot);
       Kind kind = kind(earlierInputs, earlier);
-      if (kind == Kind.NEW || kind == Kind.LATE) {
-        drawSent(stretch.holding(earlier), earlier, kind);
+      if ((kind == Kind.NEW || kind == Kind.LATE)
+          && now - drawSent(stretch.holding(earlier), earlier, kind).timeMicros <= reachMicros) {
         return;
       }
     }
@@ -181,7 +193,8 @@ public final class Generator {
     payment.timeMicros =
         stretch.startMicros()
             + planned / 1000
-            - dice.nextLong(kind == Kind.LATE ? HISTORY_MICROS : DELAY_MICROS_MAX);
+            - dice.nextLong(
+                kind == Kind.LATE ? Math.min(HISTORY_MICROS, reachMicros) : DELAY_MICROS_MAX);
     return drawRest(slot, dice);
   }
 

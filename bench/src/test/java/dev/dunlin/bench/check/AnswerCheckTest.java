@@ -95,7 +95,7 @@ class AnswerCheckTest {
   @Test
   void duckDbRoundsEveryRatioAsPostgresDoes() throws Exception {
     try (InputRecord inputs = new InputRecord(folder);
-        Reference reference = new Reference(folder)) {
+        Reference reference = new Reference(folder, Optional.empty())) {
       reference.load(inputs, Crew.ALONE, List.of());
       try (Connection duck = reference.connect()) {
         assertThat(
@@ -163,7 +163,11 @@ class AnswerCheckTest {
             default -> right;
           };
       return new AnswerCheck(
-              _ -> holding(selected), List.of(VIEW), List.of(changes), QueryHistory.NONE)
+              _ -> holding(selected),
+              List.of(VIEW),
+              List.of(changes),
+              QueryHistory.NONE,
+              Optional.empty())
           .run(inputs, Crew.ALONE, List.of(QUERY), List.of(1L, 2L, 3L), scratch, () -> {});
     }
   }
