@@ -180,6 +180,11 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public boolean isLive(RelationId view) {
+    return plan.views().find(view.number()) != null && !isSuspended(view);
+  }
+
+  @Override
   public Survey survey(boolean measure) {
     return Survey.of(
         finishedPlan,

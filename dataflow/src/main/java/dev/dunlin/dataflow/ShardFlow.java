@@ -93,6 +93,9 @@ public interface ShardFlow {
 
   boolean isSuspended(RelationId view);
 
+  /** Whether it has this view, and still keeps it up to date. */
+  boolean isLive(RelationId view);
+
   /** As of the last epoch that has finished. It has bytes only if it is to {@code measure}. */
   Survey survey(boolean measure);
 

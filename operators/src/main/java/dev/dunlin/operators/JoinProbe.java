@@ -7,6 +7,8 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
 import dev.dunlin.expr.Evaluator;
+import dev.dunlin.store.Crowds;
+import dev.dunlin.store.RowMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,8 +25,13 @@ final class JoinProbe {
   private final boolean ownIsLeft;
   private final @Nullable Evaluator condition;
 
+  private final @Nullable Crowds crowds;
+
+  /** The other side's rows in memory, and after those each part of the crowds. */
+  private RowMultimap stored;
+
   /** For each row, the stored row to pair it with next. */
-  private final int[] cursors;
+  private int[] cursors;
 
   private int row;
   private int[] pairedRows = {};
@@ -38,7 +45,9 @@ final class JoinProbe {
     this.ownIsLeft = ownIsLeft;
     this.rows = rows;
     this.condition = condition;
-    cursors = own.headsIn(other, rows);
+    stored = other.rows;
+    crowds = stored.newCrowds();
+    cursors = own.headsIn(stored, rows, crowds);
   }
 
   /** Leaves a row unpaired. */
@@ -46,7 +55,26 @@ final class JoinProbe {
     cursors[skipped] = NONE;
   }
 
+  /** It ends the current slice. */
   boolean hasMore() {
+    while (!hasMoreStored()) {
+      RowMultimap part = crowds == null ? null : crowds.next();
+      if (part == null) {
+        return false;
+      }
+      stored = part;
+      cursors = own.headsIn(part, rows, null);
+      row = 0;
+    }
+    return true;
+  }
+
+  /** What the slice's ids are in. */
+  RowMultimap stored() {
+    return stored;
+  }
+
+  private boolean hasMoreStored() {
     while (row < cursors.length && cursors[row] == NONE) {
       row++;
     }
@@ -60,10 +88,10 @@ final class JoinProbe {
   int nextSlice() {
     IntArrayList tried = new IntArrayList(cursors.length - row);
     IntArrayList ids = new IntArrayList(cursors.length - row);
-    while (ids.size() < PAIRS_MAX && hasMore()) {
+    while (ids.size() < PAIRS_MAX && hasMoreStored()) {
       tried.add(row);
       ids.add(cursors[row]);
-      cursors[row] = other.rows.next(cursors[row]);
+      cursors[row] = stored.next(cursors[row]);
     }
     pairedRows = tried.toArray();
     pairedIds = ids.toArray();
@@ -95,8 +123,7 @@ final class JoinProbe {
     try {
       for (int pair = 0; pair < size; pair++) {
         weights[pair] =
-            Math.multiplyExact(
-                rows.weights()[pairedRows[pair]], other.rows.weight(pairedIds[pair]));
+            Math.multiplyExact(rows.weights()[pairedRows[pair]], stored.weight(pairedIds[pair]));
       }
     } catch (ArithmeticException _) {
       // This fails a one-off query. A view's plan caps its weights before they can get here.
@@ -107,7 +134,7 @@ final class JoinProbe {
     for (Column column : rows.columns()) {
       columns.add(eachRowOnce ? column : column.gather(pairedRows, 0, size));
     }
-    columns.addAll(ownIsLeft ? columns.size() : 0, other.rows.columns(pairedIds));
+    columns.addAll(ownIsLeft ? columns.size() : 0, stored.columns(pairedIds));
     out.accept(new Batch(columns, weights));
   }
 
@@ -126,7 +153,7 @@ final class JoinProbe {
     }
     int at = ownIsLeft ? columns.size() : 0;
     for (int column : other.conditionColumns) {
-      columns.add(at++, other.rows.column(pairedIds, column));
+      columns.add(at++, stored.column(pairedIds, column));
     }
     return Batch.inserts(columns, pairedRows.length);
   }

@@ -11,11 +11,13 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.Type;
+import dev.dunlin.store.Crowds;
 import dev.dunlin.store.RowMultimap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One input of a join, and its stored rows. A row's note is the weight of the rows it matches. */
 final class JoinSide {
@@ -43,11 +45,15 @@ final class JoinSide {
     this.conditionColumns = conditionColumns;
     this.standsAlone = standsAlone;
     rows = new RowMultimap(types, key);
+    if (standsAlone) {
+      // A change on the other side rewrites the notes of all its key's rows.
+      rows.keepKeysWhole();
+    }
   }
 
-  /** For each of this side's {@code changes}, the other side's first row with its key. */
-  int[] headsIn(JoinSide other, Batch changes) {
-    int[] heads = other.rows.heads(changes.columns(key), changes.size());
+  /** For each of this side's {@code changes}, the first of the other side's rows with its key. */
+  int[] headsIn(RowMultimap others, Batch changes, @Nullable Crowds crowds) {
+    int[] heads = others.heads(changes.columns(key), changes.size(), crowds);
     if (hasMarkedKey(changes)) {
       for (int row = 0; row < heads.length; row++) {
         if (!canMatch(changes, row)) {
@@ -62,7 +68,7 @@ final class JoinSide {
    * For each change that can match, its key's hash and the other side's first row with that key.
    */
   void forEachKey(JoinSide other, Batch changes, LongIntProcedure out) {
-    int[] heads = headsIn(other, changes);
+    int[] heads = headsIn(other.rows, changes, null);
     long[] hashes = Hashing.hash(changes.columns(key), changes.size());
     for (int row = 0; row < heads.length; row++) {
       if (canMatch(changes, row)) {

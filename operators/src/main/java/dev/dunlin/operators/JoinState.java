@@ -345,7 +345,7 @@ public final class JoinState {
       int[] ids = probe.pairedIds();
       for (int pair = 0; pair < rows.length; pair++) {
         current.matches[rows[pair]] +=
-            existenceColumns == null ? probe.other.rows.weight(ids[pair]) : 1;
+            existenceColumns == null ? probe.stored().weight(ids[pair]) : 1;
       }
     }
   }

@@ -62,7 +62,7 @@ public final class OneOff {
     return batches.isEmpty() ? Batch.empty(rel.types()) : Batches.net(batches);
   }
 
-  private void stream(Rel rel, Consumer<Batch> out) {
+  void stream(Rel rel, Consumer<Batch> out) {
     switch (rel) {
       case Rel.Scan scan -> source.scan(scan, out);
       case Rel.Values values -> out.accept(evaluate(values));
@@ -141,25 +141,9 @@ public final class OneOff {
   }
 
   private void aggregate(Rel.Aggregate aggregate, Consumer<Batch> out) {
-    int keyCount = aggregate.keys().size();
-    List<Expr> columns = new ArrayList<>(aggregate.keys());
-    columns.addAll(Ops.identity(aggregate.input().types()));
-    Aggregation aggregation =
-        new Aggregation(
-            Ops.types(columns),
-            keyCount,
-            aggregate.calls().stream()
-                .map(call -> call.map(expr -> expr.shifted(keyCount)))
-                .toList());
-    AggregateState state = aggregation.newState(true);
-    Runnable meter = quota.meter(state::bytes);
-    stream(
-        new Rel.Project(aggregate.input(), columns),
-        rows -> {
-          aggregation.partials(rows).forEach(part -> state.add(part.number(), part.rows()));
-          meter.run();
-        });
-    state.flush(out);
+    Grouped groups = new Grouped(aggregate, quota);
+    stream(groups.input, groups::add);
+    groups.state.flush(out);
   }
 
   private void partitioned(Rel.Partitioned step, Consumer<Batch> out) {
@@ -201,6 +185,37 @@ public final class OneOff {
       quota.holdRows(Math.max(0, Math.min(weight, rank.placeMax()) - 1), 0);
     }
     return rows;
+  }
+
+  /** An aggregate under way. */
+  static final class Grouped {
+    /** What it takes: its keys, and then the columns of the aggregate's input. */
+    final Rel input;
+
+    final AggregateState state;
+    private final Aggregation aggregation;
+    private final Runnable meter;
+
+    Grouped(Rel.Aggregate aggregate, Quota quota) {
+      int keyCount = aggregate.keys().size();
+      List<Expr> columns = new ArrayList<>(aggregate.keys());
+      columns.addAll(Ops.identity(aggregate.input().types()));
+      input = new Rel.Project(aggregate.input(), columns);
+      aggregation =
+          new Aggregation(
+              Ops.types(columns),
+              keyCount,
+              aggregate.calls().stream()
+                  .map(call -> call.map(expr -> expr.shifted(keyCount)))
+                  .toList());
+      state = aggregation.newState(true);
+      meter = quota.meter(state::bytes);
+    }
+
+    void add(Batch rows) {
+      aggregation.partials(rows).forEach(part -> state.add(part.number(), part.rows()));
+      meter.run();
+    }
   }
 
   /** An input, with any computed key columns appended, and the places of its key. */

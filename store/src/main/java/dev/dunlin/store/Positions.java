@@ -8,6 +8,7 @@ import java.util.Arrays;
  */
 final class Positions {
   static final int ROW_BITS = 30;
+  static final long KEY_SPAN = 1L << ROW_BITS;
   static final long END = Arc.TURN << ROW_BITS;
 
   private static final int INSERTION_SORT_MAX = 24;
@@ -20,7 +21,7 @@ final class Positions {
   }
 
   static long after(long keyHash) {
-    return first(keyHash) + (1L << ROW_BITS);
+    return first(keyHash) + KEY_SPAN;
   }
 
   /** The places of the positions, from the lowest. Hashes are even, so buckets sort them fast. */

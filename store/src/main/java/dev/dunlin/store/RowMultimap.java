@@ -30,11 +30,14 @@ public final class RowMultimap {
   /** Set in a head whose key is known to have no rows on disk. */
   private static final int WHOLE = 4;
 
+  private static final int PASSES_PER_KEY = 32;
+
   /** Takes some rows, and their notes. */
   public interface Noted {
     void accept(Batch rows, long[] notes);
   }
 
+  private final List<Type> types;
   private final List<Integer> key;
   private final RowStore rows;
   private final RowIndex heads;
@@ -42,6 +45,7 @@ public final class RowMultimap {
   private final int width;
   private final Tier tier;
   private boolean isExact;
+  private boolean hasWholeKeys;
 
   /**
    * While arcs are scanned, the heads on the first {@link #pagesIndexed} pages by all their cells.
@@ -51,6 +55,7 @@ public final class RowMultimap {
   private int pagesIndexed;
 
   public RowMultimap(List<Type> types, List<Integer> key) {
+    this.types = types;
     this.key = key;
     rows = new RowStore(types, WHOLE + 1);
     heads = new RowIndex(rows, key);
@@ -70,13 +75,38 @@ public final class RowMultimap {
    */
   public void countExactly() {
     isExact = true;
+    keepKeysWhole();
+  }
+
+  /** Its owner needs all rows of a key in memory at once, so a key with very many stays there. */
+  public void keepKeysWhole() {
+    hasWholeKeys = true;
   }
 
   /** The head of each key, or {@link RowStore#NONE}. */
   public int[] heads(List<Column> keys, int size) {
-    thaw(keys, size);
+    return heads(keys, size, null);
+  }
+
+  /** The same, but the cold rows of keys that have very many are left to {@code crowds}. */
+  public int[] heads(List<Column> keys, int size, @Nullable Crowds crowds) {
+    thaw(keys, size, crowds);
     tier.noteUses(size);
     return heads.find(keys, size);
+  }
+
+  /** For one call of {@link #heads}, or null if all rows of any key can be in memory. */
+  public @Nullable Crowds newCrowds() {
+    if (hasWholeKeys || !tier.hasRows()) {
+      return null;
+    }
+    return new Crowds(
+        tier,
+        cold -> {
+          RowMultimap part = new RowMultimap(types, key);
+          part.add(cellsOf(cold), null);
+          return part;
+        });
   }
 
   /** The next row with the same key, or {@link RowStore#NONE}. */
@@ -103,7 +133,7 @@ public final class RowMultimap {
    */
   public long[] add(Batch changes, long @Nullable [] notes) {
     if (isExact) {
-      thaw(changes.columns(key), changes.size());
+      thaw(changes.columns(key), changes.size(), null);
       tier.noteUses(changes.size());
     }
     return addInMemory(changes, notes);
@@ -252,7 +282,7 @@ public final class RowMultimap {
     return rows.bytes() + heads.bytes() + followers.bytes() + headsByRow.bytes();
   }
 
-  private void thaw(List<Column> keyColumns, int size) {
+  private void thaw(List<Column> keyColumns, int size, @Nullable Crowds crowds) {
     if (!tier.hasRows()) {
       return;
     }
@@ -264,7 +294,9 @@ public final class RowMultimap {
             hashes,
             row -> {
               int head = heads.find(keys, row, hashes[row]);
-              boolean isWanted = head == NONE || rows.number(head, WHOLE) == 0;
+              boolean isWanted =
+                  (head == NONE || rows.number(head, WHOLE) == 0)
+                      && (crowds == null || !crowds.admits(hashes[row]));
               if (isWanted) {
                 asked.add(row);
               }
@@ -348,7 +380,7 @@ public final class RowMultimap {
 
     @Override
     public Batch evict(Arc arc) {
-      int[] ids = chains(heads.idsOn(arc));
+      int[] ids = chains(hasWholeKeys ? smallOnes(heads.idsOn(arc)) : heads.idsOn(arc));
       List<Column> columns = rows.columns(ids);
       long[] rowHashes = Hashing.hash(columns, ids.length);
       columns.add(new LongColumn(rows.numbers(ids, NOTE)));
@@ -359,6 +391,14 @@ public final class RowMultimap {
         remove(ids[row], keyHashes[row], rowHashes[row]);
       }
       return evicted;
+    }
+
+    /** A key goes to disk in many passes, and comes back in one. */
+    private int[] smallOnes(int[] headIds) {
+      long rowsMax = tier.keyRowsMax(rows.size(), hotBytes()) / PASSES_PER_KEY;
+      return Arrays.stream(headIds)
+          .filter(head -> hasAtMost(head, Math.max(PASSES_PER_KEY, rowsMax)))
+          .toArray();
     }
   }
 }

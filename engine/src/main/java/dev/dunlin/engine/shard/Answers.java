@@ -2,10 +2,12 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
+import dev.dunlin.dataflow.SlicedScan;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.HotKeys;
 import dev.dunlin.engine.message.Message;
@@ -17,11 +19,15 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.operators.OneOff;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Probe;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Answers gateways' questions from one shard's state, at versions that it has finished. */
@@ -32,6 +38,7 @@ final class Answers {
   private final Tables tables;
   private final ShardFlow flow;
   private final History kept;
+  private final Deque<LongRead> longReads = new ArrayDeque<>();
   private long forgottenBefore;
 
   Answers(Shard shard, Tables tables, ShardFlow flow, History kept, KeySamples samples) {
@@ -42,10 +49,60 @@ final class Answers {
     this.kept = kept;
   }
 
-  void forgetBefore(long version) {
+  /** Returns the version before which it has let go. A long read holds that back. */
+  long forgetBefore(long version) {
     forgottenBefore = Math.max(forgottenBefore, version);
-    tables.forgetBefore(version);
-    flow.forgetBefore(version);
+    long unread =
+        longReads.stream().mapToLong(read -> read.ask.version()).reduce(version, Math::min);
+    tables.forgetBefore(unread);
+    flow.forgetBefore(unread);
+    return unread;
+  }
+
+  /** As {@link #answer}, but a scan is left to {@link #advance}, and then has no reply yet. */
+  Optional<Message.Reply> begin(Message.Ask ask, Rules rules, Allowance allowance) {
+    if (!(ask.question() instanceof Question.Rows rows)
+        || rows.fragments().isEmpty()
+        || !rows.fragments().stream().allMatch(fragment -> canBeSliced(fragment, rules))) {
+      return Optional.of(answer(ask, rules, allowance));
+    }
+    try {
+      List<LongRead.Slices> inputs =
+          rows.fragments().stream()
+              .map(fragment -> slices(scanOf(fragment), ask.version(), rules.catalog()))
+              .toList();
+      longReads.add(new LongRead(ask, rows.fragments(), inputs, allowance));
+      return Optional.empty();
+    } catch (RuntimeException failure) {
+      return Optional.of(new Message.Failed(ask.ticket(), SqlException.of(failure)));
+    }
+  }
+
+  boolean hasLongReads() {
+    return !longReads.isEmpty();
+  }
+
+  void dropLongReads() {
+    longReads.clear();
+  }
+
+  /** Does a slice of the next long read, and replies if that ends it. */
+  void advance(BiConsumer<NodeId, Message.Reply> reply) {
+    LongRead read = longReads.poll();
+    if (read == null) {
+      return;
+    }
+    try {
+      if (read.advance()) {
+        longReads.add(read);
+      } else {
+        reply.accept(
+            read.ask.gateway(), new Message.Answered(read.ask.ticket(), shard.id(), read.answer));
+      }
+    } catch (RuntimeException failure) {
+      reply.accept(
+          read.ask.gateway(), new Message.Failed(read.ask.ticket(), SqlException.of(failure)));
+    }
   }
 
   /** {@code rules} are those of the last finished epoch. */
@@ -109,16 +166,42 @@ final class Answers {
       CatalogVersion catalog,
       Consumer<Batch> out) {
     RelationId relation = scan.relation();
-    // A suspended view has only one version, and keeps it.
-    long oldest = flow.isSuspended(relation) ? 0 : forgottenBefore;
-    if (version < Math.max(oldest, catalog.firstVersion(relation))) {
-      throw Violations.notKept(version);
-    }
+    requireKept(relation, version, catalog);
     if (catalog.isTable(relation)) {
       tables.scan(scan, version, keys, out);
     } else if (!flow.scan(relation, version, keys, out)) {
       // The flow has gone on to an epoch without the view. The client's next try finds out why.
       throw Violations.replaced(catalog.require(relation).name());
     }
+  }
+
+  private void requireKept(RelationId relation, long version, CatalogVersion catalog) {
+    // A suspended view has only one version, and keeps it.
+    long oldest = flow.isSuspended(relation) ? 0 : forgottenBefore;
+    if (version < Math.max(oldest, catalog.firstVersion(relation))) {
+      throw Violations.notKept(version);
+    }
+  }
+
+  private boolean canBeSliced(Rel fragment, Rules rules) {
+    RelationId relation = scanOf(fragment).relation();
+    return Lookup.of(fragment, rules).isEmpty()
+        && (rules.catalog().isTable(relation) || flow.isLive(relation));
+  }
+
+  private LongRead.Slices slices(Rel.Scan scan, long version, CatalogVersion catalog) {
+    requireKept(scan.relation(), version, catalog);
+    if (catalog.isTable(scan.relation())) {
+      return tables.scanInSlices(scan, version);
+    }
+    SlicedScan view = flow.scanInSlices(scan.relation(), version);
+    return rows -> {
+      view.advance(rows);
+      return !view.isDone();
+    };
+  }
+
+  private static Rel.Scan scanOf(Rel fragment) {
+    return fragment instanceof Rel.Scan scan ? scan : scanOf(Rels.inputs(fragment).getFirst());
   }
 }

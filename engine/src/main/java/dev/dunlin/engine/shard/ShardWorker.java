@@ -109,6 +109,7 @@ public final class ShardWorker {
   private boolean advanceQueued;
   private boolean tidyQueued;
   private boolean spillQueued;
+  private boolean readQueued;
   private volatile boolean abandoned;
   private volatile long outcomeBytesMax = Long.MAX_VALUE;
   private volatile Optional<Command.Forget> excessOutcomes = Optional.empty();
@@ -181,6 +182,7 @@ public final class ShardWorker {
     submit(() -> {
       connection = next;
       waiting.clear();
+      answers.dropLongReads();
       resend(next, sent.after(next.noneNeedThrough).iterator());
     });
   }
@@ -305,9 +307,8 @@ public final class ShardWorker {
    */
   public void forget(long readable, long resumable) {
     submit(() -> {
-      answers.forgetBefore(readable);
       history.forgetThrough(resumable);
-      footprint.forgetBefore(readable);
+      footprint.forgetBefore(answers.forgetBefore(readable));
     });
   }
 
@@ -452,8 +453,20 @@ public final class ShardWorker {
       Message.Ask ask = next.ask();
       if (ask.version() <= finished) {
         asks.remove();
-        reply(ask.gateway(), answers.answer(ask, rules, next.allowance()));
+        if (spiller.diskBytes() == 0) {
+          reply(ask.gateway(), answers.answer(ask, rules, next.allowance()));
+        } else {
+          answers.begin(ask, rules, next.allowance()).ifPresent(now -> reply(ask.gateway(), now));
+        }
       }
+    }
+    if (answers.hasLongReads() && !readQueued) {
+      readQueued = true;
+      addSlice(() -> {
+        readQueued = false;
+        answers.advance(this::reply);
+        answerWaiting();
+      });
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,23 +181,25 @@ final class Table {
    */
   void scan(long version, Arc arc, Consumer<Batch> out) {
     rows.rows.scan(arc, out);
-    List<Batch> later = changesAfter(version);
-    if (!later.isEmpty()) {
-      out.accept(
-          Folding.consolidate(arc.select(Batch.concat(later), definition.primaryKey())).negate());
-    }
+    undoAfter(version, changes -> arc.select(changes, definition.primaryKey()), out);
   }
 
   /** The same for some keys. */
   void lookUp(long version, Probe probe, Consumer<Batch> out) {
     probe.forEachArc(arc -> rows.rows.scan(arc, out));
-    List<Batch> later =
-        changesAfter(version).stream()
-            .map(changes -> probe.select(changes, definition.primaryKey()))
-            .toList();
+    undoAfter(version, changes -> probe.select(changes, definition.primaryKey()), out);
+  }
+
+  private void undoAfter(long version, UnaryOperator<Batch> select, Consumer<Batch> out) {
+    List<Batch> later = changesAfter(version).stream().map(select).toList();
     if (!later.isEmpty()) {
       out.accept(Folding.consolidate(Batch.concat(later)).negate());
     }
+  }
+
+  /** About how many changes a scan at a version has to undo. */
+  long changeCountAfter(long version) {
+    return changesAfter(version).stream().mapToLong(Batch::size).sum();
   }
 
   Relation.Table definition() {

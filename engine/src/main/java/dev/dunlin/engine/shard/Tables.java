@@ -16,6 +16,7 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
 import dev.dunlin.store.Tier;
@@ -28,6 +29,8 @@ import java.util.function.Consumer;
 
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
+  private static final int SLICE_ROWS = 16_384;
+
   private final Map<RelationId, Table> tables = new TreeMap<>();
   final Producers producers = new Producers();
   private final Shard shard;
@@ -171,6 +174,27 @@ final class Tables {
       keys.ifPresentOrElse(
           probe -> table.lookUp(version, probe, fit), () -> table.scan(version, Arc.WHOLE, fit));
     }
+  }
+
+  LongRead.Slices scanInSlices(Rel.Scan scan, long version) {
+    Table table = tables.get(scan.relation());
+    if (table == null) {
+      return _ -> false;
+    }
+    long[] cursor = {0};
+    return out -> {
+      if (!tables.containsKey(scan.relation())) {
+        throw Violations.dropped();
+      }
+      // Each slice passes over all later changes, which must not be most of its work.
+      long sliceRows = SLICE_ROWS + table.changeCountAfter(version) / 16;
+      long length = Math.ceilDiv(Arc.TURN, 1 + table.size() / sliceRows);
+      Arc arc = new Arc(cursor[0], Math.min(Arc.TURN, cursor[0] + length));
+      table.scan(
+          version, arc, rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan)));
+      cursor[0] = arc.to();
+      return arc.to() < Arc.TURN;
+    };
   }
 
   long bytes() {

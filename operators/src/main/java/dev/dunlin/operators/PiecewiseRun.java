@@ -1,0 +1,71 @@
+package dev.dunlin.operators;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.expr.kernel.TextBudget;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one of {@link SplitQuery#fragments} on a shard's rows, a piece at a time, and holds no more
+ * than its result needs. All changes of a row must be in one piece.
+ */
+public final class PiecewiseRun {
+  private final Rel fragment;
+  private final Quota quota = new Quota();
+  private final OneOff.@Nullable Grouped groups;
+  private List<Batch> result = new ArrayList<>();
+  private long rowCount;
+  private long rankedCount;
+
+  public PiecewiseRun(Rel fragment) {
+    this.fragment = fragment;
+    groups = fragment instanceof Rel.Aggregate whole ? new OneOff.Grouped(whole, quota) : null;
+  }
+
+  /** Gives what is sure to be in the result. */
+  public void add(OneOff.Source piece, Consumer<Batch> out) {
+    if (groups != null) {
+      var _ =
+          TextBudget.during(() -> {
+            new OneOff(piece, quota).stream(groups.input, groups::add);
+            return groups;
+          });
+    } else if (fragment instanceof Rel.Project(Rel.Rank rank, List<?> _)) {
+      OneOff.run(fragment, piece).forEach(this::hold);
+      if (rowCount > 2 * rankedCount) {
+        rankAgain(rank);
+      }
+    } else {
+      OneOff.run(fragment, piece).forEach(out);
+    }
+  }
+
+  /** Gives the rest. */
+  public void finish(Consumer<Batch> out) {
+    if (groups != null) {
+      groups.state.flush(out);
+    }
+    result.forEach(out);
+  }
+
+  private void hold(Batch rows) {
+    result.add(rows);
+    rowCount += rows.size();
+  }
+
+  /** The best rows of all are among the best of the pieces. */
+  private void rankAgain(Rel.Rank rank) {
+    Rel held = new Rel.Scan(new RelationId(0), rank.input().types());
+    Rel again = Rels.map(fragment, _ -> Rels.map(rank, _ -> held, expr -> expr), expr -> expr);
+    List<Batch> contenders = result;
+    result = new ArrayList<>();
+    rowCount = 0;
+    OneOff.run(again, (_, rows) -> contenders.forEach(rows)).forEach(this::hold);
+    rankedCount = rowCount;
+  }
+}
