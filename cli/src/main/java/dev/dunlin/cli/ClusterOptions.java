@@ -59,7 +59,7 @@ public final class ClusterOptions {
   @Option(
       names = "--epoch-millis",
       paramLabel = "MS",
-      description = "The least time for which an epoch stays open. Default: 20.")
+      description = "The least time for which an epoch stays open. Default: 0, which is 20 on up to 8 nodes and more on more.")
   @Nullable Integer epochMillis;
 
   @Option(

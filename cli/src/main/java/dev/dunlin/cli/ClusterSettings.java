@@ -34,9 +34,9 @@ public record ClusterSettings(
     if (port < 1 || port > Address.PORT_MAX + 1 - nodes) {
       throw new CommandFailure("--port must be from 1 to " + (Address.PORT_MAX + 1 - nodes));
     }
-    if (coresPerNode < 1 || epochMillis < 1 || checkpointMillis < 1) {
+    if (coresPerNode < 1 || epochMillis < 0 || checkpointMillis < 1) {
       throw new CommandFailure(
-          "--cores-per-node, --epoch-millis and --checkpoint-millis must be at least 1");
+          "--cores-per-node and --checkpoint-millis must be at least 1, and --epoch-millis at least 0");
     }
     if (!memoryPerNode.matches("[1-9][0-9]{0,6}[mMgG]")) {
       throw new CommandFailure("--memory-per-node must be a size such as 512m or 2g");

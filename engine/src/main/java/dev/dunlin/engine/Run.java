@@ -84,11 +84,7 @@ final class Run implements Cluster, Residents.Listener {
             residents,
             log,
             new Trunk(),
-            new Pace(
-                settings.epochMillis(),
-                settings.checkpointMillis(),
-                seat.roster.isRearranging(),
-                hub),
+            new Pace(settings, seat.roster, hub),
             environment.calendar(),
             headroom);
     boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);

@@ -7,7 +7,7 @@ import dev.dunlin.log.Limits;
 /**
  * How a node paces itself. Nodes of one cluster may differ in these, and no answer depends on them.
  *
- * @param epochMillis the least time for which an epoch with inputs stays open
+ * @param epochMillis the least time for which an epoch with inputs stays open, or {@link #BY_SIZE}
  * @param checkpointMillis the least time between checkpoints while inputs flow
  * @param recapBytesMin the least size of the definitions and build steps that checkpoints keep,
  *     before they keep the outcome instead
@@ -19,9 +19,10 @@ public record Settings(
     CheckpointSettings checkpoints,
     BuildSettings builds,
     long recapBytesMin) {
-  public static final Settings DEFAULT =
-      new Settings(
-          20, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT, BuildSettings.DEFAULT, 4 << 20);
+  /** The length of an epoch follows the number of members. */
+public static final long BY_SIZE = 0;
+
+public static final Settings DEFAULT = new Settings(BY_SIZE, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT, BuildSettings.DEFAULT, 4 << 20);
 
   public Settings withEpochMillis(long millis) {
     return new Settings(millis, checkpointMillis, log, checkpoints, builds, recapBytesMin);

@@ -37,8 +37,8 @@ public record NodeOptions(
   private static final String ANY_HOST = "[0.:]+";
 
   public NodeOptions {
-    if (cores < 1 || settings.epochMillis() < 1 || settings.checkpointMillis() < 1) {
-      throw new NodeException("--cores, --epoch-millis and --checkpoint-millis must be at least 1");
+    if (cores < 1 || settings.epochMillis() < 0 || settings.checkpointMillis() < 1) {
+      throw new NodeException("--cores and --checkpoint-millis must be at least 1, and --epoch-millis at least 0");
     }
     if (advertise.host().matches(ANY_HOST)) {
       throw new NodeException(

@@ -1,4 +1,6 @@
 package dev.dunlin.engine.epoch;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.engine.Settings;
 
 import dev.dunlin.core.Loop;
 
@@ -23,7 +25,11 @@ public final class Pace {
   private static final int USUAL_EPOCHS = 8;
 
   private final long epochMillis;
-  private final long cutMillis;
+  
+/** Even an epoch that others wait for lasts this long, or builds would have a large cluster do little else. */
+private final long hurriedMillis;
+
+private final long cutMillis;
   private final boolean isRearranging;
   private final Loop clock;
   private long closedAtMillis;
@@ -39,14 +45,15 @@ public final class Pace {
    * While shards move or split, cuts come sooner, even with no input: a new owner replays from the
    * last safe one, and each step waits for the next.
    */
-  public Pace(long epochMillis, long cutMillis, boolean isRearranging, Loop clock) {
-    this.isRearranging = isRearranging;
-    this.epochMillis = epochMillis;
-    this.cutMillis = cutMillis / (isRearranging ? HURRY_FACTOR : 1);
+  public Pace(Settings settings, Roster roster, Loop clock) {
+isRearranging = roster.isRearranging();
+epochMillis = settings.epochMillis() == Settings.BY_SIZE ? Sizing.epochMillis(roster) : settings.epochMillis();
+hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
+cutMillis = settings.checkpointMillis() / (isRearranging ? HURRY_FACTOR : 1);
     this.clock = clock;
     closedAtMillis = clock.nowMillis();
     // Rosters can follow each other faster than cuts, so a new one does not start the wait again.
-    cutAtMillis = closedAtMillis - this.cutMillis;
+    cutAtMillis = closedAtMillis - cutMillis;
   }
 
   /** The epoch has inputs, or a reader waits for it. */
@@ -65,8 +72,7 @@ public final class Pace {
    */
   long dueAtMillis(long epoch, boolean isBehind) {
     long millis =
-        epoch <= wantedAtOnce
-            ? 0
+        epoch <= wantedAtOnce ? hurriedMillis
             : epoch <= wanted || isRearranging ? epochMillis : IDLE_EPOCH_MILLIS;
     long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, epochMillis));
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);

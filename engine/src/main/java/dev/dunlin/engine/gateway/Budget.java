@@ -59,14 +59,15 @@ final class Budget {
                 Math.min(a.admittedAtMillis(), b.admittedAtMillis())));
   }
 
-  void finished(long version, long nowMillis) {
+  /** {@code graceMillis} is how much longer results take for the size of the cluster alone. */
+void finished(long version, long nowMillis, long graceMillis) {
     rows -= abandonedRows;
     bytes -= abandonedBytes;
     abandonedRows = 0;
     abandonedBytes = 0;
     while (!byPosition.isEmpty() && byPosition.firstKey() <= version) {
       Saved done = byPosition.pollFirstEntry().getValue();
-      long waitMillis = nowMillis - done.admittedAtMillis();
+      long waitMillis = nowMillis - done.admittedAtMillis() - graceMillis;
       if (waitMillis > LATE_MILLIS && done.admittedAtMillis() > cutAtMillis) {
         rowsMax = Math.max(ROWS_MIN, rowsMax / 2);
         cutAtMillis = nowMillis;

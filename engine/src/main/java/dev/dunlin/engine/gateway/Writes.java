@@ -1,4 +1,5 @@
 package dev.dunlin.engine.gateway;
+import dev.dunlin.engine.epoch.Sizing;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
@@ -26,6 +27,7 @@ final class Writes {
   private static final long ROOM_WAIT_MILLIS = 1_000;
 
   private static final long ANSWER_WAIT_MILLIS = 60_000;
+private static final int EPOCHS_TO_A_RESULT = 4;
 
   /** {@code toSave} is what it takes of the budget. */
   private record Sent(
@@ -88,7 +90,7 @@ final class Writes {
   }
 
   void finished(long version) {
-    budget.finished(version, desk.nowMillis());
+    budget.finished(version, desk.nowMillis(), graceMillis());
     admit();
   }
 
@@ -123,7 +125,7 @@ final class Writes {
                 : Desk.unavailable());
       } else if (write.phase == PendingWrite.Phase.QUEUED
           && desk.cluster() != null
-          && now - write.movedAtMillis > ROOM_WAIT_MILLIS) {
+          && now - write.movedAtMillis > ROOM_WAIT_MILLIS + graceMillis()) {
         shedding.refusedOne(now);
         fail(write, overloaded());
       }
@@ -164,6 +166,10 @@ final class Writes {
     shedding.review(
         desk.cluster() == null || queued.isEmpty() ? 0 : now - queued.getFirst().movedAtMillis,
         now);
+  }
+
+  private long graceMillis() {
+    return EPOCHS_TO_A_RESULT * Sizing.slackMillis(desk.place().ring().roster());
   }
 
   private void begin(PendingWrite write, PendingWrite.Phase phase) {
