@@ -45,7 +45,8 @@ final class OutLink extends ChannelInboundHandlerAdapter {
   private boolean isWelcomed;
   private boolean isFlushing;
   private boolean hasEnded;
-  private long sent;
+  private long flushedAtMillis;
+private long sent;
   private long confirmed;
   private int silentSweeps;
   private int idleSweeps;
@@ -90,7 +91,11 @@ final class OutLink extends ChannelInboundHandlerAdapter {
     return first;
   }
 
-  long bytesBehindFirst() {
+  long flushedAtMillis() {
+return flushedAtMillis;
+}
+
+long bytesBehindFirst() {
     return queue.bytesBehindFirst();
   }
 
@@ -101,6 +106,7 @@ final class OutLink extends ChannelInboundHandlerAdapter {
       return;
     }
     isFlushing = true;
+flushedAtMillis = hub.nowMillis();
     while (!queue.isEmpty() && channel.isWritable()) {
       channel.writeAndFlush(queue.nextFrame(channel.alloc()), channel.voidPromise());
     }
