@@ -59,7 +59,8 @@ public final class ClusterOptions {
   @Option(
       names = "--epoch-millis",
       paramLabel = "MS",
-      description = "The least time for which an epoch stays open. Default: 0, which is 20 on up to 8 nodes and more on more.")
+      description =
+          "The least time for which an epoch stays open. Default: 0, which is 20 on up to 8 nodes and more on more.")
   @Nullable Integer epochMillis;
 
   @Option(

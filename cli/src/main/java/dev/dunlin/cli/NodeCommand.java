@@ -84,7 +84,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--epoch-millis",
       paramLabel = "MS",
-      description = "The least time for which an epoch stays open. Default: 0, which is 20 on up to 8 nodes and more on more.")
+      description =
+          "The least time for which an epoch stays open. Default: 0, which is 20 on up to 8 nodes and more on more.")
   private long epochMillis = Settings.DEFAULT.epochMillis();
 
   @Option(

@@ -1,5 +1,4 @@
 package dev.dunlin.engine;
-import dev.dunlin.engine.epoch.Sizing;
 
 import static java.util.Objects.requireNonNull;
 
@@ -241,7 +240,6 @@ public final class Engine {
 
   private void takeSeat(Seat next) {
     seat = next;
-environment.network().spaceFrames(Sizing.frameGapMillis(next.roster));
     custody = new Custody(next, log, residents, membership);
     residents.adopt(next.ring, next.self);
     headroom.review();

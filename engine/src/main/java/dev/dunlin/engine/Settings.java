@@ -20,9 +20,16 @@ public record Settings(
     BuildSettings builds,
     long recapBytesMin) {
   /** The length of an epoch follows the number of members. */
-public static final long BY_SIZE = 0;
+  public static final long BY_SIZE = 0;
 
-public static final Settings DEFAULT = new Settings(BY_SIZE, 2_000, Limits.DEFAULT, CheckpointSettings.DEFAULT, BuildSettings.DEFAULT, 4 << 20);
+  public static final Settings DEFAULT =
+      new Settings(
+          BY_SIZE,
+          2_000,
+          Limits.DEFAULT,
+          CheckpointSettings.DEFAULT,
+          BuildSettings.DEFAULT,
+          4 << 20);
 
   public Settings withEpochMillis(long millis) {
     return new Settings(millis, checkpointMillis, log, checkpoints, builds, recapBytesMin);

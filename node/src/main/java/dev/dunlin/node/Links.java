@@ -69,8 +69,7 @@ final class Links implements Environment.Network, OutLink.Listener {
   /** When the log last told of each peer's trouble. */
   private final Map<String, Long> noticedAtMillis = new HashMap<>();
 
-  private long frameGapMillis;
-private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
+  private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
 
   Links(
       String address,
@@ -104,12 +103,7 @@ private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
     return waitingBytes.get();
   }
 
-  @Override
-public void spaceFrames(long gapMillis) {
-frameGapMillis = gapMillis;
-}
-
-/** Call on the hub. */
+  /** Call on the hub. */
   void send(String to, Lane lane, byte[] message) {
     check(message.length <= InLink.MESSAGE_BYTES_MAX, "a message is over 1 GB");
     Map<String, OutLink> links = outgoing.computeIfAbsent(lane, _ -> new HashMap<>());
@@ -125,11 +119,6 @@ frameGapMillis = gapMillis;
       breakFullest();
     }
     if (link.add(message)) {
-      long waitMillis = lane == Lane.DATA && frameGapMillis > 0 ? link.flushedAtMillis() + frameGapMillis - hub.nowMillis() : 0;
-      if (waitMillis > 0) {
-        hub.schedule(waitMillis, link::flush);
-        return;
-      }
       if (unflushed.isEmpty()) {
         hub.atEndOfTurn(this::flush);
       }

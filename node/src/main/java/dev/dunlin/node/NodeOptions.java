@@ -38,7 +38,8 @@ public record NodeOptions(
 
   public NodeOptions {
     if (cores < 1 || settings.epochMillis() < 0 || settings.checkpointMillis() < 1) {
-      throw new NodeException("--cores and --checkpoint-millis must be at least 1, and --epoch-millis at least 0");
+      throw new NodeException(
+          "--cores and --checkpoint-millis must be at least 1, and --epoch-millis at least 0");
     }
     if (advertise.host().matches(ANY_HOST)) {
       throw new NodeException(

@@ -45,8 +45,7 @@ final class OutLink extends ChannelInboundHandlerAdapter {
   private boolean isWelcomed;
   private boolean isFlushing;
   private boolean hasEnded;
-  private long flushedAtMillis;
-private long sent;
+  private long sent;
   private long confirmed;
   private int silentSweeps;
   private int idleSweeps;
@@ -91,11 +90,7 @@ private long sent;
     return first;
   }
 
-  long flushedAtMillis() {
-return flushedAtMillis;
-}
-
-long bytesBehindFirst() {
+  long bytesBehindFirst() {
     return queue.bytesBehindFirst();
   }
 
@@ -106,7 +101,6 @@ long bytesBehindFirst() {
       return;
     }
     isFlushing = true;
-flushedAtMillis = hub.nowMillis();
     while (!queue.isEmpty() && channel.isWritable()) {
       channel.writeAndFlush(queue.nextFrame(channel.alloc()), channel.voidPromise());
     }

@@ -173,7 +173,10 @@ final class Draft {
       long clash = clash(mates, member(node));
       // By machines, then formers, then load, then zones. This runs for every member.
       long cost =
-          ((clash / SAME_MACHINE) << 56) | (group.formers.contains(node) ? 0 : 1L << 48) | ((long) kept(node) << 8) | clash;
+          ((clash / SAME_MACHINE) << 56)
+              | (group.formers.contains(node) ? 0 : 1L << 48)
+              | ((long) kept(node) << 8)
+              | clash;
       if (cost < bestCost && !group.nodes.contains(node)) {
         best = node;
         bestCost = cost;

@@ -45,9 +45,6 @@ public record Environment(
 
     /** How much waits to be sent, to all peers together. Any thread may ask. */
     long waitingBytes();
-
-/** Data may wait this long after a link's last frame, so that more of it shares the next. */
-default void spaceFrames(long gapMillis) {}
   }
 
   /**

@@ -1,8 +1,8 @@
 package dev.dunlin.engine.epoch;
-import dev.dunlin.overlay.Roster;
-import dev.dunlin.engine.Settings;
 
 import dev.dunlin.core.Loop;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.overlay.Roster;
 
 /**
  * Decides when a node would like to close an epoch, or to call for a checkpoint. It affects only
@@ -25,11 +25,14 @@ public final class Pace {
   private static final int USUAL_EPOCHS = 8;
 
   private final long epochMillis;
-  
-/** Even an epoch that others wait for lasts this long, or builds would have a large cluster do little else. */
-private final long hurriedMillis;
 
-private final long cutMillis;
+  /**
+   * Even an epoch that others wait for lasts this long, or builds would have a large cluster do
+   * little else.
+   */
+  private final long hurriedMillis;
+
+  private final long cutMillis;
   private final boolean isRearranging;
   private final Loop clock;
   private long closedAtMillis;
@@ -46,10 +49,13 @@ private final long cutMillis;
    * last safe one, and each step waits for the next.
    */
   public Pace(Settings settings, Roster roster, Loop clock) {
-isRearranging = roster.isRearranging();
-epochMillis = settings.epochMillis() == Settings.BY_SIZE ? Sizing.epochMillis(roster) : settings.epochMillis();
-hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
-cutMillis = settings.checkpointMillis() / (isRearranging ? HURRY_FACTOR : 1);
+    isRearranging = roster.isRearranging();
+    epochMillis =
+        settings.epochMillis() == Settings.BY_SIZE
+            ? Sizing.epochMillis(roster)
+            : settings.epochMillis();
+    hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
+    cutMillis = settings.checkpointMillis() / (isRearranging ? HURRY_FACTOR : 1);
     this.clock = clock;
     closedAtMillis = clock.nowMillis();
     // Rosters can follow each other faster than cuts, so a new one does not start the wait again.
@@ -72,7 +78,8 @@ cutMillis = settings.checkpointMillis() / (isRearranging ? HURRY_FACTOR : 1);
    */
   long dueAtMillis(long epoch, boolean isBehind) {
     long millis =
-        epoch <= wantedAtOnce ? hurriedMillis
+        epoch <= wantedAtOnce
+            ? hurriedMillis
             : epoch <= wanted || isRearranging ? epochMillis : IDLE_EPOCH_MILLIS;
     long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, epochMillis));
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);

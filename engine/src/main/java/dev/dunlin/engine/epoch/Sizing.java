@@ -2,23 +2,19 @@ package dev.dunlin.engine.epoch;
 
 import dev.dunlin.overlay.Roster;
 
-/** How a cluster's size sets its pace. An epoch costs a message on every link, and waits for the slowest node. */
+/**
+ * How a cluster's size sets its pace. An epoch costs a message on every link, and waits for the
+ * slowest node.
+ */
 public final class Sizing {
   private static final long EPOCH_MILLIS_MIN = 20;
   private static final int SMALL_CLUSTER = 8;
   private static final double MILLIS_FOR_EACH_DOUBLING = 25;
 
-  private static final int FRAME_GAPS_IN_SLACK = 20;
-
-private Sizing() {}
+  private Sizing() {}
 
   public static long epochMillis(Roster roster) {
     return EPOCH_MILLIS_MIN + slackMillis(roster);
-  }
-
-  /** Each route sends on every link in every epoch, and a frame costs far more than a parcel. */
-  public static long frameGapMillis(Roster roster) {
-    return Long.getLong("gap", slackMillis(roster) / FRAME_GAPS_IN_SLACK);
   }
 
   /** How much longer an epoch is than in a small cluster. */

@@ -60,7 +60,7 @@ final class Budget {
   }
 
   /** {@code graceMillis} is how much longer results take for the size of the cluster alone. */
-void finished(long version, long nowMillis, long graceMillis) {
+  void finished(long version, long nowMillis, long graceMillis) {
     rows -= abandonedRows;
     bytes -= abandonedBytes;
     abandonedRows = 0;

@@ -1,10 +1,10 @@
 package dev.dunlin.engine.gateway;
-import dev.dunlin.engine.epoch.Sizing;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.epoch.Sizing;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Shortage;
@@ -27,7 +27,7 @@ final class Writes {
   private static final long ROOM_WAIT_MILLIS = 1_000;
 
   private static final long ANSWER_WAIT_MILLIS = 60_000;
-private static final int EPOCHS_TO_A_RESULT = 4;
+  private static final int EPOCHS_TO_A_RESULT = 4;
 
   /** {@code toSave} is what it takes of the budget. */
   private record Sent(
