@@ -1,0 +1,221 @@
+package dev.dunlin.cli;
+
+import dev.dunlin.bench.tollgate.QuerySet;
+import dev.dunlin.bench.tollgate.StandingQuery;
+import dev.dunlin.bench.tollgate.Table;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Section;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.Intake;
+import dev.dunlin.dataflow.Planner;
+import dev.dunlin.dataflow.ShardFlow;
+import dev.dunlin.dataflow.SharedPlanner;
+import dev.dunlin.operators.Faults;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.sql.BindContext;
+import dev.dunlin.sql.Binder;
+import dev.dunlin.sql.Sql;
+import dev.dunlin.sql.Statement;
+import java.util.Optional;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.store.Arc;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The flows of some shards, which hand each other their rows with no log, table or link. */
+final class LoopedShards {
+  private static final int CUT_SECONDS = 2;
+  private static final int READABLE_SECONDS = 5;
+
+  private final Tables catalog = new Tables(new ArrayList<>());
+  private final Planner planner = new SharedPlanner();
+  private final Set<RelationId> watched = new HashSet<>();
+  private final List<Shard> shards = new ArrayList<>();
+  private final Map<Integer, List<List<Section>>> sentByRoute = new HashMap<>();
+  private final int epochsPerSecond;
+  private long epoch;
+  private long sentRows;
+  private long savedBytes;
+
+  LoopedShards(QuerySet queries, int shardCount, int epochsPerSecond) {
+    this.epochsPerSecond = epochsPerSecond;
+    int lastId = 0;
+    for (String statement : QuerySet.schema()) {
+      Relation.Table table = (Relation.Table) catalog.bind(statement);
+      RelationId id = new RelationId(++lastId);
+      catalog.relations().add(
+          new Relation.Table(id, table.name(), table.fields(), table.primaryKey(), table.defaults()));
+      planner.addTable(id, table.primaryKey());
+    }
+    Set<StandingQuery> subscribed = new HashSet<>(queries.subscribed());
+    for (StandingQuery query : queries.queries()) {
+      Relation.View view =
+          ((Relation.View) catalog.bind(query.createStatement())).withId(new RelationId(++lastId));
+      planner.add(
+          view.withQuery(
+              Faults.carry(view.query(), id -> catalog.find(id).orElseThrow(), view.key())));
+      if (subscribed.contains(query)) {
+        watched.add(view.id());
+      }
+    }
+    while (shards.size() < shardCount) {
+      shards.add(new Shard());
+    }
+  }
+
+  /** Runs one epoch to its end. */
+  void run(Table table, Batch changes) {
+    epoch++;
+    RelationId id = catalog.find(table.sqlName()).orElseThrow().id();
+    Buckets owners = split(changes, List.of(0));
+    for (int index = 0; index < shards.size(); index++) {
+      ShardFlow flow = shards.get(index).flow;
+      flow.open(epoch, planner.plan(), watched, Map.of(id, owners.take(changes, index)));
+      flow.forgetBefore(epoch - (long) READABLE_SECONDS * epochsPerSecond);
+    }
+    while (shards.stream().anyMatch(shard -> shard.finished < epoch)) {
+      shards.forEach(shard -> shard.flow.advance());
+    }
+    shards.forEach(Shard::tidy);
+  }
+
+  long sentRows() {
+    return sentRows;
+  }
+
+  long savedBytes() {
+    return savedBytes;
+  }
+
+  /** Small states are weighed in turns, so it asks often enough for all of them. */
+  long stateBytes() {
+    long bytes = 0;
+    for (int turn = 0; turn < 16; turn++) {
+      bytes = shards.stream().mapToLong(shard -> shard.flow.bytes()).sum();
+    }
+    return bytes;
+  }
+
+  private Buckets split(Batch rows, List<Integer> key) {
+    long[] hashes = Hashing.hash(rows.columns(key), rows.size());
+    int[] owners = new int[hashes.length];
+    Arrays.setAll(owners, row -> (int) Math.unsignedMultiplyHigh(hashes[row], shards.size()));
+    return new Buckets(owners, shards.size());
+  }
+
+  private void exchange(int route, List<List<Section>> bySender) {
+    Map<Integer, List<Section>> byLane = new TreeMap<>();
+    for (List<Section> sections : bySender) {
+      sections.forEach(
+          section -> byLane.computeIfAbsent(section.lane(), _ -> new ArrayList<>()).add(section));
+    }
+    List<List<Section>> byShard =
+        shards.stream().<List<Section>>map(_ -> new ArrayList<>()).toList();
+    for (List<Section> lane : byLane.values()) {
+      Section first = lane.getFirst();
+      Batch rows = Batch.concat(lane.stream().map(Section::rows).toList());
+      sentRows += rows.size();
+      Buckets owners = split(rows, ((Section.ByKey) first.target()).columns());
+      for (int index = 0; index < shards.size(); index++) {
+        if (owners.size(index) > 0) {
+          byShard.get(index).add(first.withRows(owners.take(rows, index)));
+        }
+      }
+    }
+    for (int index = 0; index < shards.size(); index++) {
+      shards.get(index).flow.deliver(route, epoch, byShard.get(index));
+    }
+  }
+
+  private record Tables(List<Relation> relations) implements Catalog {
+    Relation bind(String sql) {
+      Statement statement = Binder.bind(Sql.parse(sql).getFirst(), BindContext.of(this));
+      return ((Definition.Create) ((Statement.Define) statement).definition()).relation();
+    }
+
+    @Override
+    public Optional<Relation> find(String name) {
+      return relations.stream().filter(table -> table.name().equals(name)).findFirst();
+    }
+
+    @Override
+    public Optional<Relation> find(RelationId id) {
+      return Optional.of(relations.get(id.number() - 1));
+    }
+  }
+
+  private final class Shard implements ShardFlow.Shard {
+    private final int index = shards.size();
+    private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
+    private Intake intake = new Intake(this::encode);
+    private long finished;
+
+    void tidy() {
+      while (flow.needsSweeping()) {
+        flow.sweep();
+      }
+      boolean isCut = epoch % ((long) CUT_SECONDS * epochsPerSecond) == 0;
+      if (isCut) {
+        intake.end();
+      }
+      while (intake.hasWork()) {
+        intake.advance();
+      }
+      if (isCut) {
+        intake = new Intake(this::encode);
+      }
+    }
+
+    private void encode(long store, int sumCount, Batch rows) {
+      WireWriter out = new WireWriter();
+      BatchCodec.write(rows, out);
+      savedBytes += out.size();
+    }
+
+    @Override
+    public boolean holds(long hash) {
+      return Math.unsignedMultiplyHigh(hash, shards.size()) == index;
+    }
+
+    /** The views are there before any row. */
+    @Override
+    public void scanTable(RelationId table, long at, Arc arc, Consumer<Batch> rows) {}
+
+    @Override
+    public void send(int route, long at, List<Section> sections) {
+      List<List<Section>> bySender = sentByRoute.computeIfAbsent(route, _ -> new ArrayList<>());
+      bySender.add(sections);
+      if (bySender.size() == shards.size()) {
+        exchange(route, sentByRoute.remove(route));
+      }
+    }
+
+    @Override
+    public Intake intake(long at) {
+      return intake;
+    }
+
+    @Override
+    public void changed(RelationId view, long at, Batch changes) {}
+
+    @Override
+    public void stageFinished(int stage, long at) {}
+
+    @Override
+    public void epochFinished(long at) {
+      finished = at;
+    }
+  }
+}
