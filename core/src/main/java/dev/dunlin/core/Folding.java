@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a batch smaller without changing what it adds up to. */
 public final class Folding {
@@ -24,66 +26,122 @@ public final class Folding {
   public static Batch fold(Batch batch, int sumCount) {
     int size = batch.size();
     int keyCount = batch.width() - sumCount;
-    int[] first = Grouping.firstRows(batch.columns().subList(0, keyCount), size);
-    List<Column> columns = new ArrayList<>(batch.columns());
-    Column[] sums = new Column[sumCount + 1];
-    sums[sumCount] = new LongColumn(batch.weights().clone());
-    for (int s = 0; s < sumCount; s++) {
-      sums[s] = Column.concat(List.of(columns.get(keyCount + s)));
-      columns.set(keyCount + s, sums[s]);
+    List<Column> keys = batch.columns().subList(0, keyCount);
+    List<Column> sums = new ArrayList<>(batch.columns().subList(keyCount, batch.width()));
+    sums.add(new LongColumn(batch.weights()));
+    int[] first = Grouping.firstRows(keys, size);
+    if (!sums.stream().allMatch(Folding::cannotOverflow)) {
+      separateOverflows(first, sums);
     }
+
+    // Each row's entry in `first` becomes the number of its group.
+    int[] leaders = new int[size];
+    int groupCount = 0;
     for (int row = 0; row < size; row++) {
-      if (first[row] != row && !tryAdd(sums, row, first[row])) {
+      int leader = first[row];
+      leaders[groupCount] = row;
+      first[row] = groupCount;
+      first[row] = first[leader];
+      groupCount += leader == row ? 1 : 0;
+    }
+    if (groupCount < size) {
+      int count = groupCount;
+      sums.replaceAll(sum -> addUp(sum, first, count));
+    }
+    int[] kept = notZero(sums);
+    if (kept.length == size) {
+      return batch;
+    }
+    if (kept.length < groupCount) {
+      sums.replaceAll(sum -> sum.gather(kept, 0, kept.length));
+      for (int i = 0; i < kept.length; i++) {
+        leaders[i] = leaders[kept[i]];
+      }
+    }
+    List<Column> columns = new ArrayList<>(batch.width());
+    keys.forEach(key -> columns.add(key.gather(leaders, 0, kept.length)));
+    columns.addAll(sums.subList(0, sumCount));
+    return new Batch(columns, ((LongColumn) sums.getLast()).values());
+  }
+
+  private static boolean cannotOverflow(Column sum) {
+    long bits = 0;
+    if (sum instanceof LongColumn longs) {
+      for (long value : longs.values()) {
+        bits |= value ^ (value >> 63);
+      }
+    }
+    return bits < Long.MAX_VALUE / (sum.size() + 1L);
+  }
+
+  /** Makes a row its own first if adding it to the earlier ones with its key would overflow. */
+  private static void separateOverflows(int[] first, List<Column> sums) {
+    List<long[]> totals = new ArrayList<>();
+    for (Column sum : sums) {
+      if (sum instanceof LongColumn longs) {
+        totals.add(longs.values().clone());
+      }
+    }
+    for (int row = 0; row < first.length; row++) {
+      if (first[row] != row && !tryAdd(totals, row, first[row])) {
         first[row] = row;
       }
     }
-    int[] kept = new int[size];
-    int count = 0;
-    for (int row = 0; row < size; row++) {
-      if (first[row] == row && !isZero(sums, row)) {
-        kept[count++] = row;
-      }
-    }
-    return count == size
-        ? batch
-        : new Batch(columns, ((LongColumn) sums[sumCount]).values()).gather(kept, 0, count);
   }
 
-  private static boolean tryAdd(Column[] sums, int from, int into) {
-    for (Column sum : sums) {
-      if (sum instanceof LongColumn longs) {
-        long a = longs.values()[into];
-        long b = longs.values()[from];
-        if (((a ^ (a + b)) & (b ^ (a + b))) < 0) {
-          return false;
-        }
+  private static boolean tryAdd(List<long[]> totals, int from, int into) {
+    for (long[] total : totals) {
+      long sum = total[into] + total[from];
+      if (((total[into] ^ sum) & (total[from] ^ sum)) < 0) {
+        return false;
       }
     }
-    for (Column sum : sums) {
-      switch (sum) {
-        case LongColumn longs -> longs.values()[into] += longs.values()[from];
-        case ObjectColumn objects ->
-            objects.values()[into] = decimal(objects, into).add(decimal(objects, from));
-      }
-    }
+    totals.forEach(total -> total[into] += total[from]);
     return true;
   }
 
-  private static boolean isZero(Column[] sums, int row) {
+  private static Column addUp(Column sum, int[] groups, int groupCount) {
+    if (sum instanceof LongColumn longs) {
+      long[] values = longs.values();
+      long[] totals = new long[groupCount];
+      for (int row = 0; row < values.length; row++) {
+        totals[groups[row]] += values[row];
+      }
+      return new LongColumn(totals);
+    }
+    @Nullable Object[] totals = new Object[groupCount];
+    for (int row = 0; row < groups.length; row++) {
+      BigDecimal value = decimal(sum, row);
+      totals[groups[row]] = totals[groups[row]] instanceof BigDecimal old ? old.add(value) : value;
+    }
+    return new ObjectColumn(totals, null);
+  }
+
+  /** The rows in which some sum is not zero. The last sum is the weight. */
+  private static int[] notZero(List<Column> sums) {
+    long[] weights = ((LongColumn) sums.getLast()).values();
+    int[] rows = new int[weights.length];
+    int count = 0;
+    for (int row = 0; row < weights.length; row++) {
+      if (weights[row] != 0 || !isZero(sums, row)) {
+        rows[count++] = row;
+      }
+    }
+    return count == rows.length ? rows : Arrays.copyOf(rows, count);
+  }
+
+  private static boolean isZero(List<Column> sums, int row) {
     for (Column sum : sums) {
-      boolean zero =
-          switch (sum) {
-            case LongColumn longs -> longs.values()[row] == 0;
-            case ObjectColumn objects -> decimal(objects, row).signum() == 0;
-          };
-      if (!zero) {
+      if (sum instanceof LongColumn longs
+          ? longs.values()[row] != 0
+          : decimal(sum, row).signum() != 0) {
         return false;
       }
     }
     return true;
   }
 
-  private static BigDecimal decimal(ObjectColumn column, int row) {
+  private static BigDecimal decimal(Column column, int row) {
     return (BigDecimal) requireNonNull(column.cell(row));
   }
 }

@@ -23,10 +23,12 @@ public final class Intake {
   /** The part of a halted operator that holds the first epoch which it lacks. */
   static final int HALT_PART = (1 << PART_BITS) - 1;
 
-  private static final int FOLD_ROWS_MIN = 8192;
+  private static final int JOIN_ROWS = 8192;
 
   /** A family's rows wait until each member has about this many, within limits. */
   private static final int ROWS_PER_OPERATOR = 32;
+
+  private static final int SHRINK_FACTOR = 4;
 
   private static final int GIVE_ROWS_MIN = 16_384;
   private static final int GIVE_ROWS_MAX = 131_072;
@@ -41,7 +43,6 @@ public final class Intake {
     final int part;
     final int sumCount;
     final List<Batch> batches = new ArrayList<>();
-    long foldedRows;
     long newRows;
     boolean queued;
 
@@ -87,8 +88,7 @@ public final class Intake {
     }
     lane.batches.add(section.rows());
     lane.newRows += section.rows().size();
-    // Waiting for as many rows as were kept makes each row's share of the folding constant.
-    if (lane.newRows >= Math.max(FOLD_ROWS_MIN, lane.foldedRows)) {
+    if (lane.newRows >= (inlet instanceof Inlet.JoinSide ? JOIN_ROWS : giveRows)) {
       enqueue(lane);
     }
   }
@@ -119,10 +119,9 @@ public final class Intake {
     Batch rows = mayMerge && lane.newRows > 0 ? Folding.fold(all, lane.sumCount) : all;
     lane.batches.clear();
     lane.newRows = 0;
-    lane.foldedRows = 0;
-    if (rows.size() < giveRows && (mayMerge || !(lane.inlet instanceof Inlet.JoinSide))) {
+    // Rows are folded again only if they have shrunk so much that it costs little.
+    if (giveRows > 0 && rows.size() * SHRINK_FACTOR < all.size()) {
       lane.batches.add(rows);
-      lane.foldedRows = rows.size();
     } else if (lane.inlet instanceof Inlet.JoinSide side) {
       sink.accept(store(side.join(), lane.part), lane.sumCount, rows);
     } else {

@@ -32,8 +32,8 @@ public final class SortedRows {
 
   private static final int WARM_ROWS = 64;
 
-  /** Fewer rows than this stay in the processor's cache. */
-  private static final int WARM_SIZE_MIN = 100_000;
+  /** A shard has thousands of these, so even a small one is seldom in the processor's cache. */
+  private static final int WARM_SIZE_MIN = 512;
 
   /** An end that is nearer the root than this is not worth the room to remember. */
   private static final int REMEMBERED_DEPTH_MIN = 6;
