@@ -17,12 +17,11 @@ import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
-import java.util.Optional;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -55,8 +55,11 @@ final class LoopedShards {
     for (String statement : QuerySet.schema()) {
       Relation.Table table = (Relation.Table) catalog.bind(statement);
       RelationId id = new RelationId(++lastId);
-      catalog.relations().add(
-          new Relation.Table(id, table.name(), table.fields(), table.primaryKey(), table.defaults()));
+      catalog
+          .relations()
+          .add(
+              new Relation.Table(
+                  id, table.name(), table.fields(), table.primaryKey(), table.defaults()));
       planner.addTable(id, table.primaryKey());
     }
     Set<StandingQuery> subscribed = new HashSet<>(queries.subscribed());

@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Folding;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,10 +24,15 @@ final class Backlog {
   private static final int TAKEN = -1;
 
   private final Deque<Entry> entries = new ArrayDeque<>();
+  private final boolean holdsWholeRows;
 
   /** Some {@link Packed} rows, and the number of the operator that each is for. */
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
   private record Entry(long epoch, int part, int[] operators, byte[] rows) {}
+
+  Backlog(boolean holdsWholeRows) {
+    this.holdsWholeRows = holdsWholeRows;
+  }
 
   boolean isEmpty() {
     return entries.isEmpty();
@@ -96,7 +102,10 @@ final class Backlog {
           Batch.concat(some.stream().map(entry -> Packed.unpack(entry.rows())).toList()),
           (number, rows) -> {
             Timeline timeline = number == TAKEN ? null : receivers.apply(number);
-            if (timeline != null) {
+            if (timeline != null && holdsWholeRows) {
+              // A row that came and went costs a sorted state far more than finding that out.
+              timeline.postponeInSlices(last, rows.hasDeletes() ? Folding.consolidate(rows) : rows);
+            } else if (timeline != null) {
               timeline.postpone(last, part, rows);
             }
           });

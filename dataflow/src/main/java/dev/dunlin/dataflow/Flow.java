@@ -118,8 +118,8 @@ final class Flow implements ShardFlow {
   /** Stages take turns, so that a storm in one leaves the others their share of the thread. */
   @Override
   public boolean advance() {
-    // Sweeping goes first, so that waiting input cannot pile up behind a shard that is never idle.
-    long budgetRows = TURN_ROWS - sweeper.advance(TURN_ROWS);
+    // Waiting input must not pile up behind a shard that is never idle.
+    long budgetRows = TURN_ROWS - (sweeper.isOverdue() ? sweeper.advance(TURN_ROWS / 2) : 0);
     int idle = 0;
     while (!open.isEmpty() && budgetRows > 0) {
       if (!isCurrent(open.getFirst())) {
@@ -142,6 +142,16 @@ final class Flow implements ShardFlow {
       }
     }
     return budgetRows <= 0 || prepareArcs();
+  }
+
+  @Override
+  public boolean needsSweeping() {
+    return sweeper.hasWork();
+  }
+
+  @Override
+  public void sweep() {
+    sweeper.advance(Sweeper.SLICE_ROWS);
   }
 
   @Override

@@ -75,6 +75,12 @@ public interface ShardFlow {
   /** Works for about a millisecond's worth of rows, and says whether there is more to do now. */
   boolean advance();
 
+  /** Whether there is work that no version waits for, such as input to views that nobody reads. */
+  boolean needsSweeping();
+
+  /** Does a little of that. If it is left for long, {@link #advance} does it. */
+  void sweep();
+
   /**
    * This shard's part of a view at a version that the view's stage has finished, and that is not
    * forgotten. A row may come more than once and with a negative weight, but the weights add up to

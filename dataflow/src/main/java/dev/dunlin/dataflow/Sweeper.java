@@ -21,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sweeper {
   static final int ROUND_EPOCHS = 32;
+  static final int SLICE_ROWS = 4096;
+  private static final int PATIENCE_EPOCHS = ROUND_EPOCHS / 2;
 
   /** The operators whose timelines are not empty, by their turn in the round. */
   private final List<List<Running>> byTurn = new ArrayList<>();
 
   private final Deque<Running> due = new ArrayDeque<>();
   private long oldestVersion;
+
+  /** How many epochs in a row have found work left over. */
+  private int lateEpochs;
 
   /** By the first lane of their family. None is empty. */
   private final Map<Integer, Backlog> backlogs = new TreeMap<>();
@@ -79,7 +84,7 @@ final class Sweeper {
       return tagged;
     }
     backlogs
-        .computeIfAbsent(inlet.firstLane(), _ -> new Backlog())
+        .computeIfAbsent(inlet.firstLane(), _ -> new Backlog(inlet instanceof Inlet.Rows))
         .add(epoch, section.lane() - inlet.firstLane(), tagged, waiting, waitingCount);
     return tagged.gather(urgent, 0, tags.length - waitingCount);
   }
@@ -108,7 +113,16 @@ final class Sweeper {
     oldestVersion = Math.max(oldestVersion, version);
   }
 
+  boolean hasWork() {
+    return !due.isEmpty() || !dueBacklogs.isEmpty();
+  }
+
+  boolean isOverdue() {
+    return lateEpochs > PATIENCE_EPOCHS;
+  }
+
   void takeTurn(long epoch) {
+    lateEpochs = hasWork() ? lateEpochs + 1 : 0;
     List<Running> turn = byTurn.get((int) (epoch % ROUND_EPOCHS));
     due.addAll(turn);
     turn.clear();
@@ -136,19 +150,24 @@ final class Sweeper {
   /** Works on about this many rows at most, and says how many it did work on. */
   long advance(long budgetRows) {
     long workRows = 0;
-    while (workRows < budgetRows && !(due.isEmpty() && dueBacklogs.isEmpty())) {
+    while (workRows < budgetRows && hasWork()) {
       workRows += 1 + (due.isEmpty() ? deal(dueBacklogs.removeFirst()) : sweep(due.removeFirst()));
     }
     return workRows;
   }
 
   private long sweep(Running operator) {
-    long rowCount = operator.timeline.forgetBefore(oldestVersion);
+    long rowCount = operator.timeline.applySome(oldestVersion);
+    if (rowCount > 0) {
+      due.addFirst(operator);
+      return rowCount;
+    }
+    operator.timeline.forgetBefore(oldestVersion);
     operator.tracked = false;
     if (!operator.timeline.isEmpty()) {
       track(operator);
     }
-    return rowCount;
+    return 0;
   }
 
   private long deal(int lane) {

@@ -20,6 +20,8 @@ import java.util.function.Consumer;
  * scan can ask for any more are applied as one.
  */
 final class Timeline {
+  private static final int SLICE_ROWS = 1024;
+
   private final Holder holder;
   private final Deque<Change> changes = new ArrayDeque<>(1);
   private final Deque<Input> waiting = new ArrayDeque<>(1);
@@ -27,7 +29,8 @@ final class Timeline {
   @SuppressWarnings("ArrayRecordComponent") // Changes are never compared.
   private record Change(long epoch, byte[] rows) {}
 
-  private record Input(long epoch, int part, Batch rows) {}
+  /** A slice may be applied with no regard to the rest of its epoch. */
+  private record Input(long epoch, int part, Batch rows, boolean isSlice) {}
 
   Timeline(Holder holder) {
     this.holder = holder;
@@ -42,7 +45,26 @@ final class Timeline {
   }
 
   void postpone(long epoch, int part, Batch rows) {
-    waiting.addLast(new Input(epoch, part, rows));
+    waiting.addLast(new Input(epoch, part, rows, false));
+  }
+
+  /** For a state with one part, and an epoch below which no version will be read. */
+  void postponeInSlices(long epoch, Batch rows) {
+    for (int from = 0; from < rows.size(); from += SLICE_ROWS) {
+      Batch slice = rows.slice(from, Math.min(rows.size(), from + SLICE_ROWS));
+      waiting.addLast(new Input(epoch, 0, slice, true));
+    }
+  }
+
+  /** Applies some of the input up to a forgotten version, and says how many rows that was. */
+  long applySome(long version) {
+    Input first = waiting.peekFirst();
+    if (first == null || !first.isSlice()) {
+      return absorb(version);
+    }
+    holder.add(first.part(), waiting.removeFirst().rows());
+    holder.absorb();
+    return first.rows().size();
   }
 
   /** Applies the waiting input up to an epoch, and keeps what each epoch changed. */
@@ -54,11 +76,15 @@ final class Timeline {
     }
   }
 
-  /** Gives up all versions below this one, and says how many waiting rows that applied. */
-  long forgetBefore(long version) {
+  /** Gives up all versions below this one. */
+  void forgetBefore(long version) {
     while (!changes.isEmpty() && changes.getFirst().epoch() <= version) {
       changes.removeFirst();
     }
+    absorb(version);
+  }
+
+  private long absorb(long version) {
     long rowCount = give(version);
     if (rowCount > 0) {
       holder.absorb();

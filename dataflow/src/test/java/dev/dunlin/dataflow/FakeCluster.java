@@ -81,6 +81,9 @@ final class FakeCluster {
       if (shard.busy) {
         choices.add(shard::advance);
       }
+      if (shard.flow.needsSweeping()) {
+        choices.add(shard.flow::sweep);
+      }
       if (!shard.unopened.isEmpty()) {
         choices.add(() -> {
           shard.unopened.removeFirst().run();

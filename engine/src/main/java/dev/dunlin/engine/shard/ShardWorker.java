@@ -108,6 +108,7 @@ public final class ShardWorker {
 
   private boolean advanceQueued;
   private boolean tidyQueued;
+  private boolean sweepQueued;
   private boolean spillQueued;
   private boolean readQueued;
   private volatile boolean abandoned;
@@ -394,8 +395,22 @@ public final class ShardWorker {
       }
       answerWaiting();
       queueTidy();
+      queueSweep();
       queueSpill();
     });
+  }
+
+  private void queueSweep() {
+    if (!sweepQueued && flow.needsSweeping()) {
+      sweepQueued = true;
+      worker.addChore(() -> run(this::sweep));
+    }
+  }
+
+  private void sweep() {
+    sweepQueued = false;
+    flow.sweep();
+    queueSweep();
   }
 
   private void queueSpill() {
