@@ -64,21 +64,12 @@ public final class Checkpoints {
     void lost(ShardId shard, String why);
   }
 
-  /**
-   * All shards cut at once. Saved together, their deltas would fill the links ahead of the logs,
-   * and set off a collection on every node. So they take turns, at this pace and within this time.
-   */
-  private static final long SAVE_BYTES_PER_MILLI = 25_000;
-
-  private static final long SAVE_SPREAD_MILLIS_MAX = 700;
-
   private final Host host;
   private final Map<ShardId, Replica> replicas = new TreeMap<>();
 
   /** The newest safe cuts, each with what is live at it in the shards that were owned then. */
   private final NavigableMap<Long, Map<ShardId, Sieve>> safeCuts = new TreeMap<>();
 
-  private long saveTurnMillisMax;
   private boolean compacting;
 
   public Checkpoints(Disk disk, Loop loop, Outbox out) {
@@ -113,9 +104,10 @@ public final class Checkpoints {
     }
     gone.forEach(this::discard);
     long ownedCount = replicas.values().stream().filter(Replica::isOwner).count();
-    // Each step of a move or a split waits for a safe cut.
-    saveTurnMillisMax =
-        roster.isRearranging() ? 0 : SAVE_SPREAD_MILLIS_MAX / Math.max(1, ownedCount);
+    host.spread.adopt(
+        roster.isRearranging(),
+        ownedCount,
+        replicas.values().stream().filter(Replica::isKept).count() - ownedCount);
   }
 
   /** This node is not up in the newest roster. It sends nothing until it adopts another. */
@@ -151,8 +143,9 @@ public final class Checkpoints {
   public void save(ShardId shard, long after, long through, List<Chunk> chunks) {
     check(0 <= after && after < through, "a delta of the epochs (%d, %d]", after, through);
     long bytes = chunks.stream().mapToLong(chunk -> chunk.encodedRows().array().length).sum();
-    long turnMillis = Math.min(saveTurnMillisMax, bytes / SAVE_BYTES_PER_MILLI);
-    replica(shard).save(after, through, chunks, host.bookSave(turnMillis));
+    host.spread.noteCut(through, host.loop.nowMillis());
+    replica(shard).save(after, through, chunks, host.saves.waitMillis());
+    host.saves.spend(bytes, bytes);
   }
 
   /** A cut is safe. A compaction up to it keeps only what passes its shard's sieve. */

@@ -22,6 +22,9 @@ final class Fetcher {
   /** Pieces that may be on their way, or waiting for the disk. */
   private static final int WINDOW_PIECES = 4;
 
+  /** A log's message may have to wait behind what one ask brings. */
+  private static final int ASK_BYTES_MAX = 256 << 10;
+
   /** After a refusal or a bad copy, time for the source to find out and say what it really has. */
   private static final long REST_MILLIS = 100;
 
@@ -50,13 +53,14 @@ final class Fetcher {
   private int unsyncedCount;
   private boolean resting;
   private boolean waitingForTurn;
-  private boolean paced;
+  private Pacer pacer;
 
   Fetcher(Host host, ShardId shard, Chain chain, Runnable wake) {
     this.host = host;
     this.shard = shard;
     this.chain = chain;
     this.wake = wake;
+    pacer = host.fullSpeed;
   }
 
   /** The roster has ended, so no answer will come. */
@@ -72,12 +76,9 @@ final class Fetcher {
     }
   }
 
-  /**
-   * Asks for whatever may be asked for now. {@code isPaced} holds it to the node's rate for
-   * history.
-   */
-  void advance(Peers peers, boolean isPaced, Supplier<Optional<Peers.Errand>> plan) {
-    paced = isPaced;
+  /** Asks for whatever may be asked for now. */
+  void advance(Peers peers, Pacer turns, Supplier<Optional<Peers.Errand>> plan) {
+    pacer = turns;
     if (copy != null && !(chain.lacks(copy.label) && resume(copy, peers))) {
       abandon();
     }
@@ -103,7 +104,7 @@ final class Fetcher {
       rest(peers);
     }
     for (Message.Whole delta : bundle.deltas()) {
-      spend(Header.BYTES + delta.label().length());
+      pacer.spend(Header.BYTES + delta.label().length(), Header.BYTES + delta.label().length());
       DeltaWriter writer = new DeltaWriter(host, chain.files);
       writer.append(delta.contents().array());
       finish(delta.label(), writer, peers);
@@ -158,10 +159,12 @@ final class Fetcher {
     long limit =
         Math.min(current.label.length(), current.drained + (long) WINDOW_PIECES * pieceBytes);
     while (current.asked < limit && hasTurn()) {
-      int length = (int) Math.min(pieceBytes, current.label.length() - current.asked);
+      int length =
+          (int)
+              Math.min(Math.min(pieceBytes, ASK_BYTES_MAX), current.label.length() - current.asked);
       send(new Message.Ask(request, current.label, current.asked, length));
       current.asked += length;
-      spend(length);
+      pacer.spend(length, current.label.length());
     }
   }
 
@@ -195,7 +198,7 @@ final class Fetcher {
   }
 
   private boolean hasTurn() {
-    long waitMillis = paced ? host.historyWaitMillis() : 0;
+    long waitMillis = pacer.waitMillis();
     if (waitMillis > 0 && !waitingForTurn) {
       waitingForTurn = true;
       host.loop.schedule(
@@ -206,12 +209,6 @@ final class Fetcher {
           });
     }
     return waitMillis == 0;
-  }
-
-  private void spend(long bytes) {
-    if (paced) {
-      host.copiedHistory(bytes);
-    }
   }
 
   private void send(Message message) {

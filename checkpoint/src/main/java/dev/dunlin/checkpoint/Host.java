@@ -14,20 +14,30 @@ final class Host {
   final Loop loop;
   final Checkpoints.Outbox out;
   final CheckpointSettings settings;
+  final Spread spread = new Spread();
+  final Pacer saves;
+  final Pacer recentCopies;
+  final Pacer historyCopies;
+  final Pacer fullSpeed;
 
   /** How many shards use each file. The halves of a shard share all that it had. */
   private final Map<String, Integer> sharers = new HashMap<>();
 
   private OptionalLong cluster = OptionalLong.empty();
   private long lastNumber;
-  private long saveFreeAtMillis = Long.MIN_VALUE;
-  private double historyFreeAtMillis = Double.NEGATIVE_INFINITY;
 
   Host(Disk disk, Loop loop, Checkpoints.Outbox out, CheckpointSettings settings) {
     this.disk = disk;
     this.loop = loop;
     this.out = out;
     this.settings = settings;
+    saves = new Pacer(loop, spread::saveMillis);
+    recentCopies = new Pacer(loop, spread::copyMillis);
+    historyCopies =
+        new Pacer(
+            loop,
+            (bytes, _) -> 1000.0 * (double) bytes / (double) settings.historyBytesPerSecond());
+    fullSpeed = new Pacer(loop, (_, _) -> 0);
   }
 
   long cluster() {
@@ -64,23 +74,5 @@ final class Host {
 
   void send(NodeId to, ShardId shard, Message message) {
     out.send(to, wire -> message.write(wire.writeInt(shard.number())));
-  }
-
-  /** Books the node's next turn for saving a delta, and says when that is. */
-  long bookSave(long lengthMillis) {
-    long atMillis = Math.max(saveFreeAtMillis, loop.nowMillis());
-    saveFreeAtMillis = atMillis + lengthMillis;
-    return atMillis;
-  }
-
-  /** How long until more history may be copied. */
-  long historyWaitMillis() {
-    return (long) Math.max(0, historyFreeAtMillis - loop.nowMillis());
-  }
-
-  void copiedHistory(long bytes) {
-    historyFreeAtMillis =
-        Math.max(historyFreeAtMillis, (double) loop.nowMillis())
-            + 1000.0 * bytes / settings.historyBytesPerSecond();
   }
 }

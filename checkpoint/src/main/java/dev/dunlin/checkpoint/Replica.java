@@ -58,6 +58,10 @@ final class Replica {
     return isOwner;
   }
 
+  boolean isKept() {
+    return isKept;
+  }
+
   void adopt(Roster roster, Shard shard, NodeId self) {
     suspend();
     isKept = shard.group().contains(self);
@@ -102,9 +106,8 @@ final class Replica {
     chain.discard();
   }
 
-  void save(long after, long through, List<Chunk> chunks, long dueAtMillis) {
-    unsafe.put(through, new Saved(after, through, chunks, dueAtMillis));
-    long waitMillis = dueAtMillis - host.loop.nowMillis();
+  void save(long after, long through, List<Chunk> chunks, long waitMillis) {
+    unsafe.put(through, new Saved(after, through, chunks, host.loop.nowMillis() + waitMillis));
     if (waitMillis > 0) {
       host.loop.schedule(waitMillis, this::wake);
     } else {
@@ -181,8 +184,15 @@ final class Replica {
     }
     Peers peers = current.peers;
     if (current.isInGroup() && peers.areAllHeard()) {
-      recent.advance(peers, false, () -> peers.firstGap(own, safeCut, Long.MAX_VALUE));
-      history.advance(peers, awaitedCut == 0, () -> peers.history(own, safeCut));
+      boolean isAwaited = awaitedCut > 0;
+      recent.advance(
+          peers,
+          isAwaited ? host.fullSpeed : host.recentCopies,
+          () -> peers.firstGap(own, safeCut, Long.MAX_VALUE));
+      history.advance(
+          peers,
+          isAwaited ? host.fullSpeed : host.historyCopies,
+          () -> peers.history(own, safeCut));
       current.reportIfLost(own, Math.max(safeCut, awaitedCut));
     }
   }

@@ -1,0 +1,28 @@
+package dev.dunlin.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SpreadTest {
+  @ParameterizedTest
+  @CsvSource({
+    "2000, 1000000000, false, 1200",
+    "60000, 1000000000, false, 1200",
+    "500, 1000000000, false, 300",
+    "2000, 10000, false, 8",
+    "2000, 1000000000, true, 0"
+  })
+  void savesAndCopiesEndTogetherAndBeforeTheNextCut(
+      long intervalMillis, long deltaBytes, boolean isRearranging, double expectedMillis) {
+    Spread spread = new Spread();
+    spread.adopt(isRearranging, 8, 16);
+    spread.noteCut(100, 7000);
+    spread.noteCut(200, 7000 + intervalMillis);
+    spread.noteCut(200, 7001 + intervalMillis);
+
+    assertThat(8 * spread.saveMillis(deltaBytes, deltaBytes)).isEqualTo(expectedMillis);
+    assertThat(16 * 4 * spread.copyMillis(deltaBytes / 4, deltaBytes)).isEqualTo(expectedMillis);
+  }
+}
