@@ -61,7 +61,7 @@ final class Sample {
           Hashing.within(
               all,
               all.columns().subList(0, all.width() - sumCount),
-              hash -> (Hashing.combine(hash, 1) >>> 32) * oneIn >>> 32 == 0);
+              hash -> ((Hashing.combine(hash, 1) >>> 32) * oneIn) >>> 32 == 0);
       if (!rows.isEmpty()) {
         batches.add(sieve.keep(chunk.store(), rows));
         newRows += rows.size();

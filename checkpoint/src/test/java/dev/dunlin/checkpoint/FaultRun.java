@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  * unharmed disk, which is all that the checkpoints may rely on.
  */
 final class FaultRun {
-  private static final int NODE_COUNT = 5;
+  private static final int NODES = 5;
 
   /** A shard's place, and what its present owner has made. */
   private final class Placed {
@@ -61,7 +61,7 @@ final class FaultRun {
   int checkedReads;
 
   FaultRun(long seed) {
-    cluster = new TestCluster(seed, NODE_COUNT, CheckpointSettings.TINY, true);
+    cluster = new TestCluster(seed, NODES, CheckpointSettings.TINY, true);
     random = cluster.random;
     shards.add(new Placed(0));
     shards.add(new Placed(2));
@@ -209,7 +209,7 @@ final class FaultRun {
   }
 
   private void injectFault() {
-    TestNode node = cluster.node(random.nextInt(NODE_COUNT));
+    TestNode node = cluster.node(random.nextInt(NODES));
     boolean mayHarm = shards.stream().allMatch(shard -> shard.survivesWithout(node));
     switch (random.nextInt(9)) {
       case 0 -> backups.put(node, node.disk.backUp());
