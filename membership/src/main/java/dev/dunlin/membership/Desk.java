@@ -39,6 +39,10 @@ final class Desk {
   private final Drafter drafter;
   private final Absences absences;
   private final boolean isAmongFirst;
+
+/** A large cluster takes a second to get going under a roster, and then needs time to catch up. */
+private final long routineGapMillis;
+
   private final Map<String, Filed> filed = new TreeMap<>();
   private @Nullable Case judged;
   private long wantedMillis = Self.NEVER;
@@ -48,6 +52,7 @@ final class Desk {
     this.view = view;
     this.drafter = drafter;
     this.absences = absences;
+routineGapMillis = ROUTINE_GAP_MILLIS * Tempo.slowdown(view.roster.members().size());
     isAmongFirst = rank(List.of()) < View.CANDIDATES_ASKED;
   }
 
@@ -110,7 +115,7 @@ final class Desk {
   }
 
   private long dueMillis(Evidence evidence) {
-    long due = Math.max(wantedMillis + GATHER_MILLIS, view.adoptedMillis + ROUTINE_GAP_MILLIS);
+    long due = Math.max(wantedMillis + GATHER_MILLIS, view.adoptedMillis + routineGapMillis);
     if (pressedMillis != Self.NEVER) {
       due = pressedMillis + (evidence.verdict.isUnsettled() ? SETTLE_MILLIS : 0);
       if (!evidence.isUrgent()) {

@@ -71,7 +71,7 @@ final class Evidence {
   boolean isUrgent() {
     return !verdict.down().isEmpty()
         || !restarted.isEmpty()
-        || (!started.isEmpty() && !view.roster.isActive());
+        || (!started.isEmpty() && !view.isActive);
   }
 
   boolean needsRenewal() {

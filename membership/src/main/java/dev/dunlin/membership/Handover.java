@@ -25,7 +25,7 @@ final class Handover {
 
   /** Whether a node that is to stop would help nobody by staying. */
   static boolean isOver(View view) {
-    if (view.seat.isEmpty() || !view.roster.isActive()) {
+    if (view.seat.isEmpty() || !view.isActive) {
       return true;
     }
     NodeId self = view.seat.get().id();

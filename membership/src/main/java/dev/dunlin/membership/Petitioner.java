@@ -121,7 +121,7 @@ final class Petitioner {
             view.member(asked.getKey())
                 .map(now -> now.isUp() && now.process() != asked.getValue())
                 .orElse(true));
-    boolean isNeeded = !view.roster.isActive() || view.up.size() <= view.majority();
+    boolean isNeeded = !view.isActive || view.up.size() <= view.majority();
     boolean wantsSeat =
         view.seat.isEmpty()
             && !stopping

@@ -20,9 +20,12 @@ final class Tempo implements Loop {
     this.real = real;
   }
 
-  void fitTo(int memberCount) {
-    int wanted =
-        memberCount <= FULL_SPEED_MEMBERS_MAX ? 1 : memberCount <= HALF_SPEED_MEMBERS_MAX ? 2 : 3;
+  static int slowdown(int memberCount) {
+return memberCount <= FULL_SPEED_MEMBERS_MAX ? 1 : memberCount <= HALF_SPEED_MEMBERS_MAX ? 2 : 3;
+}
+
+void fitTo(int memberCount) {
+int wanted = slowdown(memberCount);
     if (wanted != slowdown) {
       changedMillis = nowMillis();
       changedRealMillis = real.nowMillis();

@@ -19,6 +19,7 @@ final class View {
   final Self self;
   final Roster roster;
   final long adoptedMillis;
+final boolean isActive;
 
   /**
    * Whether the roster drops a member. That may shrink the majority, but only for those who know of
@@ -49,6 +50,7 @@ final class View {
     this.self = self;
     this.roster = roster;
     adoptedMillis = self.now();
+isActive = roster.isActive();
     for (Member member : roster.members()) {
       byAddress.put(member.address(), member);
       byId.put(member.id(), member);

@@ -50,13 +50,13 @@ final class InLink extends ChannelInboundHandlerAdapter {
   }
 
   /** Says whether the link is still open. */
-  boolean sweep(int idleSweeps) {
+boolean sweep(int idleSweeps, boolean confirms) {
     // Also in the middle of a long message, so that a slow link is not taken for a dead one.
-    if (hasRead) {
+    if (hasRead && confirms) {
       hasRead = false;
       quietSweeps = 0;
       channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Received(received).packet()));
-    } else if (++quietSweeps > 2 * idleSweeps) {
+    } else if (!hasRead && ++quietSweeps > 2 * idleSweeps) {
       // A sender that was still there would have closed it by now.
       close();
     }

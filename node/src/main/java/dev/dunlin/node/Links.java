@@ -35,6 +35,9 @@ final class Links implements Environment.Network, OutLink.Listener {
   private static final long NOTICE_MILLIS = 30_000;
   private static final long COMPLAINT_GAP_MILLIS = 100;
 
+/** With more, confirming would be most of an idle node's work, and is done in every other sweep. */
+private static final int FEW_LINKS = 32;
+
   /** Gets what comes from the peers, on the hub. */
   interface Receiver {
     void receive(String from, byte[] message);
@@ -69,7 +72,8 @@ final class Links implements Environment.Network, OutLink.Listener {
   /** When the log last told of each peer's trouble. */
   private final Map<String, Long> noticedAtMillis = new HashMap<>();
 
-  private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
+  private long sweeps;
+private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
 
   Links(
       String address,
@@ -197,7 +201,8 @@ final class Links implements Environment.Network, OutLink.Listener {
 
   /** Waits are counted in sweeps, so that this node's own pause is not held against its peers. */
   private void sweep() {
-    incoming.removeIf(link -> !link.sweep(limits.idleSweeps()));
+    boolean confirms = ++sweeps % 2 == 0 || incoming.size() <= FEW_LINKS;
+incoming.removeIf(link -> !link.sweep(limits.idleSweeps(), confirms));
     for (Map<String, OutLink> links : outgoing.values()) {
       List.copyOf(links.values()).forEach(link -> link.sweep(limits.idleSweeps()));
     }

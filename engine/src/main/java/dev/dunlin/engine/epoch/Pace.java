@@ -12,6 +12,8 @@ public final class Pace {
   /** An epoch closes after this long even if nobody needs it, so that subscribers see progress. */
   private static final long IDLE_EPOCH_MILLIS = 1_000;
 
+private static final int IDLE_SLACK_FACTOR = 12;
+
   /** Even empty epochs make the log grow. */
   private static final long IDLE_CUT_MILLIS = 60_000;
 
@@ -32,7 +34,8 @@ public final class Pace {
    */
   private final long hurriedMillis;
 
-  private final long cutMillis;
+  private final long idleMillis;
+private final long cutMillis;
   private final boolean isRearranging;
   private final Loop clock;
   private long closedAtMillis;
@@ -54,7 +57,8 @@ public final class Pace {
         settings.epochMillis() == Settings.BY_SIZE
             ? Sizing.epochMillis(roster)
             : settings.epochMillis();
-    hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
+    idleMillis = IDLE_EPOCH_MILLIS + IDLE_SLACK_FACTOR * Sizing.slackMillis(roster);
+hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
     cutMillis = settings.checkpointMillis() / (isRearranging ? HURRY_FACTOR : 1);
     this.clock = clock;
     closedAtMillis = clock.nowMillis();
@@ -80,7 +84,7 @@ public final class Pace {
     long millis =
         epoch <= wantedAtOnce
             ? hurriedMillis
-            : epoch <= wanted || isRearranging ? epochMillis : IDLE_EPOCH_MILLIS;
+            : epoch <= wanted || isRearranging ? epochMillis : idleMillis;
     long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, epochMillis));
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);
   }
