@@ -203,6 +203,17 @@ class DetectionTest {
   }
 
   @Test
+  void votesPassAGridThatHasLostNearlyHalfItsRelays() {
+    for (int seed = 0; seed < 3; seed++) {
+      World world = World.running(seed, 100);
+      List<Host> victims = world.pick(47);
+      victims.forEach(Host::cutPower);
+      world.await(60_000, () -> victims.stream().noneMatch(world::isUp));
+      world.await(60_000, () -> world.hosts.stream().filter(Host::isRunning).allMatch(host -> host.isSeated() && host.roster().equals(world.newest())));
+    }
+  }
+
+  @Test
   void idleCostDoesNotGrowWithTheCluster() {
     World world = World.running(1, 200);
     long before = world.messageCount;

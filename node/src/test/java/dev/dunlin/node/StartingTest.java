@@ -1,4 +1,5 @@
 package dev.dunlin.node;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +48,14 @@ class StartingTest {
       for (Future<RunningNode> start : starts) {
         start.get().close();
       }
+    }
+  }
+
+  @Test
+  void foundersTooManyToAskEachOtherFormOneCluster() {
+    try (TestCluster cluster = TestCluster.start(directory, 35, new Layout(1, 8, false))) {
+      assertThat(IntStream.range(0, cluster.size()).mapToObj(node -> cluster.database(node).status().roster()))
+          .allMatch(roster -> roster.members().size() == 35 && roster.cluster() == cluster.database(0).status().roster().cluster());
     }
   }
 
