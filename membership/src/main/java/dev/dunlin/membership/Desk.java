@@ -40,8 +40,10 @@ final class Desk {
   private final Absences absences;
   private final boolean isAmongFirst;
 
-/** A large cluster takes a second to get going under a roster, and then needs time to catch up. */
-private final long routineGapMillis;
+  /**
+   * A large cluster takes a second to get going under a roster, and then needs time to catch up.
+   */
+  private final long routineGapMillis;
 
   private final Map<String, Filed> filed = new TreeMap<>();
   private @Nullable Case judged;
@@ -52,7 +54,7 @@ private final long routineGapMillis;
     this.view = view;
     this.drafter = drafter;
     this.absences = absences;
-routineGapMillis = ROUTINE_GAP_MILLIS * Tempo.slowdown(view.roster.members().size());
+    routineGapMillis = ROUTINE_GAP_MILLIS * Tempo.slowdown(view.roster.members().size());
     isAmongFirst = rank(List.of()) < View.CANDIDATES_ASKED;
   }
 

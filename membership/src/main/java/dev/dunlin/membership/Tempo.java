@@ -21,11 +21,13 @@ final class Tempo implements Loop {
   }
 
   static int slowdown(int memberCount) {
-return memberCount <= FULL_SPEED_MEMBERS_MAX ? 1 : memberCount <= HALF_SPEED_MEMBERS_MAX ? 2 : 3;
-}
+    return memberCount <= FULL_SPEED_MEMBERS_MAX
+        ? 1
+        : memberCount <= HALF_SPEED_MEMBERS_MAX ? 2 : 3;
+  }
 
-void fitTo(int memberCount) {
-int wanted = slowdown(memberCount);
+  void fitTo(int memberCount) {
+    int wanted = slowdown(memberCount);
     if (wanted != slowdown) {
       changedMillis = nowMillis();
       changedRealMillis = real.nowMillis();

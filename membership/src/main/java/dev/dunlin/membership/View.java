@@ -19,7 +19,7 @@ final class View {
   final Self self;
   final Roster roster;
   final long adoptedMillis;
-final boolean isActive;
+  final boolean isActive;
 
   /**
    * Whether the roster drops a member. That may shrink the majority, but only for those who know of
@@ -50,7 +50,7 @@ final boolean isActive;
     this.self = self;
     this.roster = roster;
     adoptedMillis = self.now();
-isActive = roster.isActive();
+    isActive = roster.isActive();
     for (Member member : roster.members()) {
       byAddress.put(member.address(), member);
       byId.put(member.id(), member);

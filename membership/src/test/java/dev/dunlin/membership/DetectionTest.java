@@ -209,7 +209,12 @@ class DetectionTest {
       List<Host> victims = world.pick(47);
       victims.forEach(Host::cutPower);
       world.await(60_000, () -> victims.stream().noneMatch(world::isUp));
-      world.await(60_000, () -> world.hosts.stream().filter(Host::isRunning).allMatch(host -> host.isSeated() && host.roster().equals(world.newest())));
+      world.await(
+          60_000,
+          () ->
+              world.hosts.stream()
+                  .filter(Host::isRunning)
+                  .allMatch(host -> host.isSeated() && host.roster().equals(world.newest())));
     }
   }
 

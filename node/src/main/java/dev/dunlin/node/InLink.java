@@ -50,7 +50,7 @@ final class InLink extends ChannelInboundHandlerAdapter {
   }
 
   /** Says whether the link is still open. */
-boolean sweep(int idleSweeps, boolean confirms) {
+  boolean sweep(int idleSweeps, boolean confirms) {
     // Also in the middle of a long message, so that a slow link is not taken for a dead one.
     if (hasRead && confirms) {
       hasRead = false;

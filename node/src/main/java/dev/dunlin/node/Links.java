@@ -35,8 +35,10 @@ final class Links implements Environment.Network, OutLink.Listener {
   private static final long NOTICE_MILLIS = 30_000;
   private static final long COMPLAINT_GAP_MILLIS = 100;
 
-/** With more, confirming would be most of an idle node's work, and is done in every other sweep. */
-private static final int FEW_LINKS = 32;
+  /**
+   * With more, confirming would be most of an idle node's work, and is done in every other sweep.
+   */
+  private static final int FEW_LINKS = 32;
 
   /** Gets what comes from the peers, on the hub. */
   interface Receiver {
@@ -73,7 +75,7 @@ private static final int FEW_LINKS = 32;
   private final Map<String, Long> noticedAtMillis = new HashMap<>();
 
   private long sweeps;
-private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
+  private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
 
   Links(
       String address,
@@ -202,7 +204,7 @@ private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
   /** Waits are counted in sweeps, so that this node's own pause is not held against its peers. */
   private void sweep() {
     boolean confirms = ++sweeps % 2 == 0 || incoming.size() <= FEW_LINKS;
-incoming.removeIf(link -> !link.sweep(limits.idleSweeps(), confirms));
+    incoming.removeIf(link -> !link.sweep(limits.idleSweeps(), confirms));
     for (Map<String, OutLink> links : outgoing.values()) {
       List.copyOf(links.values()).forEach(link -> link.sweep(limits.idleSweeps()));
     }

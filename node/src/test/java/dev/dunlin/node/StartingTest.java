@@ -1,5 +1,4 @@
 package dev.dunlin.node;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,8 +54,12 @@ class StartingTest {
   @Test
   void foundersTooManyToAskEachOtherFormOneCluster() {
     try (TestCluster cluster = TestCluster.start(directory, 35, new Layout(1, 8, false))) {
-      assertThat(IntStream.range(0, cluster.size()).mapToObj(node -> cluster.database(node).status().roster()))
-          .allMatch(roster -> roster.members().size() == 35 && roster.cluster() == cluster.database(0).status().roster().cluster());
+      assertThat(
+              IntStream.range(0, cluster.size())
+                  .mapToObj(node -> cluster.database(node).status().roster()))
+          .allMatch(roster ->
+              roster.members().size() == 35
+                  && roster.cluster() == cluster.database(0).status().roster().cluster());
     }
   }
 

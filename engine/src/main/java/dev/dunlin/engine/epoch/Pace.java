@@ -12,7 +12,7 @@ public final class Pace {
   /** An epoch closes after this long even if nobody needs it, so that subscribers see progress. */
   private static final long IDLE_EPOCH_MILLIS = 1_000;
 
-private static final int IDLE_SLACK_FACTOR = 12;
+  private static final int IDLE_SLACK_FACTOR = 12;
 
   /** Even empty epochs make the log grow. */
   private static final long IDLE_CUT_MILLIS = 60_000;
@@ -35,7 +35,7 @@ private static final int IDLE_SLACK_FACTOR = 12;
   private final long hurriedMillis;
 
   private final long idleMillis;
-private final long cutMillis;
+  private final long cutMillis;
   private final boolean isRearranging;
   private final Loop clock;
   private long closedAtMillis;
@@ -58,7 +58,7 @@ private final long cutMillis;
             ? Sizing.epochMillis(roster)
             : settings.epochMillis();
     idleMillis = IDLE_EPOCH_MILLIS + IDLE_SLACK_FACTOR * Sizing.slackMillis(roster);
-hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
+    hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
     cutMillis = settings.checkpointMillis() / (isRearranging ? HURRY_FACTOR : 1);
     this.clock = clock;
     closedAtMillis = clock.nowMillis();
@@ -85,7 +85,7 @@ hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
         epoch <= wantedAtOnce
             ? hurriedMillis
             : epoch <= wanted || isRearranging ? epochMillis : idleMillis;
-    long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, epochMillis));
+    long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, (double) epochMillis));
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);
   }
 
