@@ -55,7 +55,7 @@ final class KeyFilter {
 
   /** May forget the keys before a point. */
   void dropBefore(long point) {
-    for (; droppedChunks < (point * lineCount >>> Integer.SIZE) / CHUNK_LINES; droppedChunks++) {
+    for (; droppedChunks < ((point * lineCount) >>> Integer.SIZE) / CHUNK_LINES; droppedChunks++) {
       long[] chunk = chunks[droppedChunks];
       bytes -= chunk == null ? 0 : (long) Long.BYTES * chunk.length;
       chunks[droppedChunks] = null;
@@ -67,7 +67,7 @@ final class KeyFilter {
   }
 
   private int lineOf(long hash) {
-    return (int) ((hash & (Arc.TURN - 1)) * lineCount >>> Integer.SIZE);
+    return (int) (((hash & (Arc.TURN - 1)) * lineCount) >>> Integer.SIZE);
   }
 
   /** The keys of a line share their hashes' top bits, and much of their points. */

@@ -7,6 +7,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -217,10 +218,10 @@ public final class Tier {
   }
 
   /** Starts to move the rows in memory to disk, in the order of their points. */
-  void beginPass(Shelf room) {
+  void beginPass(Shelf room, BiFunction<Shelf, Form, ColdStore> stores) {
     if (cold == null) {
       shelf = room;
-      cold = new SegmentStore(room, form);
+      cold = stores.apply(room, form);
     }
     cold.beginPass(hot.keyCount());
     passCursor = 0;
