@@ -5,6 +5,7 @@ import dev.dunlin.bench.check.ChangeRecord;
 import dev.dunlin.bench.check.CheckResult;
 import dev.dunlin.bench.check.CheckedViews;
 import dev.dunlin.bench.check.InputRecord;
+import dev.dunlin.bench.check.Kept;
 import dev.dunlin.bench.check.QueryHistory;
 import dev.dunlin.bench.check.Replacement;
 import dev.dunlin.bench.churn.Changer;
@@ -54,6 +55,8 @@ public final class Testbed implements AutoCloseable {
 
   /** Subscribers are checked at so many positions, evenly spaced up to the last. */
   private static final int POSITIONS = 3;
+
+  private static final long SNAPSHOT_HISTORY_MAX = 20_000_000;
 
   private final Workload workload;
   private final Crew crew;
@@ -120,20 +123,19 @@ public final class Testbed implements AutoCloseable {
     }
     crew.meet();
     startNanos = report(startNanos, "created %,d views", queries.size());
+    // The views of a very long history are too large for a snapshot.
+    boolean followsLoad = workload.scale().history() > SNAPSHOT_HISTORY_MAX;
+    if (followsLoad) {
+      subscribeAll();
+    }
     for (Table table : Table.values()) {
       driver.load(table);
       startNanos =
           report(startNanos, "loaded %,d " + table.sqlName(), workload.scale().initialRows(table));
     }
 
-    for (StandingQuery query : subscribed) {
-      Subscriber subscriber = readers.subscribe(query.name());
-      Optional<ChangeRecord> record =
-          checked.contains(query)
-              ? Optional.of(new ChangeRecord(subscriber.relation(), scratch))
-              : Optional.empty();
-      record.ifPresent(changes::add);
-      audience.add(subscriber, record, Storms.touch(query));
+    if (!followsLoad) {
+      subscribeAll();
     }
     Optional<String> failure = audience.await(sender.lastVersion());
     if (failure.isPresent()) {
@@ -215,7 +217,7 @@ public final class Testbed implements AutoCloseable {
                 views,
                 changes,
                 readHistory(live),
-                end.map(Retention.End::start))
+                end.map(at -> new Kept(at.start(), workload.scale().moveMax())))
             .run(
                 inputs,
                 crew,
@@ -266,6 +268,18 @@ public final class Testbed implements AutoCloseable {
     inputs.close();
     for (ChangeRecord record : changes) {
       record.close();
+    }
+  }
+
+  private void subscribeAll() throws IOException {
+    for (StandingQuery query : subscribed) {
+      Subscriber subscriber = readers.subscribe(query.name());
+      Optional<ChangeRecord> record =
+          checked.contains(query)
+              ? Optional.of(new ChangeRecord(subscriber.relation(), scratch))
+              : Optional.empty();
+      record.ifPresent(changes::add);
+      audience.add(subscriber, record, Storms.touch(query));
     }
   }
 

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -50,18 +49,16 @@ public final class AnswerCheck {
   private final List<RelationInfo> views;
   private final List<ChangeRecord> subscribers;
   private final QueryHistory history;
-  private final Optional<LocalDateTime> keptFrom;
+  private final Optional<Kept> kept;
 
-  /**
-   * {@code subscribers} follow some of {@code views}. Payments before {@code keptFrom} are gone.
-   */
+  /** {@code subscribers} follow some of {@code views}. */
   public AnswerCheck(
       Cluster cluster,
       List<RelationInfo> views,
       List<ChangeRecord> subscribers,
       QueryHistory history,
-      Optional<LocalDateTime> keptFrom) {
-    this.keptFrom = keptFrom;
+      Optional<Kept> kept) {
+    this.kept = kept;
     this.history = history;
     this.cluster = cluster;
     this.views = views;
@@ -84,7 +81,7 @@ public final class AnswerCheck {
     subscribers.forEach(changes -> wrongLabel(changes).ifPresent(problems::add));
     List<Switch> switches = switchesBefore(positions.getLast());
     List<Finding> findings = new ArrayList<>();
-    try (Reference reference = new Reference(folder, keptFrom)) {
+    try (Reference reference = new Reference(folder, kept)) {
       List<Selected> selected =
           Parallel.map(
               "could not read a view", views, THREADS, view -> select(view, positions.getLast()));

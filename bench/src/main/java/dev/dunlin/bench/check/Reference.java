@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
-import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.bench.tollgate.Table;
@@ -15,8 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +27,10 @@ import org.duckdb.DuckDBConnection;
  */
 final class Reference implements AutoCloseable {
   private final DuckDBConnection database;
-  private final Optional<LocalDateTime> keptFrom;
+  private final Optional<Kept> kept;
 
-  /** Payments whose time is before {@code keptFrom} do not count. */
-  Reference(Path folder, Optional<LocalDateTime> keptFrom) throws SQLException {
-    this.keptFrom = keptFrom;
+  Reference(Path folder, Optional<Kept> kept) throws SQLException {
+    this.kept = kept;
     database = DuckDb.open(folder);
   }
 
@@ -88,7 +84,10 @@ final class Reference implements AutoCloseable {
               .formatted(
                   table.sqlName(),
                   position,
-                  keptFrom(table).map("AND event_time >= '%s'"::formatted).orElse("")));
+                  kept(table)
+                      .map(Kept::start)
+                      .map("AND event_time >= '%s'"::formatted)
+                      .orElse("")));
     }
   }
 
@@ -102,8 +101,8 @@ final class Reference implements AutoCloseable {
     database.close();
   }
 
-  private Optional<LocalDateTime> keptFrom(Table table) {
-    return keptFrom.filter(_ -> table == Table.PAYMENTS);
+  private Optional<Kept> kept(Table table) {
+    return kept.filter(_ -> table == Table.PAYMENTS);
   }
 
   /** An input counts until the position of the next one that the client was given for its key. */
@@ -149,12 +148,7 @@ final class Reference implements AutoCloseable {
   private void append(InputRecord.Write write, DuckDBAppender out) throws SQLException {
     Batch rows = write.rows();
     List<Type> types = write.table().types();
-    // No version of a payment that is this much too old can count, or replace one that does.
-    Optional<Long> floorMicros =
-        keptFrom(write.table())
-            .map(start ->
-                start.minus(Generator.MOVE_MAX.multipliedBy(2)).toEpochSecond(ZoneOffset.UTC)
-                    * 1_000_000);
+    Optional<Long> floorMicros = kept(write.table()).map(Kept::floorMicros);
     for (int row = 0; row < rows.size(); row++) {
       if (floorMicros.isPresent()
           && rows.columns().getLast().cell(row) instanceof Long micros

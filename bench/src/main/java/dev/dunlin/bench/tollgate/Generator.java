@@ -38,9 +38,6 @@ public final class Generator {
   private static final long HISTORY_MICROS = Duration.ofHours(6).toNanos() / 1000;
   private static final long DELAY_MICROS_MAX = Duration.ofSeconds(2).toNanos() / 1000;
 
-  /** The most that a revision changes a payment's time. */
-  public static final Duration MOVE_MAX = Duration.ofMinutes(10);
-
   private final Workload workload;
   private final Scale scale;
   private final long historyEndMicros;
@@ -62,7 +59,7 @@ public final class Generator {
     scale = workload.scale();
     long keptMicros = scale.retention().map(kept -> kept.toMillis() * 1000).orElse(Long.MAX_VALUE);
     reachMicros = keptMicros / 20 * 17;
-    moveMicrosMax = Math.min(MOVE_MAX.toMillis() * 1000, keptMicros / 20);
+    moveMicrosMax = scale.moveMax().toMillis() * 1000;
     parties = new Parties(workload.seed());
     payments = new Dice(workload.seed(), Dice.Stream.PAYMENT);
     inputs = new Dice(workload.seed(), Dice.Stream.INPUT);

@@ -18,6 +18,7 @@ public record Scale(long cards, long history, long fleetHistory, Optional<Durati
   /** The scale at which figures for one machine count. */
   public static final Scale FULL = new Scale(10_000_000, 5_000_000, 20_000);
 
+  private static final Duration MOVE_MAX = Duration.ofMinutes(10);
   private static final Duration RETENTION_MIN = Duration.ofMinutes(1);
 
   public Scale {
@@ -47,6 +48,14 @@ public record Scale(long cards, long history, long fleetHistory, Optional<Durati
 
   public Scale keeping(Optional<Duration> payments) {
     return new Scale(cards, history, fleetHistory, payments);
+  }
+
+  /** The most that a revision changes a payment's time. */
+  public Duration moveMax() {
+    return retention
+        .map(kept -> kept.dividedBy(20))
+        .filter(move -> move.compareTo(MOVE_MAX) < 0)
+        .orElse(MOVE_MAX);
   }
 
   public boolean isFull() {
