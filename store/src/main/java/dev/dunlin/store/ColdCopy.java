@@ -14,7 +14,7 @@ final class ColdCopy {
 
   ColdCopy(Shelf shelf, Form original, int width) {
     this.original = original;
-    store = new SegmentStore(shelf, new Form(Form.firstColumns(width), Form.Keys.SCANNED));
+    store = new ColdStore(shelf, new Form(Form.firstColumns(width), Form.Keys.SCANNED));
   }
 
   /** Copies some more, and says if more is left. */

@@ -122,7 +122,7 @@ public final class Spiller {
     Tier victim = victims.getFirst();
     if (!victim.isPassing()) {
       spilled.add(victim);
-      victim.beginPass(shelf, budget.stores);
+      victim.beginPass(shelf);
     }
     boolean worked = victim.evict();
     if (!victim.isPassing()) {

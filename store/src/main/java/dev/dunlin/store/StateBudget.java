@@ -2,7 +2,6 @@ package dev.dunlin.store;
 
 import dev.dunlin.core.disk.Scratch;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 
 /**
  * The memory that a node's shards may fill with state before they spill, and the disk that they
@@ -10,7 +9,6 @@ import java.util.function.BiFunction;
  */
 public final class StateBudget {
   final Scratch disk;
-  BiFunction<Shelf, Form, ColdStore> stores = SegmentStore::new;
   private final long bytesMax;
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile int shardCount = 1;

@@ -7,7 +7,6 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -218,10 +217,10 @@ public final class Tier {
   }
 
   /** Starts to move the rows in memory to disk, in the order of their points. */
-  void beginPass(Shelf room, BiFunction<Shelf, Form, ColdStore> stores) {
+  void beginPass(Shelf room) {
     if (cold == null) {
       shelf = room;
-      cold = stores.apply(room, form);
+      cold = new ColdStore(room, form);
     }
     cold.beginPass(hot.keyCount());
     passCursor = 0;

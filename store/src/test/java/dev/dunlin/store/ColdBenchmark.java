@@ -19,16 +19,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import org.rocksdb.CompactionStyle;
 
 /**
  * One shard's payments, and their index by card: 98% new ones, 2% revisions spread over all that
  * are kept, and a look at one card's payments for each thousand.
  *
- * <p>Arguments: an empty folder, the inputs, the payments to keep (0 for all), the budget in MB,
- * and the store.
+ * <p>Arguments: an empty folder, the inputs, the payments to keep (0 for all), and the budget in
+ * MB.
  */
 final class ColdBenchmark {
   private static final int BATCH_ROWS = 1_000;
@@ -61,13 +59,6 @@ final class ColdBenchmark {
     table.ageBy(kept > 0 ? OptionalInt.of(TIME) : OptionalInt.empty());
     RowMultimap byCard = new RowMultimap(JOINED.stream().map(TYPES::get).toList(), List.of(0));
     StateBudget budget = new StateBudget(Long.parseLong(arguments[3]) << 20, () -> file(folder));
-    BiFunction<Shelf, Form, ColdStore> stores =
-        arguments[4].equals("segments")
-            ? SegmentStore::new
-            : (_, form) ->
-                new RocksStore(
-                    folder.resolve(form.keys.name()), form, CompactionStyle.valueOf(arguments[4]));
-    budget.stores = stores;
     Spiller spiller = new Spiller(budget, List.of(table.tier(), byCard.tier())::forEach);
     SplittableRandom random = new SplittableRandom(1);
     long[] batchNanos = new long[(int) (count / BATCH_ROWS)];
