@@ -40,7 +40,12 @@ class ColdStateTest {
 
   @Test
   void coldRowsAreRevisedBuiltOnAndRecovered() throws Exception {
-    Run.start(directory, "--nodes=4", "--port=0", "--cores-per-node=1", "--memory-per-node=" + HEAP_MB + "m")
+    Run.start(
+            directory,
+            "--nodes=4",
+            "--port=0",
+            "--cores-per-node=1",
+            "--memory-per-node=" + HEAP_MB + "m")
         .assertSuccess();
     nodes = LocalCluster.open(directory).nodes();
     run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)");
@@ -57,7 +62,8 @@ class ColdStateTest {
     run("UPDATE t SET v = 'revised' WHERE k = 7");
     run("DELETE FROM t WHERE k = 1007");
     run("UPDATE names SET name = 'new' WHERE g = 7");
-    run("CREATE MATERIALIZED VIEW sizes AS SELECT name, sum(length(v)) AS size FROM named GROUP BY 1");
+    run(
+        "CREATE MATERIALIZED VIEW sizes AS SELECT name, sum(length(v)) AS size FROM named GROUP BY 1");
     checkAnswers();
 
     NodeProcess damaged = nodes.getLast();
@@ -74,10 +80,13 @@ class ColdStateTest {
   }
 
   private void checkAnswers() throws Exception {
-    assertThat(run("SELECT sum(k) FROM t")).isEqualTo(String.valueOf((long) ROWS * (ROWS - 1) / 2 - 1007));
-    assertThat(run("SELECT k FROM t ORDER BY k DESC LIMIT 1 OFFSET 5")).isEqualTo(String.valueOf(ROWS - 6));
+    assertThat(run("SELECT sum(k) FROM t"))
+        .isEqualTo(String.valueOf((long) ROWS * (ROWS - 1) / 2 - 1007));
+    assertThat(run("SELECT k FROM t ORDER BY k DESC LIMIT 1 OFFSET 5"))
+        .isEqualTo(String.valueOf(ROWS - 6));
     assertThat(run("SELECT trim(v) FROM t WHERE k = 12345")).isEqualTo("12345");
-    assertThat(run("SELECT count(*) FROM named WHERE name = 'new'")).isEqualTo(String.valueOf(ROWS / 1000 - 1));
+    assertThat(run("SELECT count(*) FROM named WHERE name = 'new'"))
+        .isEqualTo(String.valueOf(ROWS / 1000 - 1));
     assertThat(run("SELECT size FROM sizes WHERE name = 'new'"))
         .isEqualTo(String.valueOf((ROWS / 1000 - 2) * TEXT_LENGTH + "revised".length()));
   }
@@ -98,7 +107,8 @@ class ColdStateTest {
   private String run(String statement) throws Exception {
     while (true) {
       try (Connection connection =
-              DriverManager.getConnection("jdbc:postgresql://" + nodes.getFirst().address() + "/dunlin?user=test");
+              DriverManager.getConnection(
+                  "jdbc:postgresql://" + nodes.getFirst().address() + "/dunlin?user=test");
           Statement sql = connection.createStatement()) {
         if (!sql.execute(statement)) {
           return "";

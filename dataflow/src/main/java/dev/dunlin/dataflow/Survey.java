@@ -83,6 +83,7 @@ public record Survey(
       }
       if (measure) {
         survey.bytes.put(number, operator.holder.bytes());
+        operator.holder.tiers(cold -> survey.bytes.merge(number, cold.thawedBytes(), Long::sum));
       }
       if (operator.holder instanceof JoinHolder join && plan.multiplying().contains(number)) {
         if (join.pairsGained() > SWELLING_PAIRS_MIN + Fuse.PAIRS_PER_ROW * join.rowCount()) {

@@ -17,7 +17,7 @@ record Grain(int stepBytes, int blockBytes, int pageBytes, long bufferBytes, lon
         Math.max(64, step / 12),
         Integer.highestOneBit(step / 8),
         Math.clamp(budgetBytes / 32, 1024, 16 << 20),
-        Math.max(4096, budgetBytes / 16));
+        Math.max(4096, budgetBytes / 64));
   }
 
   /** About how many blocks one step reads. */

@@ -30,7 +30,7 @@ public final class RowMultimap {
   /** Set in a head whose key is known to have no rows on disk. */
   private static final int WHOLE = 4;
 
-  private static final int PASSES_PER_KEY = 32;
+  private static final int PASSES_PER_KEY = 8;
 
   /** Takes some rows, and their notes. */
   public interface Noted {

@@ -42,6 +42,6 @@ public final class StateBudget {
 
   /** Whether spilling has fallen behind, and must not wait for its pace. */
   boolean isFarOver() {
-    return usedBytes.get() > bytesMax + bytesMax / 8;
+    return usedBytes.get() > bytesMax + bytesMax / 16;
   }
 }

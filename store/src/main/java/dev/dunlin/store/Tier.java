@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.RowBytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -45,6 +46,7 @@ public final class Tier {
   private long uses;
 
   private boolean isPinned;
+  private double rowBytes;
   private long passCursor;
   private long passStride;
 
@@ -116,6 +118,11 @@ public final class Tier {
     return (cold == null ? 0 : cold.bytes())
         + (copy == null ? 0 : copy.store.bytes())
         + (recency == null ? 0 : recency.bytes());
+  }
+
+  /** About how much memory the cold rows would take if they came back. */
+  public long thawedBytes() {
+    return (long) ((double) size() * rowBytes);
   }
 
   static void scan(ColdStore store, Arc arc, Consumer<Batch> out) {
@@ -240,6 +247,7 @@ public final class Tier {
     Batch rows = hot.evict(arc);
     if (rows != null && !rows.isEmpty()) {
       store().append(rows);
+      rowBytes = (double) RowBytes.onHeap(rows) / 2 / rows.size();
       count(rows);
     }
     passCursor = arc.to();

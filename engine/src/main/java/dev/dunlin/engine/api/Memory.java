@@ -14,16 +14,18 @@ public record Memory(long heapBytes, long hotBytesMax, BooleanSupplier isNearlyF
   private static final long FIXED_BYTES = 64L << 20;
 
   public Memory(long heapBytes, BooleanSupplier isNearlyFull) {
-    this(heapBytes, stateBytesMax(heapBytes) / 3 * 2, isNearlyFull);
+    this(heapBytes, stateBytesMax(heapBytes) / 6 * 5, isNearlyFull);
   }
 
-  /** What tables and operators may take if it cannot go to disk. */
+  /**
+   * What tables and operators may take if it cannot go to disk. It leaves room for a failed mate's.
+   */
   public long stateBytesMax() {
     return stateBytesMax(heapBytes);
   }
 
   private static long stateBytesMax(long heapBytes) {
-    return (heapBytes - Math.min(FIXED_BYTES, heapBytes / 4)) / 20 * 11;
+    return (heapBytes - Math.min(FIXED_BYTES, heapBytes / 4)) / 25 * 11;
   }
 
   /** The changes kept for reads of recent versions, for the next checkpoint, and to send again. */

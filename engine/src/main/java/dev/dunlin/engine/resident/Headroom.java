@@ -12,6 +12,7 @@ public final class Headroom {
   private final Environment environment;
   private final Residents residents;
 
+  private boolean hasSpilled;
   private boolean isFull;
   private boolean isTight;
   private boolean hasRoomForBuilds = true;
@@ -55,12 +56,20 @@ public final class Headroom {
     }
     long stateBytesMax = memory.stateBytesMax();
     reviewState(stateBytes, stateBytesMax);
-    hasRoomForBuilds = stateBytes < stateBytesMax / 8 * 7;
+    if (!hasSpilled && stateBytes > memory.hotBytesMax()) {
+      hasSpilled = true;
+      environment
+          .observer()
+          .log(
+              "its tables and views take over %d MB of memory: the least used rows go to disk"
+                  .formatted(memory.hotBytesMax() >> 20));
+    }
+    hasRoomForBuilds = stateBytes < stateBytesMax / 16 * 15;
     long recentBytesMax = memory.recentBytesMax() / (isFull ? 2 : 1);
     isTight = recentBytes > recentBytesMax / 2;
     // Operators put off the input of versions that are still readable, and it is not state till
     // then.
-    residents.setTight(isTight || stateBytes > stateBytesMax / 8 * 7);
+    residents.setTight(isTight || stateBytes > stateBytesMax / 16 * 15);
     shortages =
         (environment.disks().isNearlyFull().getAsBoolean() ? Shortage.DISK.bit() : 0)
             | (isFull || memory.isNearlyFull().getAsBoolean() ? Shortage.STATE.bit() : 0)

@@ -117,7 +117,7 @@ final class Answers {
             case Question.Samples _ ->
                 List.of(Tagged.of(0, HotKeys.ofShard(samples.recent(version), rules.plan())));
             case Question.History history -> history(history, version, rules, allowance);
-            case Question.Difference difference -> difference(difference, version, rules.catalog());
+            case Question.Difference difference -> difference(difference, version, rules);
           });
     } catch (RuntimeException failure) {
       // A question changes no state, so even a bug in answering one only fails it.
@@ -149,10 +149,15 @@ final class Answers {
     return changes;
   }
 
-  private List<Tagged> difference(
-      Question.Difference question, long version, CatalogVersion catalog) {
+  private List<Tagged> difference(Question.Difference question, long version, Rules rules) {
+    CatalogVersion catalog = rules.catalog();
     Rel.Scan relation =
         catalog.findByOrigin(question.relation()).orElseThrow(Violations::dropped).scan();
+    if (canBeSliced(relation, rules)) {
+      LongRead.Slices before = slices(relation, question.after(), catalog);
+      LongRead.Slices after = slices(relation, version, catalog);
+      return List.of(Tagged.of(version, before.changesTo(after, relation.types())));
+    }
     List<Batch> both = new ArrayList<>(List.of(Batch.empty(relation.types())));
     scan(relation, question.after(), Optional.empty(), catalog, rows -> both.add(rows.negate()));
     scan(relation, version, Optional.empty(), catalog, both::add);

@@ -1,12 +1,15 @@
 package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.operators.PiecewiseRun;
 import dev.dunlin.plan.Rel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,6 +22,27 @@ final class LongRead {
   interface Slices {
     /** Gives the next slice, and says whether more are left. */
     boolean advance(Consumer<Batch> rows);
+
+    /**
+     * The rows of another version, less these. Both come in the order of their hashes, so most
+     * cancel soon if neither gets far ahead.
+     */
+    default Batch changesTo(Slices later, List<Type> types) {
+      List<Batch> held = new ArrayList<>(List.of(Batch.empty(types)));
+      boolean hasMore = true;
+      boolean laterHasMore = true;
+      while (hasMore || laterHasMore) {
+        if (!laterHasMore || (hasMore && Arrays.stream(held.getFirst().weights()).sum() > 0)) {
+          hasMore = advance(rows -> held.add(rows.negate()));
+        } else {
+          laterHasMore = later.advance(held::add);
+        }
+        Batch left = Folding.consolidate(Batch.concat(held));
+        held.clear();
+        held.add(left);
+      }
+      return held.getFirst();
+    }
   }
 
   final Message.Ask ask;
