@@ -25,10 +25,15 @@ final class Backlog {
 
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final boolean holdsWholeRows;
+  private long bytes;
 
   /** Some {@link Packed} rows, and the number of the operator that each is for. */
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
-  private record Entry(long epoch, int part, int[] operators, byte[] rows) {}
+  private record Entry(long epoch, int part, int[] operators, byte[] rows) {
+    long bytes() {
+      return Packed.bytes(rows) + (long) Integer.BYTES * operators.length;
+    }
+  }
 
   Backlog(boolean holdsWholeRows) {
     this.holdsWholeRows = holdsWholeRows;
@@ -36,6 +41,10 @@ final class Backlog {
 
   boolean isEmpty() {
     return entries.isEmpty();
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   boolean hasRowsThrough(long epoch) {
@@ -47,6 +56,7 @@ final class Backlog {
     Batch own = count == tagged.size() ? tagged : tagged.gather(places, 0, count);
     entries.addLast(
         new Entry(epoch, part, Family.operators(own), Packed.pack(Family.untagged(own))));
+    bytes += entries.getLast().bytes();
   }
 
   /** Gives an operator all its rows. It looks only at the epochs since it last did. */
@@ -89,6 +99,7 @@ final class Backlog {
     // An epoch leaves whole, so that no state takes some of its parts without the others.
     while (hasRowsThrough(rowCount < DEALT_ROWS_MAX ? version : epoch)) {
       Entry entry = entries.removeFirst();
+      bytes -= entry.bytes();
       byPart.computeIfAbsent(entry.part(), _ -> new ArrayList<>()).add(entry);
       rowCount += entry.operators().length;
       epoch = entry.epoch();

@@ -221,6 +221,11 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public long recentBytes() {
+    return sweeper.bytes();
+  }
+
+  @Override
   public long bytes() {
     // Reaching a small state costs far more than it could have grown by, so those take turns.
     int turns = Math.min(1 + operators.size() / OPERATORS_PER_WEIGHING, WEIGHING_TURNS_MAX);

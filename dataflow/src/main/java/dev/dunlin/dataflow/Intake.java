@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class Intake {
     final int sumCount;
     final List<Batch> batches = new ArrayList<>();
     long newRows;
+    long bytes;
     boolean queued;
 
     Lane(Inlet inlet, Section first) {
@@ -57,6 +59,7 @@ public final class Intake {
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
   private final Deque<Lane> due = new ArrayDeque<>();
   private long giveRows = GIVE_ROWS_MIN;
+  private long bytes;
 
   public Intake(Sink sink) {
     this.sink = sink;
@@ -86,7 +89,7 @@ public final class Intake {
       lane = new Lane(inlet, section);
       lanes.put(section.lane(), lane);
     }
-    lane.batches.add(section.rows());
+    hold(lane, section.rows());
     lane.newRows += section.rows().size();
     if (lane.newRows >= (inlet instanceof Inlet.JoinSide ? JOIN_ROWS : giveRows)) {
       enqueue(lane);
@@ -101,6 +104,11 @@ public final class Intake {
   public void end() {
     giveRows = 0;
     lanes.values().forEach(this::enqueue);
+  }
+
+  /** Of the rows that it has not given yet. */
+  public long bytes() {
+    return bytes;
   }
 
   public boolean hasWork() {
@@ -118,10 +126,12 @@ public final class Intake {
     boolean mayMerge = lane.inlet instanceof Inlet.Partials || all.hasDeletes();
     Batch rows = mayMerge && lane.newRows > 0 ? Folding.fold(all, lane.sumCount) : all;
     lane.batches.clear();
+    bytes -= lane.bytes;
+    lane.bytes = 0;
     lane.newRows = 0;
     // Rows are folded again only if they have shrunk so much that it costs little.
     if (giveRows > 0 && rows.size() * SHRINK_FACTOR < all.size()) {
-      lane.batches.add(rows);
+      hold(lane, rows);
     } else if (lane.inlet instanceof Inlet.JoinSide side) {
       sink.accept(store(side.join(), lane.part), lane.sumCount, rows);
     } else {
@@ -129,6 +139,13 @@ public final class Intake {
           rows, (operator, own) -> sink.accept(store(operator, lane.part), lane.sumCount, own));
     }
     return all.size();
+  }
+
+  private void hold(Lane lane, Batch rows) {
+    long more = RowBytes.onHeap(rows);
+    lane.batches.add(rows);
+    lane.bytes += more;
+    bytes += more;
   }
 
   private void enqueue(Lane lane) {

@@ -10,7 +10,14 @@ import dev.dunlin.core.WireWriter;
  * several times, and one small array costs it far less than two objects for each column.
  */
 final class Packed {
+  /** The array's header, and the record that holds it. */
+  private static final int OVERHEAD_BYTES = 64;
+
   private Packed() {}
+
+  static long bytes(byte[] rows) {
+    return OVERHEAD_BYTES + (long) rows.length;
+  }
 
   static byte[] pack(Batch rows) {
     WireWriter out = new WireWriter((rows.width() + 1) * (16 + 3 * rows.size()));

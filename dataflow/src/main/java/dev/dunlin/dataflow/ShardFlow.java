@@ -20,9 +20,6 @@ import java.util.function.Consumer;
  * only for its own inputs, so stages may be at different epochs.
  */
 public interface ShardFlow {
-  /** How many epochs late, on average, it lets go of what it is told to forget. */
-  int FORGET_DELAY_EPOCHS = Sweeper.ROUND_EPOCHS / 2;
-
   /** What a flow needs from its shard. Calls come only from within {@link #advance}. */
   interface Shard {
     /** Whether the shard holds this point of the ring. A key of no columns hashes to 0. */
@@ -107,6 +104,9 @@ public interface ShardFlow {
 
   /** No version below this one will be scanned again. */
   void forgetBefore(long version);
+
+  /** About how much memory it holds for reads of recent versions, and as input that waits. */
+  long recentBytes();
 
   /** About how much memory the operators' state holds. Small states may be a few calls late. */
   long bytes();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,13 @@ final class Sweeper {
   /** Takes the oldest version that may be scanned. Every stage has finished it. */
   void forgetBefore(long version) {
     oldestVersion = Math.max(oldestVersion, version);
+  }
+
+  long bytes() {
+    return backlogs.values().stream().mapToLong(Backlog::bytes).sum()
+        + Stream.concat(byTurn.stream().flatMap(List::stream), due.stream())
+            .mapToLong(operator -> operator.timeline.bytes())
+            .sum();
   }
 
   boolean hasWork() {

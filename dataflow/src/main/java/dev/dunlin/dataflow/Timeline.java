@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
@@ -25,6 +26,7 @@ final class Timeline {
   private final Holder holder;
   private final Deque<Change> changes = new ArrayDeque<>(1);
   private final Deque<Input> waiting = new ArrayDeque<>(1);
+  private long changeBytes;
 
   @SuppressWarnings("ArrayRecordComponent") // Changes are never compared.
   private record Change(long epoch, byte[] rows) {}
@@ -40,8 +42,13 @@ final class Timeline {
     return changes.isEmpty() && waiting.isEmpty();
   }
 
+  long bytes() {
+    return changeBytes + waiting.stream().mapToLong(input -> RowBytes.onHeap(input.rows())).sum();
+  }
+
   void addChange(long epoch, Batch rows) {
     changes.addLast(new Change(epoch, Packed.pack(rows)));
+    changeBytes += Packed.bytes(changes.getLast().rows());
   }
 
   void postpone(long epoch, int part, Batch rows) {
@@ -79,7 +86,7 @@ final class Timeline {
   /** Gives up all versions below this one. */
   void forgetBefore(long version) {
     while (!changes.isEmpty() && changes.getFirst().epoch() <= version) {
-      changes.removeFirst();
+      changeBytes -= Packed.bytes(changes.removeFirst().rows());
     }
     absorb(version);
   }

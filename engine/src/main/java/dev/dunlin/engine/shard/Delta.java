@@ -84,7 +84,7 @@ final class Delta {
   }
 
   long bytes() {
-    return chunker.bytes() + heldBytes;
+    return chunker.bytes() + intake.bytes() + heldBytes;
   }
 
   boolean hasWork() {

@@ -13,16 +13,36 @@ public final class Footprint {
   private static final int LOADED_PART = 8;
   private static final int UNWEIGHED_TURNS_MAX = 8;
 
-  /** The changes that are kept until an epoch can no longer be read. */
-  private final NavigableMap<Long, Long> changeBytesByEpoch = new TreeMap<>();
+  /** Tables' changes, which are kept until an epoch can no longer be read. */
+  private final Tally changes = new Tally();
+
+  /** Operators' rows, until their epoch is over and what is left of them has been weighed. */
+  private final Tally inFlow = new Tally();
 
   private final LongSupplier scales;
   private final LongConsumer onChange;
-  private long changeBytes;
+  private long keptByFlowBytes;
   private long unweighedBytes;
   private int unweighedTurns;
   private volatile long stateBytes;
   private volatile long recentBytes;
+
+  /** Bytes by epoch. */
+  private static final class Tally {
+    private final NavigableMap<Long, Long> byEpoch = new TreeMap<>();
+    private long bytes;
+
+    void add(long epoch, long more) {
+      byEpoch.merge(epoch, more, Long::sum);
+      bytes += more;
+    }
+
+    void forgetThrough(long epoch) {
+      while (!byEpoch.isEmpty() && byEpoch.firstKey() <= epoch) {
+        bytes -= byEpoch.pollFirstEntry().getValue();
+      }
+    }
+  }
 
   /**
    * {@code scales} weigh the shard's tables and operators. {@code onChange} hears the size of each
@@ -50,19 +70,22 @@ public final class Footprint {
   }
 
   void addChanges(long epoch, long bytes) {
-    onChange.accept(bytes);
-    if (bytes > 0) {
-      changeBytesByEpoch.merge(epoch, bytes, Long::sum);
-      changeBytes += bytes;
-      unweighedBytes += bytes;
-    }
+    add(changes, epoch, bytes);
+  }
+
+  void addInFlow(long epoch, long bytes) {
+    add(inFlow, epoch, bytes);
+  }
+
+  /** Takes what the flow still holds of the epochs that it has finished. */
+  void flowed(long epoch, long keptBytes) {
+    inFlow.forgetThrough(epoch);
+    keptByFlowBytes = keptBytes;
   }
 
   /** Called a few times a second. */
   void forgetBefore(long version) {
-    while (!changeBytesByEpoch.isEmpty() && changeBytesByEpoch.firstKey() <= version) {
-      changeBytes -= changeBytesByEpoch.pollFirstEntry().getValue();
-    }
+    changes.forgetThrough(version);
     if (unweighedBytes > stateBytes / CHANGED_PART || ++unweighedTurns >= UNWEIGHED_TURNS_MAX) {
       weighState();
     }
@@ -76,6 +99,12 @@ public final class Footprint {
 
   /** {@code recoveryBytes} are kept until a cut is safe. */
   void publish(long recoveryBytes) {
-    recentBytes = changeBytes + recoveryBytes;
+    recentBytes = changes.bytes + inFlow.bytes + keptByFlowBytes + recoveryBytes;
+  }
+
+  private void add(Tally tally, long epoch, long bytes) {
+    onChange.accept(bytes);
+    tally.add(epoch, bytes);
+    unweighedBytes += bytes;
   }
 }

@@ -309,6 +309,7 @@ public final class ShardWorker {
   public void forget(long readable, long resumable) {
     submit(() -> {
       history.forgetThrough(resumable);
+      footprint.flowed(flowed, flow.recentBytes());
       footprint.forgetBefore(answers.forgetBefore(readable));
     });
   }
@@ -451,7 +452,7 @@ public final class ShardWorker {
   }
 
   private void countInFlow(long epoch, Batch rows) {
-    footprint.addChanges(epoch + ShardFlow.FORGET_DELAY_EPOCHS, RowBytes.onHeap(rows));
+    footprint.addInFlow(epoch, RowBytes.onHeap(rows));
   }
 
   private void reportCuts() {
