@@ -266,10 +266,7 @@ final class BenchCommand implements Callable<Integer> {
   private QuerySet readQueries() throws IOException {
     QuerySet all = QuerySet.named(Objects.requireNonNullElse(set, count == null ? "core" : "full"));
     if (queries != null) {
-      if (!Files.isReadable(queries)) {
-        throw new IllegalArgumentException("cannot read " + queries);
-      }
-      all = QuerySet.parse(queries.toString(), Files.readString(queries));
+      all = QuerySet.read(queries);
     }
     return count == null ? all : all.first(count);
   }

@@ -3,9 +3,11 @@ package dev.dunlin.cli;
 import dev.dunlin.bench.solo.SoloRun;
 import dev.dunlin.bench.solo.Suite;
 import dev.dunlin.bench.support.BenchException;
+import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.StandingQuery;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -61,6 +64,12 @@ abstract class SoloCommand implements Callable<Integer> {
           "Goes through the queries so often. In the first round the nodes still compile. Default: 1.")
   int rounds = 1;
 
+  @Option(
+      names = "--beside",
+      paramLabel = "FILE",
+      description = "CREATE MATERIALIZED VIEW statements for views that run beside each query.")
+  @Nullable Path beside;
+
   @Mixin ClusterOptions cluster;
 
   abstract Suite suite();
@@ -68,7 +77,7 @@ abstract class SoloCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<StandingQuery> queries = readQueries();
-    SoloRun solo = new SoloRun(suite(), warmUp, length);
+    SoloRun solo = new SoloRun(suite(), readBeside(), warmUp, length);
     PrintWriter out = spec.commandLine().getOut();
     boolean isRight = true;
     try (Scratch scratch = new Scratch(cluster.directory, spec.commandLine().getErr()::println)) {
@@ -84,6 +93,14 @@ abstract class SoloCommand implements Callable<Integer> {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
     return isRight ? 0 : 1;
+  }
+
+  private List<StandingQuery> readBeside() throws IOException {
+    try {
+      return beside == null ? List.of() : QuerySet.read(beside).queries();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
   }
 
   private List<StandingQuery> readQueries() {

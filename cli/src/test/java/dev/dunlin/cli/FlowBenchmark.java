@@ -42,7 +42,7 @@ final class FlowBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     QuerySet queries =
-        QuerySet.parse("views", Files.readString(Path.of(arguments[0])))
+        QuerySet.read(Path.of(arguments[0]))
             .first(Integer.parseInt(arguments[1]));
     int shards = Integer.parseInt(arguments[2]);
     int shardRows = Integer.parseInt(arguments[3]);

@@ -29,8 +29,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs one query at a time on an empty cluster, with a subscriber, and leaves it empty. */
-public record SoloRun(Suite suite, Duration warmUp, Duration length) {
+/**
+ * Runs one query at a time on an empty cluster, with a subscriber, and leaves it empty.
+ *
+ * @param beside views that run with each query, and of which some have a subscriber
+ */
+public record SoloRun(Suite suite, List<StandingQuery> beside, Duration warmUp, Duration length) {
+  private static final int CHECKED_BESIDE_MAX = 50;
   private static final long CHECKED_ROWS_MAX = 200_000;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -56,6 +61,9 @@ public record SoloRun(Suite suite, Duration warmUp, Duration length) {
         Jdbc.execute(sql, statement);
       }
       Jdbc.execute(sql, query.createStatement());
+      for (StandingQuery other : beside) {
+        Jdbc.execute(sql, other.createStatement());
+      }
       Load load = new Load(client, client.subscribe(query.name()));
       load.offer(warmUp);
       long eventsBefore = load.pace.sent();
@@ -65,6 +73,7 @@ public record SoloRun(Suite suite, Duration warmUp, Duration length) {
       double seconds = (System.nanoTime() - startNanos) / 1e9;
       double cpuSeconds = (cpuNanos(nodes) - cpuNanosBefore) / 1e9;
       load.subscriber.close();
+      load.others.forEach(Subscriber::close);
 
       Jdbc.execute(sql, "SET min_version = " + client.lastVersion());
       List<String> problems = new ArrayList<>();
@@ -98,7 +107,15 @@ public record SoloRun(Suite suite, Duration warmUp, Duration length) {
       expected
           .differenceOf(Answer.query(sql, "SELECT * FROM " + query.name() + sample).rows())
           .ifPresent(problems::add);
-      return expected.rows().size();
+      long compared = expected.rows().size();
+      for (StandingQuery other : beside.stream().limit(CHECKED_BESIDE_MAX).toList()) {
+        Answer right = reference.of(TimeWindows.forDuckDb(other.select()));
+        right
+            .differenceOf(Answer.query(sql, "SELECT * FROM " + other.name()).rows())
+            .ifPresent(problem -> problems.add(other.name() + ": " + problem));
+        compared += right.rows().size();
+      }
+      return compared;
     }
   }
 
@@ -116,12 +133,18 @@ public record SoloRun(Suite suite, Duration warmUp, Duration length) {
     private final Map<String, RelationInfo> tables = new HashMap<>();
     private final DunlinClient client;
     private final Subscriber subscriber;
+    private final List<Subscriber> others;
     private long version;
     private long rowsHeld;
 
     Load(DunlinClient client, Subscriber subscriber) {
       this.client = client;
       this.subscriber = subscriber;
+      others =
+          beside.stream()
+              .filter(StandingQuery::isSubscribed)
+              .map(other -> client.subscribe(other.name()))
+              .toList();
     }
 
     /** Returns once the subscriber has every result. */
@@ -152,6 +175,12 @@ public record SoloRun(Suite suite, Duration warmUp, Duration length) {
           next.isPresent();
           next = subscriber.poll(Duration.ZERO)) {
         take(next.get());
+      }
+      for (Subscriber other : others) {
+        boolean more = true;
+        while (more) {
+          more = other.poll(Duration.ZERO).isPresent();
+        }
       }
     }
 

@@ -1,6 +1,9 @@
 package dev.dunlin.bench.tollgate;
 
 import dev.dunlin.bench.support.Scripts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +34,13 @@ public record QuerySet(String name, List<StandingQuery> queries) {
           "there is no query set \"" + name + "\": choose core or full");
     }
     return parse(name, Scripts.read(QuerySet.class, name));
+  }
+
+  public static QuerySet read(Path file) throws IOException {
+    if (!Files.isReadable(file)) {
+      throw new IllegalArgumentException("cannot read " + file);
+    }
+    return parse(file.toString(), Files.readString(file));
   }
 
   public static QuerySet parse(String name, String script) {

@@ -42,7 +42,7 @@ public record StandingQuery(String name, String select) {
   }
 
   /** Two in fifteen numbered views have a subscriber, and all the others. */
-  boolean isSubscribed() {
+  public boolean isSubscribed() {
     Matcher numbered = NUMBERED.matcher(name);
     int place = numbered.matches() ? Integer.parseInt(numbered.group(2)) % SUBSCRIBER_CYCLE : 0;
     return place == 0 || place == SUBSCRIBER_CYCLE / 2;
