@@ -111,9 +111,12 @@ public final class Marks {
       return null;
     }
     byte[] picked = new byte[to - from];
+    int any = VALUE;
     for (int i = from; i < to; i++) {
       picked[i - from] = marks[rows[i]];
+      any |= marks[rows[i]];
     }
-    return picked;
+    // Otherwise one NULL in a batch would cost all that is made from it a byte for each cell.
+    return any == VALUE ? null : picked;
   }
 }
