@@ -38,6 +38,7 @@ final class PredicateIndex {
   private final List<EqualityIndex> equalities = new ArrayList<>();
   private final List<RangeIndex> ranges = new ArrayList<>();
   private final Check[][] checksByFilter;
+  private final GeneratedFilter.@Nullable Loop[] loops;
 
   /** For each condition, the filters that it wakes. */
   private final IntArrayList[] woken;
@@ -52,6 +53,7 @@ final class PredicateIndex {
     woken = new IntArrayList[users.size()];
     Arrays.setAll(woken, _ -> new IntArrayList(1));
     checksByFilter = new Check[filters.size()][];
+    loops = new GeneratedFilter.Loop[filters.size()];
     // Of a filter's equalities, the one that fewest filters have is likely the rarest in the rows.
     Comparator<Term> order =
         Comparator.<Term>comparingInt(term -> cost(requireNonNull(checks.get(term))))
@@ -60,6 +62,14 @@ final class PredicateIndex {
       Check[] own =
           filters.get(filter).stream().sorted(order).map(checks::get).toArray(Check[]::new);
       checksByFilter[filter] = own;
+      if (GeneratedFilter.IS_ON) {
+        // The index still picks the candidates of a filter that has an equality.
+        int indexed = own.length > 0 && own[0] instanceof Hashed ? 1 : 0;
+        loops[filter] =
+            GeneratedFilter.of(filters.get(filter).stream().sorted(order).skip(indexed).toList())
+                .orElse(null);
+        checksByFilter[filter] = loops[filter] == null ? own : Arrays.copyOf(own, indexed);
+      }
       (own.length > 0 && own[0] instanceof Hashed first ? woken[first.condition()] : alwaysAwake)
           .add(filter);
     }
@@ -142,7 +152,8 @@ final class PredicateIndex {
     void test(IntArrayList filters) {
       for (int i = 0; i < filters.size(); i++) {
         int filter = filters.get(i);
-        if (narrow(checksByFilter[filter])) {
+        GeneratedFilter.Loop loop = loops[filter];
+        if (narrow(checksByFilter[filter]) && (loop == null || loop.narrow(batch, candidates))) {
           matches.accept(filter, RowSets.rows(candidates));
         }
       }
