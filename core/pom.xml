@@ -8,12 +8,4 @@
   </parent>
   <artifactId>dunlin-core</artifactId>
   <description>Types, column batches, weights and their binary form</description>
-
-  <dependencies>
-    <dependency>
-      <groupId>org.codehaus.janino</groupId>
-      <artifactId>janino</artifactId>
-      <version>3.1.12</version>
-    </dependency>
-  </dependencies>
 </project>

@@ -14,7 +14,6 @@ import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.core.Batch;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,9 +40,7 @@ final class FlowBenchmark {
   private FlowBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
-    QuerySet queries =
-        QuerySet.read(Path.of(arguments[0]))
-            .first(Integer.parseInt(arguments[1]));
+    QuerySet queries = QuerySet.read(Path.of(arguments[0])).first(Integer.parseInt(arguments[1]));
     int shards = Integer.parseInt(arguments[2]);
     int shardRows = Integer.parseInt(arguments[3]);
     int epochRows = shards * shardRows;

@@ -24,10 +24,6 @@ public final class Folding {
    * sums would overflow stay apart.
    */
   public static Batch fold(Batch batch, int sumCount) {
-    Batch generated = GeneratedFolds.IS_ON ? GeneratedFolds.fold(batch, sumCount) : null;
-    if (generated != null) {
-      return generated;
-    }
     int size = batch.size();
     int keyCount = batch.width() - sumCount;
     List<Column> keys = batch.columns().subList(0, keyCount);

@@ -38,7 +38,6 @@ final class PredicateIndex {
   private final List<EqualityIndex> equalities = new ArrayList<>();
   private final List<RangeIndex> ranges = new ArrayList<>();
   private final Check[][] checksByFilter;
-  private final GeneratedFilter.@Nullable Loop[] loops;
 
   /** For each condition, the filters that it wakes. */
   private final IntArrayList[] woken;
@@ -53,7 +52,6 @@ final class PredicateIndex {
     woken = new IntArrayList[users.size()];
     Arrays.setAll(woken, _ -> new IntArrayList(1));
     checksByFilter = new Check[filters.size()][];
-    loops = new GeneratedFilter.Loop[filters.size()];
     // Of a filter's equalities, the one that fewest filters have is likely the rarest in the rows.
     Comparator<Term> order =
         Comparator.<Term>comparingInt(term -> cost(requireNonNull(checks.get(term))))
@@ -62,14 +60,6 @@ final class PredicateIndex {
       Check[] own =
           filters.get(filter).stream().sorted(order).map(checks::get).toArray(Check[]::new);
       checksByFilter[filter] = own;
-      if (GeneratedFilter.IS_ON) {
-        // The index still picks the candidates of a filter that has an equality.
-        int indexed = own.length > 0 && own[0] instanceof Hashed ? 1 : 0;
-        loops[filter] =
-            GeneratedFilter.of(filters.get(filter).stream().sorted(order).skip(indexed).toList())
-                .orElse(null);
-        checksByFilter[filter] = loops[filter] == null ? own : Arrays.copyOf(own, indexed);
-      }
       (own.length > 0 && own[0] instanceof Hashed first ? woken[first.condition()] : alwaysAwake)
           .add(filter);
     }
@@ -152,8 +142,7 @@ final class PredicateIndex {
     void test(IntArrayList filters) {
       for (int i = 0; i < filters.size(); i++) {
         int filter = filters.get(i);
-        GeneratedFilter.Loop loop = loops[filter];
-        if (narrow(checksByFilter[filter]) && (loop == null || loop.narrow(batch, candidates))) {
+        if (narrow(checksByFilter[filter])) {
           matches.accept(filter, RowSets.rows(candidates));
         }
       }
