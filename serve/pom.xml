@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>dunlin-serve</artifactId>
-  <description>The PostgreSQL protocol and the server side of the Java client</description>
+  <description>The PostgreSQL protocol, HTTP, and the server side of the Java client</description>
 
   <dependencies>
     <dependency>
@@ -21,6 +21,14 @@
     <dependency>
       <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.dunlin</groupId>

@@ -58,6 +58,13 @@ class ExamplesIT {
     }
   }
 
+  @Test
+  void curlSendsRowsAndReadsTheirRevision() throws Exception {
+    assertThat(unpacked.run("bash", "examples/curl.sh", "http://" + node))
+        .contains("\"saved\":1,\"refused\":1", "[[900,19.99]]")
+        .contains("\"_op\":\"replace\",\"card\":900,\"total\":9.99}");
+  }
+
   /** Only the client's own jars are on the class path. */
   private static String produce() throws Exception {
     String classPath;

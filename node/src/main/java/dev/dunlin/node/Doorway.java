@@ -155,7 +155,10 @@ final class Doorway implements AutoCloseable {
       }
     }
 
-    /** Only a cancel request and a refusal need no TLS, and the clients' server sees to both. */
+    /**
+     * Only a cancel request, a health check and a refusal need no TLS. The clients' server sees to
+     * those.
+     */
     private void sortPlain(ChannelHandlerContext context, ByteBuf in, int code, Tls own) {
       if (in.getByte(in.readerIndex()) == TLS_HANDSHAKE_RECORD) {
         startTls(context, own.acceptClient(context.channel()), Standing.CLIENT_TLS);

@@ -185,7 +185,7 @@ public final class RunningNode implements AutoCloseable {
     Links links =
         startEngine(
             identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);
-    doorway.serve(links, new ClientServer(database(), memory, admin)::serve);
+    doorway.serve(links, new ClientServer(database(), memory, admin, options.hosts())::serve);
   }
 
   private Roster newestRoster(Identity identity) {

@@ -70,7 +70,8 @@ final class Tls {
                           ApplicationProtocolConfig.Protocol.ALPN,
                           ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
                           ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                          "postgresql")));
+                          "postgresql",
+                          "http/1.1")));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new NodeException("cannot make a certificate for " + hosts + ": " + e.getMessage(), e);
     }

@@ -65,8 +65,7 @@ public final class RowIds {
     return switch (mutation) {
       case Mutation.Put _, Mutation.Insert _, Mutation.Upsert _ -> {
         if (mutation.rows().hasDeletes()) {
-          throw new SqlException(
-              SqlState.INVALID_PARAMETER, "a table with no primary key takes no delete by key");
+          throw noDeleteByKey();
         }
         yield new Mutation.Put(withIds(mutation.rows(), id));
       }
@@ -80,6 +79,11 @@ public final class RowIds {
       case Mutation.Delete delete ->
           new Mutation.Delete(delete.rows(), delete.condition().shifted(WIDTH));
     };
+  }
+
+  public static SqlException noDeleteByKey() {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER, "a table with no primary key takes no delete by key");
   }
 
   /** 96 bits stand for the write, so two of a trillion writes meet with odds of 1 in 100,000. */

@@ -6,6 +6,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.serve.direct.DirectLogin;
 import dev.dunlin.serve.direct.DirectSession;
+import dev.dunlin.serve.http.HttpServer;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.Verifier;
@@ -15,6 +16,8 @@ import dev.dunlin.serve.room.Seats;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /** Serves one node's clients, in whichever protocol their first 8 bytes name. */
@@ -26,18 +29,22 @@ public final class ClientServer {
   private final ClientMemory clientMemory;
   private final Seats directSeats;
   private final PostgresServer postgres;
+  private final HttpServer http;
 
   /** For a node without credentials. */
   public ClientServer(Database database, Memory memory) {
-    this(database, memory, Optional.empty());
+    this(database, memory, Optional.empty(), List.of());
   }
 
-  public ClientServer(Database database, Memory memory, Optional<Verifier> admin) {
+  /** {@code hosts} are the names by which the node may be called. */
+  public ClientServer(
+      Database database, Memory memory, Optional<Verifier> admin, List<String> hosts) {
     this.database = database;
     logins = new Logins(database, admin);
     clientMemory = new ClientMemory(memory.clientBytesMax());
     directSeats = new Seats(memory.clientsMax());
     postgres = new PostgresServer(database, logins, clientMemory, new Seats(memory.clientsMax()));
+    http = new HttpServer(database, logins, clientMemory, new Seats(memory.clientsMax()), hosts);
   }
 
   /** Blocks until the connection ends, and closes it. */
@@ -46,7 +53,10 @@ public final class ClientServer {
       DataInputStream input = new DataInputStream(connection.input());
       int length = input.readInt();
       int code = input.readInt();
-      if (code == Frames.START_CODE) {
+      byte[] start = ByteBuffer.allocate(Long.BYTES).putInt(length).putInt(code).array();
+      if (HttpServer.isRequest(start)) {
+        http.serve(start, connection);
+      } else if (code == Frames.START_CODE) {
         Principal principal = DirectLogin.run(connection, logins);
         DirectSession.serve(database, principal, connection, clientMemory, directSeats);
       } else {

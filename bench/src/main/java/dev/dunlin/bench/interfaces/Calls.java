@@ -52,6 +52,9 @@ record Calls(String address, Connection sql, DunlinClient client, Scripts script
 
   /** A row as a way gives it, with one character for each byte. */
   static String image(Way way, List<@Nullable Object> row) {
+    if (way == Way.HTTP_SELECT || way == Way.HTTP_SUBSCRIBE) {
+      return HttpCalls.image(row);
+    }
     Format format =
         switch (way) {
           case COPY_TO_CSV -> Format.CSV;
@@ -69,6 +72,10 @@ record Calls(String address, Connection sql, DunlinClient client, Scripts script
       case COPY_CSV -> copyIn(Format.CSV, rows);
       case COPY_TEXT -> copyIn(Format.TEXT, rows);
       case COPY_BINARY -> copyIn(Format.BINARY, rows);
+      case HTTP_CSV -> new HttpCalls(address).sendCsv(rows);
+      case HTTP_JSON -> new HttpCalls(address).sendJson(rows);
+      case HTTP_SELECT -> new HttpCalls(address)::select;
+      case HTTP_SUBSCRIBE -> new HttpCalls(address)::subscribe;
       case INSERT_VALUES -> execute(inserts(rows, VALUES_ROWS));
       case INSERT_SINGLE -> execute(inserts(rows, 1));
       case BATCH -> writing(() -> batch(rows, "off"));

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.api;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 
 /**
@@ -9,4 +10,9 @@ import dev.dunlin.overlay.Roster;
  * @param ready whether it has recovered, and takes writes
  * @param version the newest position that all its shards have finished
  */
-public record NodeStatus(NodeId node, Roster roster, boolean ready, long version) {}
+public record NodeStatus(NodeId node, Roster roster, boolean ready, long version) {
+  /** Clients leave a node that is about to lose its shards while it can still answer them. */
+  public boolean wantsClients() {
+    return ready && roster.member(node).filter(Member::isLeaving).isEmpty();
+  }
+}

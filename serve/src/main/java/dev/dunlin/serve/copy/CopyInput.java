@@ -1,6 +1,7 @@
 package dev.dunlin.serve.copy;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,17 @@ public final class CopyInput {
     }
     at += expected.length;
     return true;
+  }
+
+  void skipByteOrderMark(Encoding encoding) throws IOException {
+    if (skip(0xFF, 0xFE) || skip(0xFE, 0xFF)) {
+      throw new SqlException(SqlState.INVALID_CHARACTER, "the data is UTF-16, not UTF-8")
+          .withDetail("Save it as UTF-8, or convert it: iconv -f UTF-16 -t UTF-8");
+    }
+    if (skip(0xEF, 0xBB, 0xBF) && encoding != Encoding.UTF8) {
+      throw new SqlException(SqlState.INVALID_CHARACTER, "the data is UTF-8, not " + encoding)
+          .withDetail("It starts with a byte order mark. Leave the option ENCODING out.");
+    }
   }
 
   private boolean fill(int count) throws IOException {

@@ -6,14 +6,9 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Field;
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.Type;
-import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
-import dev.dunlin.expr.TextFormat;
-import dev.dunlin.expr.value.PlainText;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
@@ -22,46 +17,32 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Turns the data of one COPY FROM into checked rows of its table. */
 public final class CopyLoader {
-  private static final int CHUNK_ROWS = 4096;
-  private static final int CHUNK_BYTES = 1 << 20;
-  private static final int SHARED_VALUES_MAX = 1024;
-  private static final int OBJECT_BYTES = 48;
-  private static final int QUOTED_LENGTH_MAX = 100;
-
   private final Relation.Table table;
   private final List<Field> columns;
   private final CopyOptions options;
-  private final ZoneId zone;
   private final Projection toTableRow;
   private final RawRow row = new RawRow();
 
-  /** For each column, the first values seen. Codes and statuses then cost one object in all. */
-  private final List<Map<String, Object>> sharedValues = new ArrayList<>();
-
-  /** The memory in objects that has not been taken from the share yet. */
-  private long objectBytes;
+  private final Cells cells;
 
   public CopyLoader(Statement.CopyIn copy, ZoneId zone) {
-    this.zone = zone;
     table = copy.table();
     columns = copy.columns().stream().map(table.fields()::get).toList();
     options = CopyOptions.of(copy.options(), columns, true);
-    List<Expr> cells = new ArrayList<>(table.defaults());
+    cells = new Cells(columns, options.encoding(), zone);
+    List<Expr> values = new ArrayList<>(table.defaults());
     for (int c = 0; c < columns.size(); c++) {
-      cells.set(copy.columns().get(c), new Expr.Input(c, columns.get(c).type()));
-      sharedValues.add(new HashMap<>());
+      values.set(copy.columns().get(c), new Expr.Input(c, columns.get(c).type()));
     }
-    toTableRow = Projection.compile(cells);
+    toTableRow = Projection.compile(values);
   }
 
   public boolean isBinary() {
@@ -82,16 +63,14 @@ public final class CopyLoader {
       while (more) {
         BatchBuilder chunk =
             new BatchBuilder(Field.types(columns), chunks.isEmpty() ? 0 : chunks.getLast().size());
-        while (more && chunk.size() < CHUNK_ROWS && objectBytes < CHUNK_BYTES) {
+        while (more && cells.hasRoom(chunk)) {
           more = reader.next(row);
           if (more) {
             addRow(chunk, reader.line());
           }
         }
         chunks.add(toTableRow.apply(chunk.build()));
-        // The columns are held twice while the chunks are joined.
-        memory.take(2 * chunks.getLast().estimatedBytes() + objectBytes);
-        objectBytes = 0;
+        cells.pay(chunks.getLast(), memory);
       }
       return Batch.concat(chunks);
     } catch (SqlException error) {
@@ -105,7 +84,7 @@ public final class CopyLoader {
             .mapToObj(field -> row.text(field, options.encoding()))
             .toList();
     List<String> expected = columns.stream().map(Field::name).toList();
-    String detail = "It has %s, and the columns are %s.".formatted(shorten(found), expected);
+    String detail = "It has %s, and the columns are %s.".formatted(Cells.shorten(found), expected);
     if (options.header() == CopyOptions.Header.MATCH && !found.equals(expected)) {
       throw badFormat("the header line does not match the columns").withDetail(detail);
     }
@@ -150,52 +129,22 @@ public final class CopyLoader {
   private void checkNotNull(long line) {
     for (int c = 0; c < columns.size(); c++) {
       if (row.isNull(c) && !columns.get(c).nullable()) {
-        throw Violations.notNull(table, columns.get(c)).withContext(place(line, c));
+        throw Violations.notNull(table, columns.get(c))
+            .withContext(place(line) + ", " + cells.place(c));
       }
     }
   }
 
-  private void addCell(ColumnBuilder cells, int column, long line) {
-    if (row.isNull(column)) {
-      cells.addMark(Marks.NULL);
-      return;
-    }
-    long plain =
-        isBinary() ? PlainText.NOT_PLAIN : row.plainCell(column, columns.get(column).type(), zone);
-    if (plain == PlainText.NOT_PLAIN) {
-      cells.add(cell(column, line));
-    } else {
-      cells.addLong(plain);
-    }
-  }
-
-  private Object cell(int column, long line) {
-    Type type = columns.get(column).type();
-    String text = null;
+  private void addCell(ColumnBuilder builder, int column, long line) {
     try {
       if (isBinary()) {
-        objectBytes += type.heldAsLong() ? 0 : OBJECT_BYTES + row.length(column);
-        return BinaryFormat.parse(type, row.bytes(column));
+        cells.addBinary(builder, column, row);
+      } else {
+        cells.addText(builder, column, row, column);
       }
-      text = row.text(column, options.encoding());
-      return type.heldAsLong() ? TextFormat.parse(type, text, zone) : sharedValue(column, text);
     } catch (SqlException error) {
-      throw error.withContext(
-          place(line, column) + (text == null ? "" : ": \"" + shorten(text) + "\""));
+      throw error.withContext(place(line) + ", " + error.context());
     }
-  }
-
-  private Object sharedValue(int column, String text) {
-    Map<String, Object> shared = sharedValues.get(column);
-    Object value = shared.get(text);
-    if (value == null) {
-      value = TextFormat.parse(columns.get(column).type(), text);
-      objectBytes += OBJECT_BYTES + row.length(column);
-      if (shared.size() < SHARED_VALUES_MAX) {
-        shared.put(text, value);
-      }
-    }
-    return value;
   }
 
   /** What is wrong with the file as a whole, if the bad row shows it. */
@@ -241,14 +190,5 @@ public final class CopyLoader {
 
   private String place(long line) {
     return "COPY " + table.name() + ", line " + line;
-  }
-
-  private String place(long line, int column) {
-    return place(line) + ", column " + columns.get(column).name();
-  }
-
-  private static String shorten(Object value) {
-    String text = value.toString();
-    return text.length() > QUOTED_LENGTH_MAX ? text.substring(0, QUOTED_LENGTH_MAX) + "..." : text;
   }
 }

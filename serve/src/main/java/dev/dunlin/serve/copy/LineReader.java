@@ -3,8 +3,6 @@ package dev.dunlin.serve.copy;
 import static dev.dunlin.serve.copy.CopyInput.END;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -47,7 +45,7 @@ final class LineReader implements RowReader {
     quotedStops = marking(options.quote(), options.escape(), '\n');
   }
 
-  private static boolean[] marking(int... bytes) {
+  static boolean[] marking(int... bytes) {
     boolean[] marked = new boolean[256];
     for (int one : bytes) {
       marked[one] = true;
@@ -65,7 +63,7 @@ final class LineReader implements RowReader {
     boolean first = line == 0;
     line = nextLine;
     if (first) {
-      skipByteOrderMark();
+      input.skipByteOrderMark(options.encoding());
     }
     while (skipsEmptyLines
         && endsLine(input.peek())
@@ -82,18 +80,6 @@ final class LineReader implements RowReader {
     } while (stop == delimiter);
     endLine(stop, first);
     return true;
-  }
-
-  private void skipByteOrderMark() throws IOException {
-    if (input.skip(0xFF, 0xFE) || input.skip(0xFE, 0xFF)) {
-      throw new SqlException(SqlState.INVALID_CHARACTER, "the data is UTF-16, not UTF-8")
-          .withDetail("Save it as UTF-8, or convert it: iconv -f UTF-16 -t UTF-8");
-    }
-    if (input.skip(0xEF, 0xBB, 0xBF) && options.encoding() != Encoding.UTF8) {
-      throw new SqlException(
-              SqlState.INVALID_CHARACTER, "the data is UTF-8, not " + options.encoding())
-          .withDetail("It starts with a byte order mark. Leave the option ENCODING out.");
-    }
   }
 
   /** PostgreSQL drops whatever follows the marker. We refuse it, so that no row is lost. */

@@ -24,7 +24,6 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.login.Principal;
@@ -36,7 +35,6 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -282,7 +280,7 @@ public final class DirectSession {
             .subList(
                 0, Math.clamp(sent.width(), AddedColumns.firstWidth(table), table.fields().size()));
     int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
-    checkMayWrite(table, sent);
+    principal.checkMayPut(table, sent);
     Mutation put = new Mutation.Put(normalizeJson(table, sent));
     ClientMemory.Share positions = memory.open("this write");
     positions.take((long) Long.BYTES * sent.size());
@@ -303,21 +301,6 @@ public final class DirectSession {
                           ? new Response.Written(saved.version(), saved.positions())
                           : failure(error, SqlState.OUTCOME_UNKNOWN));
                 }));
-  }
-
-  /** A row of positive weight may replace a stored one. */
-  private void checkMayWrite(Relation.Table table, Batch rows) {
-    if (principal.user().has(Power.WRITE_ALL)) {
-      return;
-    }
-    if (rows.isEmpty()
-        || Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight > 0)) {
-      principal.check(Privilege.INSERT, table);
-      principal.check(Privilege.UPDATE, table);
-    }
-    if (Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight <= 0)) {
-      principal.check(Privilege.DELETE, table);
-    }
   }
 
   /** A JSONB cell is text in one normal form, which only the parser knows. */

@@ -20,10 +20,7 @@ final class NodeReports {
   private NodeReports() {}
 
   static Response pong(NodeStatus status) {
-    // Clients leave a node that is about to lose its shards while it can still answer them.
-    boolean isLeaving = status.roster().member(status.node()).filter(Member::isLeaving).isPresent();
-    return new Response.Pong(
-        status.ready() && !isLeaving, status.roster().number(), status.version());
+    return new Response.Pong(status.wantsClients(), status.roster().number(), status.version());
   }
 
   private static List<MemberInfo> describe(Roster roster) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 public final class Logins {
   private final Database database;
   private final Optional<Verifier> admin;
+  private final Proofs proofs = new Proofs();
 
   /** Who a client says that it is. A name that is no user's has a verifier that nothing fits. */
   final class Claim {
@@ -69,9 +70,13 @@ public final class Logins {
     return new ScramExchange(new Claim(name), mechanism, first, certificateHash);
   }
 
-  /** For a protocol that sends the password itself, inside TLS. It takes milliseconds of CPU. */
+  public boolean needsPassword() {
+    return admin.isPresent();
+  }
+
+  /** For a protocol that sends the password itself, inside TLS, with every request. */
   public Principal withPassword(String name, String password) {
     Claim claim = new Claim(name);
-    return claim.settle(claim.verifier.matches(password));
+    return claim.settle(proofs.check(name, claim.verifier, password));
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.login;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Catalog;
@@ -10,6 +11,7 @@ import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.User;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Principal {
   /** PostgreSQL's state for a session that an administrator has ended. */
-  private static final String ENDED = "57P01";
+  public static final String ENDED = "57P01";
 
   private static final String SCOPE_MARK = "\0";
 
@@ -77,6 +79,21 @@ public final class Principal {
   public void check(Privilege privilege, Relation relation) {
     if (!isAdmin()) {
       permissions().check(privilege, relation);
+    }
+  }
+
+  /** A row of positive weight may replace a stored one. */
+  public void checkMayPut(Relation.Table table, Batch rows) {
+    if (user().has(Power.WRITE_ALL)) {
+      return;
+    }
+    if (rows.isEmpty()
+        || Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight > 0)) {
+      check(Privilege.INSERT, table);
+      check(Privilege.UPDATE, table);
+    }
+    if (Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight <= 0)) {
+      check(Privilege.DELETE, table);
     }
   }
 

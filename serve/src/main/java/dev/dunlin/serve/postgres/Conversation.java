@@ -1,8 +1,8 @@
 package dev.dunlin.serve.postgres;
 
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.SimpleQuery;
@@ -10,20 +10,11 @@ import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Message;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Optional;
 
 /** Answers one client's messages, in order. An error costs it a statement, not the connection. */
 final class Conversation {
-  private static final System.Logger LOG = System.getLogger(Conversation.class.getName());
-
-  private static final int TEXT_COPIES = 4;
-  private static final int VALUE_BYTES = 600;
-
-  /** With more, a text has too many tokens, or its commas are inside quotes. */
-  private static final int VALUES_MAX = 500_000;
-
   private final Session session;
   private final Frontend frontend;
   private final Backend backend;
@@ -63,28 +54,13 @@ final class Conversation {
 
   private Optional<SqlException> attempt(Message message) throws IOException {
     try (parsing) {
-      if (message.type() == 'Q' || message.type() == 'P') {
-        parsing.take(parsingBytes(message.body()));
-      }
-      answer(message);
-      return Optional.empty();
-    } catch (SqlException error) {
-      return Optional.of(error);
-    } catch (StackOverflowError _) {
-      return Optional.of(new SqlException("54001", "the statement is nested too deeply"));
-    } catch (RuntimeException bug) {
-      LOG.log(Level.ERROR, "a statement failed unexpectedly", bug);
-      return Optional.of(new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + bug));
+      return Attempt.errorOf(() -> {
+        if (message.type() == 'Q' || message.type() == 'P') {
+          parsing.take(Command.parsingBytes(message.body()));
+        }
+        answer(message);
+      });
     }
-  }
-
-  /** Long statements are lists of values, and a value's syntax takes far more than its text. */
-  private static long parsingBytes(byte[] text) {
-    int commas = 0;
-    for (byte next : text) {
-      commas += next == ',' ? 1 : 0;
-    }
-    return (long) TEXT_COPIES * text.length + (long) VALUE_BYTES * Math.min(commas, VALUES_MAX);
   }
 
   private void answer(Message message) throws IOException {

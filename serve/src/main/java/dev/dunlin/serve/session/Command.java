@@ -18,6 +18,21 @@ import java.util.function.Supplier;
 
 /** One statement of a client's text, whose names have not been looked up yet. */
 public sealed interface Command {
+  int TEXT_COPIES = 4;
+  int VALUE_BYTES = 600;
+
+  /** With more, a text has too many tokens, or its commas are inside quotes. */
+  int VALUES_MAX = 500_000;
+
+  /** Long statements are lists of values, and a value's syntax takes far more than its text. */
+  static long parsingBytes(byte[] text) {
+    int commas = 0;
+    for (byte next : text) {
+      commas += next == ',' ? 1 : 0;
+    }
+    return (long) TEXT_COPIES * text.length + (long) VALUE_BYTES * Math.min(commas, VALUES_MAX);
+  }
+
   static List<Command> parse(String text) {
     return Sql.parse(text).stream().<Command>map(Parsed::new).toList();
   }
@@ -67,6 +82,10 @@ public sealed interface Command {
           session.runner().fields(statement),
           formats.of(statement),
           () -> run(session, first, binding));
+    }
+
+    Statement statement(Session session) {
+      return checked(session, List.of(), context -> Binder.bind(parsed, context));
     }
 
     /**

@@ -10,7 +10,6 @@ import dev.dunlin.serve.copy.CopyLoader;
 import dev.dunlin.serve.copy.CopyWriter;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.FatalException;
-import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Message;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -18,7 +17,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** COPY, in both directions. */
-record Copies(Session session, Frontend frontend, ClientMemory memory, Writes writes) {
+record Copies(Session session, ClientMemory memory, Writes writes) {
   Result copyIn(Statement.CopyIn copy) throws IOException {
     session.transaction().checkWritable("COPY FROM");
     writes.checkMayInsert(copy.table());
@@ -34,7 +33,7 @@ record Copies(Session session, Frontend frontend, ClientMemory memory, Writes wr
 
   private byte @Nullable [] nextPiece() throws IOException {
     while (true) {
-      Message message = frontend.next();
+      Message message = session.frontend().next();
       session.waiter().checkCanceled();
       switch (message.type()) {
         case 'd' -> {

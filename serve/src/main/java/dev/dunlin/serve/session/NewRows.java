@@ -18,7 +18,9 @@ final class NewRows {
   /** {@code now} is what {@code now()} gives in the write's statement. */
   static Mutation prepare(
       Mutation mutation, Relation.Table table, Optional<WriteId> id, Instant now) {
-    if (!(mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert)) {
+    if (!(mutation instanceof Mutation.Put
+        || mutation instanceof Mutation.Insert
+        || mutation instanceof Mutation.Upsert)) {
       return mutation;
     }
     if (id.isPresent()) {

@@ -89,7 +89,7 @@ final class PendingDefinition {
       session.notice(
           "building \"%s\": %d%% done"
               .formatted(names.getFirst(), (int) (100 * progress.getAsDouble())));
-      session.backend().flush();
+      session.replies().flush();
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
+import dev.dunlin.serve.wire.Replies;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
@@ -59,7 +60,7 @@ public final class Portal {
   public void executeWhole() throws IOException {
     session.beginStatement();
     Result all = result();
-    fieldsOf(all).ifPresent(present -> session.backend().rowDescription(present, formats));
+    fieldsOf(all).ifPresent(present -> session.replies().rowDescription(present, formats));
     send(all, OptionalLong.empty());
   }
 
@@ -114,19 +115,19 @@ public final class Portal {
   }
 
   private void send(Result running, OptionalLong countMax) throws IOException {
-    Backend backend = session.backend();
+    Replies replies = session.replies();
     if (fields.isPresent()) {
       session.saveHeld();
     }
     ZoneId zone = session.zone();
     List<Field> columns = fieldsOf(running).orElse(List.of());
     if (!running.drain(
-        session, countMax, (rows, row) -> backend.dataRow(columns, formats, zone, rows, row))) {
-      backend.signal(Backend.Signal.PORTAL_SUSPENDED);
+        session, countMax, (rows, row) -> replies.dataRow(columns, formats, zone, rows, row))) {
+      session.backend().signal(Backend.Signal.PORTAL_SUSPENDED);
     } else if (running.tag().isEmpty()) {
-      backend.signal(Backend.Signal.EMPTY_QUERY);
+      session.backend().signal(Backend.Signal.EMPTY_QUERY);
     } else {
-      backend.commandComplete(running.tag());
+      replies.commandComplete(running.tag());
     }
   }
 

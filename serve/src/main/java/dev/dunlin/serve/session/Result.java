@@ -69,7 +69,7 @@ public final class Result {
       }
       for (int row = 0; row < part.size(); row++) {
         sink.accept(part, row);
-        session.backend().flushIfFull();
+        session.replies().flushIfFull();
       }
       lastCount += part.size();
     }

@@ -7,7 +7,6 @@ import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.serve.room.ClientMemory;
-import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.relational.PlanText;
 import java.io.IOException;
@@ -23,12 +22,12 @@ final class Runner {
   private final Copies copies;
   private final InsertRun inserts;
 
-  Runner(Session session, Frontend frontend, ClientMemory memory) {
+  Runner(Session session, ClientMemory memory) {
     this.session = session;
     settings = new SettingStatements(session);
     reads = new Reads(session);
     writes = new Writes(session, reads);
-    copies = new Copies(session, frontend, memory, writes);
+    copies = new Copies(session, memory, writes);
     inserts = new InsertRun(session, writes);
   }
 

@@ -9,6 +9,7 @@ import dev.dunlin.serve.system.Login;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.FatalException;
 import dev.dunlin.serve.wire.Frontend;
+import dev.dunlin.serve.wire.Replies;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Map;
@@ -21,7 +22,8 @@ public final class Session implements AutoCloseable {
   private final Database database;
   private final Principal principal;
   private final ClientMemory memory;
-  private final Backend backend;
+  private final Replies replies;
+  private final Optional<Postgres> postgres;
   private final int processId;
   private final Waiter waiter;
   private final Runner runner;
@@ -31,8 +33,11 @@ public final class Session implements AutoCloseable {
   private final Transaction transaction = new Transaction(settings);
   private final Registry<Prepared> statements;
   private final Registry<Portal> portals;
+  private boolean maySubscribe;
   private Runnable readGuard = () -> {};
   private Login login = new Login("dunlin", "dunlin");
+
+  private record Postgres(Frontend frontend, Backend backend) {}
 
   public Session(
       Database database,
@@ -41,15 +46,51 @@ public final class Session implements AutoCloseable {
       Frontend frontend,
       Backend backend,
       int processId) {
+    this(
+        database,
+        principal,
+        memory,
+        backend,
+        Optional.of(new Postgres(frontend, backend)),
+        frontend::checkConnected,
+        processId);
+    maySubscribe = true;
+  }
+
+  /** For one request over HTTP. {@code whileWaiting} is run several times a second in a wait. */
+  public Session(
+      Database database,
+      Principal principal,
+      ClientMemory memory,
+      Replies replies,
+      Attempt whileWaiting) {
+    this(database, principal, memory, replies, Optional.empty(), whileWaiting, 0);
+  }
+
+  private Session(
+      Database database,
+      Principal principal,
+      ClientMemory memory,
+      Replies replies,
+      Optional<Postgres> postgres,
+      Attempt whileWaiting,
+      int processId) {
     this.database = database;
     this.principal = principal;
     this.memory = memory;
-    this.backend = backend;
+    this.replies = replies;
+    this.postgres = postgres;
     this.processId = processId;
     statements = new Registry<>(memory, "prepared statement", "26000", "42P05", _ -> {});
     portals = new Registry<>(memory, "cursor", "34000", "42P03", Portal::close);
-    waiter = new Waiter(frontend);
-    runner = new Runner(this, frontend, memory);
+    waiter = new Waiter(whileWaiting);
+    runner = new Runner(this, memory);
+  }
+
+  /** For replies that are sent as they come, and so can go on for ever. */
+  public Session allowingSubscribe() {
+    maySubscribe = true;
+    return this;
   }
 
   /** Takes the parameters of the start-up packet. */
@@ -58,7 +99,7 @@ public final class Session implements AutoCloseable {
     login = new Login(user, parameters.getOrDefault("database", user));
     new SettingStatements(this).startUp(parameters);
     settings.keepAsDefaults();
-    settings.report(backend);
+    postgres.map(Postgres::backend).ifPresent(settings::report);
   }
 
   /** Ends the statements that were sent together, and asks the client for more. */
@@ -66,6 +107,7 @@ public final class Session implements AutoCloseable {
     if (!transaction.inBlock()) {
       endTransaction(true);
     }
+    Backend backend = backend();
     settings.report(backend);
     backend.readyForQuery(transaction.status());
     backend.flush();
@@ -108,7 +150,7 @@ public final class Session implements AutoCloseable {
       }
       endTransaction(false);
     }
-    backend.error(error);
+    replies.error(error);
   }
 
   /** Stops the statement that is running, if there is one. */
@@ -134,6 +176,16 @@ public final class Session implements AutoCloseable {
     return settings.zone();
   }
 
+  /** The newest version that it has read or written. */
+  public long version() {
+    return versions.floor();
+  }
+
+  /** Whether any of its statements has saved something. */
+  public boolean hasWritten() {
+    return versions.lastWrite() > 0;
+  }
+
   void beginStatement() {
     waiter.beginStatement(settings.timeoutMillis());
   }
@@ -145,13 +197,13 @@ public final class Session implements AutoCloseable {
 
   void warn(SqlException warning) {
     if (!settings.get(Setting.MESSAGES_MIN).equals("error")) {
-      backend.warning(warning);
+      replies.warning(warning);
     }
   }
 
   void notice(String text) {
     if (settings.get(Setting.MESSAGES_MIN).equals("notice")) {
-      backend.notice(text);
+      replies.notice(text);
     }
   }
 
@@ -163,8 +215,28 @@ public final class Session implements AutoCloseable {
     return memory;
   }
 
+  Replies replies() {
+    return replies;
+  }
+
   Backend backend() {
-    return backend;
+    return postgres().backend();
+  }
+
+  Frontend frontend() {
+    return postgres().frontend();
+  }
+
+  void checkMaySubscribe() {
+    if (!maySubscribe) {
+      throw SqlException.notSupported("SUBSCRIBE in /v1/sql").withDetail("Use /v1/subscribe/NAME.");
+    }
+  }
+
+  private Postgres postgres() {
+    return postgres.orElseThrow(() ->
+        SqlException.notSupported("COPY or batch_inserts over HTTP")
+            .withDetail("Send rows to /v1/tables/NAME/rows, and read them with SELECT."));
   }
 
   int processId() {

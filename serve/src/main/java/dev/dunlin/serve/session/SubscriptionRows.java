@@ -50,6 +50,7 @@ final class SubscriptionRows implements Rows {
   private OptionalLong resumeAfter;
 
   SubscriptionRows(Session session, Statement.Subscribe statement) {
+    session.checkMaySubscribe();
     this.session = session;
     relation = statement.relation();
     noRows = Batch.empty(relation.types());
@@ -67,7 +68,7 @@ final class SubscriptionRows implements Rows {
       session.waiter().checkCanceled();
       while (unsent.isEmpty()) {
         if (!coming().isDone()) {
-          session.backend().flush();
+          session.replies().flush();
         }
         accept(awaitNext());
         session.waiter().checkCanceled();

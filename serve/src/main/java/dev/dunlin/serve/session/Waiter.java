@@ -2,7 +2,6 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.serve.wire.Frontend;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,18 +16,15 @@ import java.util.concurrent.TimeoutException;
 final class Waiter {
   private static final long CHECK_MILLIS = 100;
 
-  /** What is done several times a second during a wait. */
-  interface Meanwhile {
-    void run() throws IOException;
-  }
+  /** Throws if the client has gone. */
+  private final Attempt checkConnected;
 
-  private final Frontend frontend;
   private volatile boolean canceled;
   private long startNanos;
   private long timeoutMillis;
 
-  Waiter(Frontend frontend) {
-    this.frontend = frontend;
+  Waiter(Attempt checkConnected) {
+    this.checkConnected = checkConnected;
   }
 
   void forgetCancel() {
@@ -60,13 +56,13 @@ final class Waiter {
     return await(future, () -> {});
   }
 
-  <T> T await(CompletableFuture<T> future, Meanwhile meanwhile) throws IOException {
+  <T> T await(CompletableFuture<T> future, Attempt meanwhile) throws IOException {
     while (true) {
       try {
         return future.get(CHECK_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         checkCanceled();
-        frontend.checkConnected();
+        checkConnected.run();
         meanwhile.run();
       } catch (ExecutionException _) {
         return outcome(future);

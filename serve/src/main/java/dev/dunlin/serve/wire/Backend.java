@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes messages to a client. They gather here until a flush, and can be taken back till then. */
-public final class Backend {
+public final class Backend implements Replies {
   public static final String RESULT_TYPE_CHANGED = "cached plan must not change result type";
 
   private static final int FIRST_BYTES = 512;
@@ -93,6 +93,7 @@ public final class Backend {
     begin('Z').putByte(status).end();
   }
 
+  @Override
   public void commandComplete(String tag) {
     begin('C').putString(tag).end();
   }
@@ -103,6 +104,7 @@ public final class Backend {
     end();
   }
 
+  @Override
   public void rowDescription(List<Field> fields, Formats formats) {
     begin('T').putShort(fields.size());
     for (int c = 0; c < fields.size(); c++) {
@@ -119,6 +121,7 @@ public final class Backend {
     end();
   }
 
+  @Override
   public void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
     begin('D').putTuple(fields, formats, zone, rows, row).end();
   }
@@ -140,6 +143,7 @@ public final class Backend {
     begin('d').putBytes(data).end();
   }
 
+  @Override
   public void error(SqlException error) {
     report('E', "ERROR", error);
   }
@@ -148,10 +152,12 @@ public final class Backend {
     report('E', "FATAL", error);
   }
 
+  @Override
   public void warning(SqlException warning) {
     report('N', "WARNING", warning);
   }
 
+  @Override
   public void notice(String text) {
     report('N', "NOTICE", new SqlException("00000", text));
   }
@@ -171,12 +177,14 @@ public final class Backend {
     return buffer.position() >= SEND_BYTES;
   }
 
+  @Override
   public void flushIfFull() throws IOException {
     if (isFull()) {
       flush();
     }
   }
 
+  @Override
   public void flush() throws IOException {
     output.write(buffer.array(), 0, buffer.position());
     output.flush();

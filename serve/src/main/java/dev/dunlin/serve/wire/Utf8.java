@@ -35,6 +35,21 @@ public final class Utf8 {
     return text;
   }
 
+  /** Refuses half of a surrogate pair, which an escape in JSON can make. */
+  public static byte[] encode(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    for (byte next : bytes) {
+      // The lenient encoder leaves this wherever it failed.
+      if (next == '?') {
+        if (StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+          break;
+        }
+        throw new SqlException(SqlState.INVALID_CHARACTER, "text has half of a surrogate pair");
+      }
+    }
+    return bytes;
+  }
+
   private static SqlException invalid(byte first) {
     return new SqlException(
             SqlState.INVALID_CHARACTER,

@@ -1,0 +1,299 @@
+package dev.dunlin.node.http;
+
+import static dev.dunlin.node.http.Caller.LINES;
+import static dev.dunlin.node.http.Caller.json;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.node.TestCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rows, SQL and subscriptions, on a cluster without credentials. */
+@Timeout(120)
+class HttpTest {
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static Caller first;
+  private static Caller second;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(folder, 3);
+    first = Caller.plain(cluster.port(0));
+    second = Caller.plain(cluster.port(1));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void eachLineOfJsonHasItsOwnOutcome() throws Exception {
+    first.sql(
+        "CREATE TABLE pay (id INT PRIMARY KEY, amount NUMERIC(30, 2) NOT NULL CHECK (amount > 0), note TEXT DEFAULT 'none', extra JSONB)");
+    HttpResponse<String> response =
+        first.post(
+            "/v1/tables/pay/rows?outcomes=all",
+            LINES,
+            """
+            \uFEFF{"id": 1, "amount": 12345678901234567890.01, "extra": {"b": [1, 2.50], "a": null}}\r
+            {"id": 2, "amount": "lots"}
+
+            {"id": 3, "amount": -1}
+            {"id": 4}
+            {"id": 5, "amount": 1, "ammount": 2}
+            {"id": 6, "amount": 1
+            {"id": 7, "amount": 1, "note": "\\ud800"}
+            {"id": 8, "amount": 1, "id": 9}
+            {"extra": "text", "amount": "2.5", "id": 10, "note": null}
+            {"id": 11, "amount": 1}
+            {"id": 11, "_op": "delete"}
+            {"id": 12, "amount": 1, "_op": "remove"}\
+            """);
+
+    assertThat(response.statusCode()).isEqualTo(422);
+    assertThat(outcomes(response))
+        .containsExactly(
+            "1 saved",
+            "2 22P02",
+            "4 23514",
+            "5 23502",
+            "6 42703",
+            "7 22P04",
+            "8 22021",
+            "9 42701",
+            "10 saved",
+            "11 saved",
+            "12 saved",
+            "13 22023");
+    assertThat(second.attempt("SELECT * FROM pay ORDER BY id").body())
+        .contains(
+            "[[1,12345678901234567890.01,\"none\",{\"a\": null, \"b\": [1, 2.50]}],[10,2.50,null,\"text\"]]");
+  }
+
+  @Test
+  void csvGoesByItsHeader() throws Exception {
+    first.sql(
+        "CREATE TABLE \"Shop list\" (id INT PRIMARY KEY, name TEXT, token UUID DEFAULT gen_random_uuid())");
+    String path = "/v1/tables/Shop%20list/rows";
+    HttpResponse<String> response =
+        first.post(path, "text/csv", "\uFEFF Name ,id\r\n\"a,\nb\",1\r\n\r\n,2\r\nc\r\n\"\",3\r\n");
+    assertThat(outcomes(response)).containsExactly("6 22P04");
+    assertThat(
+            first
+                .post(
+                    path + "?delimiter=%3B",
+                    "text/csv; charset=windows-1252",
+                    "id;name\n4;café".getBytes(ISO_8859_1))
+                .statusCode())
+        .isEqualTo(200);
+
+    assertThat(first.post(path, "text/csv", "id;name\n5;x").body()).contains("another delimiter");
+    assertThat(first.post(path, "text/csv", "id,name\n5,x".getBytes(UTF_16)).body())
+        .contains("UTF-16");
+    assertThat(first.post(path, "text/csv", "id,name\n5,x\n6,\"y").body()).contains("unterminated");
+    assertThat(first.post(path, "text/csv", "id\n5\n" + "x\n".repeat(1001)).body())
+        .contains("none was saved");
+    assertThat(first.post(path, LINES, "[\n{\"id\": 5}\n]").body()).contains("a JSON array");
+    assertThat(first.sql("SELECT id, name FROM \"Shop list\" ORDER BY id"))
+        .isEqualTo("[[1,\"a,\\nb\"],[2,null],[3,\"\"],[4,\"café\"]]");
+    assertThat(first.sql("SELECT count(DISTINCT token) FROM \"Shop list\"")).isEqualTo("[[4]]");
+  }
+
+  @Test
+  void aRowPastItsRetentionIsRefusedAlone() throws Exception {
+    first.sql(
+        "CREATE TABLE recent (id INT PRIMARY KEY, at TIMESTAMPTZ NOT NULL DEFAULT now()) WITH (event_time = 'at', retention = '1 hour')");
+    assertThat(
+            outcomes(
+                first.post(
+                    "/v1/tables/recent/rows",
+                    LINES,
+                    "{\"id\":1}\n{\"id\":2,\"at\":\"2001-01-01T00:00:00Z\"}")))
+        .containsExactly("2 23514");
+    assertThat(first.sql("SELECT id FROM recent")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aRepeatWithItsKeyCountsOnceOnAnyNode() throws Exception {
+    first.sql("CREATE TABLE tally (id INT PRIMARY KEY, n INT)");
+    String rows = "{\"id\":1,\"n\":1}\n{\"id\":2,\"n\":\"bad\"}";
+    String answer =
+        first.with("Idempotency-Key", "7c9e").post("/v1/tables/tally/rows", LINES, rows).body();
+    for (Caller node : List.of(first, second)) {
+      node.with("Idempotency-Key", "till:1").sql("UPDATE tally SET n = n + 10");
+      assertThat(
+              node.with("Idempotency-Key", "7c9e")
+                  .post("/v1/tables/tally/rows", LINES, rows)
+                  .body())
+          .isEqualTo(answer);
+    }
+    // A correction is no repeat, even under the same key.
+    second
+        .with("Idempotency-Key", "7c9e")
+        .post("/v1/tables/tally/rows", LINES, "{\"id\":2,\"n\":2}");
+    assertThat(first.sql("SELECT * FROM tally ORDER BY id")).isEqualTo("[[1,11],[2,2]]");
+  }
+
+  @Test
+  void sqlTakesParametersAndSettingsAndTellsItsErrors() throws Exception {
+    HttpResponse<String> typed =
+        first.post(
+            "/v1/sql?timezone=Asia/Tokyo",
+            "application/json",
+            """
+            {"sql": "SELECT $1::text, $2::numeric, 2 = ANY($3), $4::timestamptz, 'NaN'::float8, $5::int",
+             "params": ["'; DROP", 0.10000000000000000010, [1, 2], "2027-01-04T10:00:00Z", null]}\
+            """);
+    assertThat(typed.body())
+        .contains(
+            "[[\"'; DROP\",0.10000000000000000010,true,\"2027-01-04T19:00:00+09:00\",\"NaN\",null]]");
+
+    HttpResponse<String> failed =
+        first.attempt(
+            "CREATE TABLE half (id INT PRIMARY KEY); SELECT nope FROM half; DROP TABLE half");
+    assertThat(failed.statusCode()).isEqualTo(400);
+    assertThat(json(failed).at("/error/code").asString()).isEqualTo("42703");
+    assertThat(json(failed).at("/results").toString())
+        .isEqualTo("[{\"command\":\"CREATE TABLE\"}]");
+    assertThat(json(failed).at("/warnings/0/message").asString()).contains("are saved");
+    for (String sql : List.of("SUBSCRIBE half", "COPY half FROM STDIN", "COPY half TO STDOUT")) {
+      assertThat(json(first.attempt(sql)).at("/error/code").asString()).isEqualTo("0A000");
+    }
+    assertThat(first.get("/v1/subscribe/half%3B%20DROP%20TABLE%20half").statusCode())
+        .isEqualTo(404);
+    assertThat(first.get("/v1/subscribe/half?after=1%3BDROP").statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void aSubscriptionResumesOnAnotherNodeWithNoGapAndNoRepeat() throws Exception {
+    first.sql(
+        "CREATE TABLE sales (id INT PRIMARY KEY, shop TEXT, n INT); INSERT INTO sales VALUES (1, E'a\\n\\nid: 9', 1);"
+            + "CREATE MATERIALIZED VIEW sums AS SELECT shop, sum(n) AS total FROM sales GROUP BY 1");
+    String id;
+    try (Stream<String> stream = first.follow("/v1/subscribe/sums").body()) {
+      Iterator<String> lines = stream.iterator();
+      assertThat(event(lines))
+          .contains("event: columns")
+          .last()
+          .asString()
+          .contains("\"key\":[\"shop\"]");
+      List<String> snapshot = event(lines);
+      assertThat(snapshot)
+          .hasSize(3)
+          .first()
+          .asString()
+          .endsWith("\"_op\":\"insert\",\"shop\":\"a\\n\\nid: 9\",\"total\":1}");
+      id = snapshot.getLast().substring("id: ".length());
+    }
+    first.sql("UPDATE sales SET n = 2; UPDATE sales SET n = 3");
+
+    try (Stream<String> stream =
+        second.with("Last-Event-ID", id).follow("/v1/subscribe/sums").body()) {
+      Iterator<String> lines = stream.iterator();
+      List<String> changes = new ArrayList<>();
+      while (changes.stream().noneMatch(line -> line.endsWith("\"total\":3}"))) {
+        event(lines).stream().filter(line -> line.contains("\"total\":")).forEach(changes::add);
+      }
+      assertThat(changes)
+          .hasSizeBetween(1, 2)
+          .allMatch(line -> line.contains("replace"))
+          .doesNotHaveDuplicates();
+      first.sql("DROP MATERIALIZED VIEW sums");
+      List<String> last = List.of();
+      while (lines.hasNext()) {
+        last = event(lines);
+      }
+      assertThat(last).contains("event: failure").last().asString().contains("42P01");
+    }
+  }
+
+  @Test
+  void aPageOfAnotherOriginCanDoNothing() throws Exception {
+    String create = "CREATE TABLE planted (id INT PRIMARY KEY)";
+    for (Caller page :
+        List.of(
+            first.with("Origin", "http://shop.example"),
+            first.with("Origin", "null"),
+            first.with("Origin", "http://127.0.0.1:1"),
+            first.with("Sec-Fetch-Site", "same-site"))) {
+      assertThat(page.attempt(create).statusCode()).isEqualTo(403);
+      assertThat(page.get("/v1/subscribe/pay").statusCode()).isEqualTo(403);
+    }
+    // A form can send only these types, whatever its browser says of its origin.
+    for (String type :
+        List.of("text/plain", "application/x-www-form-urlencoded", "multipart/form-data")) {
+      assertThat(first.post("/v1/sql", type, create).statusCode()).isEqualTo(415);
+    }
+    assertThat(
+            raw(
+                "OPTIONS /v1/sql HTTP/1.1\r\nHost: localhost\r\nOrigin: http://shop.example\r\n\r\n"))
+        .startsWith("HTTP/1.1 403")
+        .doesNotContainIgnoringCase("access-control")
+        .contains("frame-ancestors 'none'");
+    assertThat(
+            raw(
+                "POST /v1/sql HTTP/1.1\r\nHost: shop.example:80\r\nOrigin: http://shop.example:80\r\nContent-Type: application/sql\r\nContent-Length: "
+                    + create.length()
+                    + "\r\n\r\n"
+                    + create))
+        .startsWith("HTTP/1.1 403");
+    assertThat(first.with("Origin", first.origin()).attempt("SELECT * FROM planted").statusCode())
+        .isEqualTo(404);
+  }
+
+  @Test
+  void aRequestThatIsMalformedTooLargeOrCutShortSavesNothing() throws Exception {
+    first.sql("CREATE TABLE untouched (id INT PRIMARY KEY)");
+    String head =
+        "POST /v1/tables/untouched/rows HTTP/1.1\r\nHost: [::1]:1\r\nContent-Type: text/csv\r\n";
+    assertThat(raw(head + "Content-Length: 99999999\r\nExpect: 100-continue\r\n\r\n"))
+        .startsWith("HTTP/1.1 413");
+    assertThat(raw(head + "Content-Length: 9\r\nExpect: 100-continue\r\n\r\nid\n1\n"))
+        .isEqualTo("HTTP/1.1 100 Continue\r\n\r\n");
+    assertThat(raw(head + "Transfer-Encoding: chunked\r\n\r\n5\r\nid\n1\n\r\nzz\r\n"))
+        .startsWith("HTTP/1.1 400");
+    assertThat(raw(head + "X: " + "x".repeat(17_000) + "\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(raw("GET /%zz HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(first.sql("SELECT * FROM untouched")).isEqualTo("[]");
+  }
+
+  private static List<String> outcomes(HttpResponse<String> response) {
+    assertThat(json(response).has("rows")).as(response.body()).isTrue();
+    return json(response)
+        .get("rows")
+        .valueStream()
+        .map(row ->
+            row.get("line")
+                + " "
+                + (row.has("error") ? row.at("/error/code") : row.get("outcome")).asString())
+        .toList();
+  }
+
+  private static List<String> event(Iterator<String> lines) {
+    return Stream.generate(lines::next).takeWhile(line -> !line.isEmpty()).toList();
+  }
+
+  private static String raw(String request) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.dunlin.node.http;
+
+import static dev.dunlin.node.http.Caller.LINES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.client.Login;
+import dev.dunlin.node.Credentials;
+import dev.dunlin.node.TestCluster;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** HTTP on a cluster with credentials. */
+@Timeout(120)
+class HttpsTest {
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static Caller stranger;
+  private static Caller admin;
+
+  @BeforeAll
+  static void start() throws Exception {
+    Path credentials = folder.resolve("credentials");
+    new Credentials(credentials).create(Instant.now(), Duration.ofDays(365));
+    cluster = TestCluster.start(folder, 3, credentials);
+    stranger =
+        new Caller(
+            trusting(credentials.resolve(Login.ROOT_FILE)),
+            "https://localhost:" + cluster.port(0),
+            List.of());
+    admin =
+        stranger.as(Login.ADMIN, Login.admin(credentials).jdbcProperties().getProperty("password"));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void onlyHealthNeedsNoLogin() throws Exception {
+    Caller plain = Caller.plain(cluster.port(0));
+    assertThat(plain.get("/healthz").statusCode()).isEqualTo(200);
+    assertThat(stranger.get("/readyz").statusCode()).isEqualTo(200);
+    assertThat(plain.attempt("SELECT 1").body()).contains("use https");
+    for (Caller caller :
+        List.of(
+            stranger,
+            stranger.as("admin", "wrong"),
+            stranger.as("nobody", "x"),
+            stranger.with("Authorization", "Basic !"))) {
+      HttpResponse<String> response = caller.attempt("SELECT 1");
+      assertThat(response.statusCode()).isEqualTo(401);
+      assertThat(response.headers().firstValue("www-authenticate")).isPresent();
+    }
+    assertThat(admin.sql("SELECT current_user")).isEqualTo("[[\"admin\"]]");
+  }
+
+  @Test
+  void grantsAndNewPasswordsHoldAtOnce() throws Exception {
+    admin.sql("CREATE TABLE cards (id INT PRIMARY KEY); CREATE USER feed PASSWORD 'pä:ss'");
+    Caller feed = stranger.as("feed", "pä:ss");
+    String path = "/v1/tables/cards/rows";
+    assertThat(feed.post(path, LINES, "{\"x\":1}").statusCode()).isEqualTo(403);
+    admin.sql("GRANT INSERT, UPDATE ON cards TO feed");
+    assertThat(feed.post(path, LINES, "{\"id\":1}").statusCode()).isEqualTo(200);
+    assertThat(feed.post(path, LINES, "{\"id\":1,\"_op\":\"delete\"}").statusCode()).isEqualTo(403);
+    assertThat(feed.get("/v1/subscribe/cards").statusCode()).isEqualTo(403);
+
+    feed.sql("ALTER USER feed PASSWORD 'next'");
+    assertThat(feed.attempt("SELECT 1").statusCode()).isEqualTo(401);
+    admin.sql("GRANT SELECT ON cards TO feed");
+    try (Stream<String> events = stranger.as("feed", "next").follow("/v1/subscribe/cards").body()) {
+      admin.sql("ALTER USER feed NOLOGIN");
+      assertThat(events.toList())
+          .contains("event: failure")
+          .anyMatch(line -> line.contains("57P01"));
+    }
+    assertThat(stranger.as("feed", "next").attempt("SELECT 1").statusCode()).isEqualTo(403);
+  }
+
+  private static HttpClient trusting(Path authority) throws Exception {
+    KeyStore roots = KeyStore.getInstance("PKCS12");
+    roots.load(null, null);
+    try (InputStream pem = Files.newInputStream(authority)) {
+      roots.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(roots);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    return HttpClient.newBuilder().sslContext(tls).build();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.dunlin.serve.copy;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.ColumnBuilder;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.BinaryFormat;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.PlainText;
+import dev.dunlin.serve.room.ClientMemory;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns fields of text into cells, and counts the memory of the objects that this makes. */
+final class Cells {
+  private static final int CHUNK_ROWS = 4096;
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int SHARED_VALUES_MAX = 1024;
+  private static final int OBJECT_BYTES = 48;
+  private static final int QUOTED_LENGTH_MAX = 100;
+
+  private final List<Field> columns;
+  private final Encoding encoding;
+  private final ZoneId zone;
+
+  /** For each column, the first values seen. Codes and statuses then cost one object in all. */
+  private final List<Map<String, Object>> sharedValues = new ArrayList<>();
+
+  /** The memory in objects that has not been taken from the share yet. */
+  private long objectBytes;
+
+  Cells(List<Field> columns, Encoding encoding, ZoneId zone) {
+    this.columns = columns;
+    this.encoding = encoding;
+    this.zone = zone;
+    columns.forEach(_ -> sharedValues.add(new HashMap<>()));
+  }
+
+  static String shorten(Object value) {
+    String text = value.toString();
+    return text.length() > QUOTED_LENGTH_MAX ? text.substring(0, QUOTED_LENGTH_MAX) + "..." : text;
+  }
+
+  /** The context of an error names the column, and quotes the text. */
+  void addText(ColumnBuilder cells, int column, RawRow row, int field) {
+    if (row.isNull(field)) {
+      cells.addMark(Marks.NULL);
+      return;
+    }
+    long plain = row.plainCell(field, columns.get(column).type(), zone);
+    if (plain == PlainText.NOT_PLAIN) {
+      cells.add(parse(column, row, field));
+    } else {
+      cells.addLong(plain);
+    }
+  }
+
+  void addBinary(ColumnBuilder cells, int column, RawRow row) {
+    Type type = columns.get(column).type();
+    try {
+      objectBytes += type.heldAsLong() ? 0 : OBJECT_BYTES + row.length(column);
+      cells.add(row.isNull(column) ? null : BinaryFormat.parse(type, row.bytes(column)));
+    } catch (SqlException error) {
+      throw error.withContext(place(column));
+    }
+  }
+
+  /** Whether a chunk may grow further before it is paid for. */
+  boolean hasRoom(BatchBuilder chunk) {
+    return chunk.size() < CHUNK_ROWS && objectBytes < CHUNK_BYTES;
+  }
+
+  void pay(Batch chunk, ClientMemory.Share memory) {
+    // The columns are held twice while the chunks are joined.
+    memory.take(2 * chunk.estimatedBytes() + objectBytes);
+    objectBytes = 0;
+  }
+
+  String place(int column) {
+    return "column " + columns.get(column).name();
+  }
+
+  private Object parse(int column, RawRow row, int field) {
+    Type type = columns.get(column).type();
+    String text = null;
+    try {
+      text = row.text(field, encoding);
+      return type.heldAsLong()
+          ? TextFormat.parse(type, text, zone)
+          : sharedValue(column, text, row.length(field));
+    } catch (SqlException error) {
+      throw error.withContext(place(column) + (text == null ? "" : ": \"" + shorten(text) + "\""));
+    }
+  }
+
+  private Object sharedValue(int column, String text, int bytes) {
+    Map<String, Object> shared = sharedValues.get(column);
+    Object value = shared.get(text);
+    if (value == null) {
+      value = TextFormat.parse(columns.get(column).type(), text);
+      objectBytes += OBJECT_BYTES + bytes;
+      if (shared.size() < SHARED_VALUES_MAX) {
+        shared.put(text, value);
+      }
+    }
+    return value;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.dunlin.serve.copy;
+
+import static dev.dunlin.serve.copy.NamedRows.ABSENT;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Projection;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.serve.room.ClientMemory;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Turns named rows into upserts and deletes of a table. A bad row is refused, and the rest go on.
+ */
+public final class RowLoader {
+  /** With more, the data as a whole is likely to be wrong. */
+  private static final int REFUSALS_MAX = 1000;
+
+  /** With its stack trace. Its message counts on top. */
+  private static final int REFUSAL_BYTES = 2048;
+
+  public record Refusal(long line, SqlException error) {}
+
+  /** The good rows with the line of each, and the others. Both are in the order of their lines. */
+  public record Loaded(Batch rows, LongColumn lines, List<Refusal> refusals) {}
+
+  private final Relation.Table table;
+  private final int width;
+  private final ZoneId zone;
+  private final Optional<Instant> now;
+  private final Batch defaults;
+  private final List<Refusal> refusals = new ArrayList<>();
+
+  /** Given {@code now}, it refuses rows that are older than the table's retention. */
+  public RowLoader(Relation.Table table, ZoneId zone, Optional<Instant> now) {
+    this.table = table;
+    this.zone = zone;
+    this.now = now;
+    width = table.fields().size();
+    defaults = Projection.compile(table.defaults()).apply(Batch.inserts(List.of(), 1));
+  }
+
+  public Loaded load(NamedRows source, ClientMemory.Share memory) throws IOException {
+    Cells cells = new Cells(table.fields(), source.encoding(), zone);
+    // Each row has its line in one more column.
+    List<Type> types = Lists.concat(table.types(), List.of(Type.BIGINT));
+    List<Batch> chunks = new ArrayList<>(List.of(Batch.empty(types)));
+    try {
+      source.begin(table);
+      boolean more = source.next();
+      while (more) {
+        BatchBuilder chunk = new BatchBuilder(types, chunks.getLast().size());
+        for (; more && cells.hasRoom(chunk); more = source.next()) {
+          add(source, cells, chunk, memory);
+        }
+        Batch rows = chunk.build();
+        cells.pay(rows, memory);
+        int[] isRefused =
+            Arrays.stream(rows.weights()).mapToInt(weight -> weight == 0 ? 1 : 0).toArray();
+        keepAllowed(new Buckets(isRefused, 2).take(rows, 0), chunks, memory);
+      }
+    } catch (SqlException error) {
+      throw error.context().isEmpty() ? error.withContext("line " + source.line()) : error;
+    }
+    Batch all = Batch.concat(chunks);
+    refusals.sort(Comparator.comparingLong(Refusal::line));
+    return new Loaded(AddedColumns.first(all, width), (LongColumn) all.column(width), refusals);
+  }
+
+  /** A row that is refused gets no weight. */
+  private void add(NamedRows source, Cells cells, BatchBuilder chunk, ClientMemory.Share memory) {
+    long weight;
+    int c = 0;
+    try {
+      source.split();
+      weight = weight(source);
+      for (; c < width; c++) {
+        if (source.fields[c] != ABSENT) {
+          cells.addText(chunk.column(c), c, source.row, source.fields[c]);
+        } else if (weight > 0) {
+          chunk.column(c).addFrom(defaults.column(c), 0);
+        } else {
+          chunk.column(c).addMark(Marks.NULL);
+        }
+      }
+    } catch (SqlException error) {
+      refuse(source.line(), error, memory);
+      weight = 0;
+      for (; c < width; c++) {
+        chunk.column(c).addMark(Marks.NULL);
+      }
+    }
+    chunk.column(width).addLong(source.line());
+    chunk.endRow(weight);
+  }
+
+  private long weight(NamedRows source) {
+    int field = source.fields[width];
+    String op = field == ABSENT ? "" : source.row.text(field, source.encoding());
+    if (op.isEmpty() || op.equals("upsert")) {
+      return 1;
+    }
+    if (!op.equals("delete")) {
+      throw new SqlException(SqlState.INVALID_PARAMETER, "_op must be upsert or delete");
+    }
+    if (table.key().isEmpty()) {
+      throw RowIds.noDeleteByKey();
+    }
+    return -1;
+  }
+
+  /** The checks are of whole batches, so it finds the rows that fail them by halving. */
+  private void keepAllowed(Batch rows, List<Batch> kept, ClientMemory.Share memory) {
+    try {
+      Batch cells = AddedColumns.first(rows, width);
+      Violations.checkCells(table, cells, false);
+      now.ifPresent(time ->
+          Violations.checkAge(table, cells, ChronoUnit.MICROS.between(Instant.EPOCH, time)));
+      kept.add(rows);
+    } catch (SqlException error) {
+      if (rows.size() == 1) {
+        refuse(((LongColumn) rows.column(width)).values()[0], error, memory);
+      } else {
+        keepAllowed(rows.slice(0, rows.size() / 2), kept, memory);
+        keepAllowed(rows.slice(rows.size() / 2, rows.size()), kept, memory);
+      }
+    }
+  }
+
+  private void refuse(long line, SqlException error, ClientMemory.Share memory) {
+    if (refusals.size() == REFUSALS_MAX) {
+      Refusal first = refusals.getFirst();
+      throw new SqlException(
+              first.error().state(),
+              "over %d rows are bad, and none was saved".formatted(REFUSALS_MAX))
+          .withDetail("One of them: " + first.error().getMessage())
+          .withContext("line " + first.line());
+    }
+    memory.take(REFUSAL_BYTES + 2L * (error.getMessage().length() + error.detail().length()));
+    refusals.add(new Refusal(line, error));
+  }
+}

@@ -1,0 +1,164 @@
+package dev.dunlin.serve.http;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.session.Attempt;
+import dev.dunlin.serve.session.Command;
+import dev.dunlin.serve.session.Session;
+import dev.dunlin.serve.session.SimpleQuery;
+import dev.dunlin.serve.wire.Formats;
+import dev.dunlin.serve.wire.Replies;
+import dev.dunlin.sql.syntax.Names;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * A subscription as server-sent events. An event is one whole version, with a line for each row. A
+ * client drops an event that is cut short, so resuming from the last id leaves no gap and no
+ * repeat.
+ */
+final class Events implements Replies {
+  private static final String TYPE = "text/event-stream";
+
+  /** Only a write shows that a client has gone. */
+  private static final long SILENCE_NANOS_MAX = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int OP_COLUMN = 2;
+  private static final int LABEL_COLUMNS = 3;
+
+  private final Exchange exchange;
+  private final Json json = new Json();
+  private final JsonGenerator out = json.out;
+  private final Sessions sessions;
+  private final String relation;
+  private boolean hasRows;
+  private boolean isInEvent;
+  private long sentNanos = System.nanoTime();
+
+  Events(Exchange exchange, Sessions sessions, String relation) {
+    this.exchange = exchange;
+    this.sessions = sessions;
+    this.relation = relation;
+  }
+
+  void stream() throws IOException {
+    Map<String, String> parameters = exchange.parameters();
+    Optional<String> lastId = exchange.header("last-event-id").filter(id -> !id.isEmpty());
+    String start = parameters.remove("snapshot", "false") ? " WITHOUT SNAPSHOT" : "";
+    parameters.remove("snapshot", "true");
+    Optional<String> after = Optional.ofNullable(parameters.remove("after"));
+    String sql =
+        "SUBSCRIBE "
+            + Names.quoteIfNeeded(relation)
+            + lastId.or(() -> after).map(Events::after).orElse(start);
+    try (Session session =
+        sessions.open(exchange, parameters, this, this::breakSilence).allowingSubscribe()) {
+      SqlException error =
+          Attempt.errorOf(() -> new SimpleQuery(session, Command.parse(sql)).run()).orElseThrow();
+      // An EventSource gives up at any status but 200, so one that resumes is told in an event.
+      if (!hasRows && !exchange.hasBegun() && !(lastId.isPresent() && Failures.isPassing(error))) {
+        throw error;
+      }
+      error(error);
+      send();
+    }
+  }
+
+  private static String after(String version) {
+    if (!version.matches("\\d{1,18}")) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER, "Last-Event-ID and after must be versions");
+    }
+    return " AFTER " + version;
+  }
+
+  @Override
+  public void rowDescription(List<Field> fields, Formats formats) {
+    List<Field> own = fields.subList(LABEL_COLUMNS, fields.size());
+    out.writeRaw("retry: 1000\nevent: columns\ndata: ").writeStartObject();
+    json.writeColumns(own);
+    Optional<List<Integer>> key =
+        sessions.database().catalog().find(relation).flatMap(Relation::key);
+    out.writePOJOProperty(
+            "key",
+            key.map(places -> places.stream().map(own::get).map(Field::name).toList()).orElse(null))
+        .writeEndObject()
+        .writeRaw("\n\n");
+  }
+
+  @Override
+  public void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
+    boolean isProgress = "progress".equals(rows.column(OP_COLUMN).cell(row));
+    out.writeRaw("data: ").writeStartObject();
+    for (int c = 0; c < (isProgress ? LABEL_COLUMNS : fields.size()); c++) {
+      out.writeName(fields.get(c).name());
+      json.writeCell(fields.get(c).type(), rows.column(c).cell(row), zone);
+    }
+    out.writeEndObject().writeRaw(isProgress ? "\nid: " + rows.column(0).cell(row) + "\n\n" : "\n");
+    hasRows = true;
+    isInEvent = !isProgress;
+  }
+
+  @Override
+  public void error(SqlException error) {
+    // An event's type may come after its data, which takes the rows away from those who listen.
+    out.writeRaw(isInEvent ? "event: discard\n\n" : "")
+        .writeRaw("event: failure\ndata: ")
+        .writeTree(Failures.json(error))
+        .writeRaw("\n\n");
+  }
+
+  /** A subscription ends only with an error. */
+  @Override
+  public void commandComplete(String tag) {}
+
+  @Override
+  public void warning(SqlException warning) {}
+
+  @Override
+  public void notice(String text) {}
+
+  @Override
+  public void flushIfFull() throws IOException {
+    if (json.isFull()) {
+      send();
+    }
+  }
+
+  /** Until the first row, an error can still have its own status. */
+  @Override
+  public void flush() throws IOException {
+    if (hasRows) {
+      send();
+    }
+  }
+
+  private void breakSilence() throws IOException {
+    if (hasRows && System.nanoTime() - sentNanos > SILENCE_NANOS_MAX) {
+      out.writeRaw(": waiting\n");
+      send();
+    }
+  }
+
+  private void send() throws IOException {
+    byte[] part = json.take();
+    if (!exchange.hasBegun()) {
+      exchange.beLast();
+      // Asks a proxy not to hold events back.
+      exchange.headers.set("x-accel-buffering", "no");
+    }
+    if (part.length > 0) {
+      exchange.send(HttpResponseStatus.OK, TYPE, part);
+      sentNanos = System.nanoTime();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.dunlin.serve.http;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.wire.Formats;
+import dev.dunlin.serve.wire.Replies;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The answer to a request's statements. It is held to the end, since that decides its status. */
+final class Results implements Replies {
+  private static final int WARNINGS_MAX = 100;
+
+  private final ClientMemory.Share memory;
+  private final Json json = new Json();
+  private final JsonGenerator out = json.out;
+  private final List<SqlException> warnings = new ArrayList<>();
+  private @Nullable SqlException failure;
+  private boolean isInRows;
+
+  Results(ClientMemory.Share memory) {
+    this.memory = memory;
+    out.writeStartObject().writeArrayPropertyStart("results");
+  }
+
+  @Override
+  public void rowDescription(List<Field> fields, Formats formats) {
+    out.writeStartObject();
+    json.writeColumns(fields);
+    out.writeArrayPropertyStart("rows");
+    isInRows = true;
+  }
+
+  @Override
+  public void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
+    out.writeStartArray();
+    for (int c = 0; c < fields.size(); c++) {
+      json.writeCell(fields.get(c).type(), rows.column(c).cell(row), zone);
+    }
+    out.writeEndArray();
+  }
+
+  @Override
+  public void commandComplete(String tag) {
+    (isInRows ? out.writeEndArray() : out.writeStartObject())
+        .writeStringProperty("command", tag)
+        .writeEndObject();
+    isInRows = false;
+    flushIfFull();
+  }
+
+  @Override
+  public void error(SqlException error) {
+    failure = error;
+  }
+
+  @Override
+  public void warning(SqlException warning) {
+    if (warnings.size() < WARNINGS_MAX) {
+      warnings.add(warning);
+    }
+  }
+
+  /** Notices tell of progress, which is no news at the end. */
+  @Override
+  public void notice(String text) {}
+
+  @Override
+  public void flushIfFull() {
+    json.payIfFull(memory);
+  }
+
+  @Override
+  public void flush() {}
+
+  void respond(Exchange exchange, long version) throws IOException {
+    SqlException error = failure;
+    if (error != null && isInRows) {
+      // Some of a result's rows must not pass for all of them.
+      Failures.respond(exchange, error);
+      return;
+    }
+    out.writeEndArray().writeNumberProperty("version", version);
+    if (!warnings.isEmpty()) {
+      out.writePOJOProperty("warnings", warnings.stream().map(Failures::json).toList());
+    }
+    if (error != null) {
+      out.writePOJOProperty("error", Failures.json(error));
+    }
+    out.writeEndObject();
+    json.respond(
+        exchange, error == null ? HttpResponseStatus.OK : Failures.statusFor(error, exchange));
+  }
+}

@@ -1,0 +1,160 @@
+package dev.dunlin.serve.http;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.ArrayText;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.session.Attempt;
+import dev.dunlin.serve.session.Command;
+import dev.dunlin.serve.session.Portal;
+import dev.dunlin.serve.session.Prepared;
+import dev.dunlin.serve.session.Session;
+import dev.dunlin.serve.session.SimpleQuery;
+import dev.dunlin.serve.wire.Formats;
+import dev.dunlin.serve.wire.Utf8;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the statements in a request's body. */
+final class SqlEndpoint {
+  private record Call(List<Command> commands, List<JsonNode> parameters) {}
+
+  /** With these, a number keeps the digits that it was written with. */
+  private static final JsonMapper EXACT =
+      JsonMapper.builder()
+          .enable(tools.jackson.databind.cfg.JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(tools.jackson.databind.cfg.JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  /** A tree of the smallest values, against their text. */
+  private static final int TREE_GROWTH = 40;
+
+  private SqlEndpoint() {}
+
+  static void answer(Exchange exchange, Sessions sessions) throws IOException {
+    try (ClientMemory.Share input = sessions.memory().open("this statement");
+        ClientMemory.Share output = sessions.memory().open("this result")) {
+      Call call = read(exchange, input);
+      Results results = new Results(output);
+      try (Session session = sessions.open(exchange, exchange.parameters(), results, () -> {})) {
+        Attempt.errorOf(() -> run(call, session))
+            // These errors say that nothing was saved, and that all may be sent again.
+            .map(error ->
+                session.hasWritten()
+                        && (Failures.isPassing(error)
+                            || error.state().equals(SqlState.LIMIT_EXCEEDED))
+                    ? Violations.unknownOutcome("a write was saved, and then " + error.getMessage())
+                    : error)
+            .ifPresent(session::fail);
+        results.respond(exchange, session.version());
+      }
+    }
+  }
+
+  private static void run(Call call, Session session) throws IOException {
+    if (call.parameters().isEmpty()) {
+      new SimpleQuery(session, call.commands()).run();
+      return;
+    }
+    Prepared prepared = call.commands().getFirst().prepare(session, List.of());
+    List<Type> types = prepared.parameters();
+    if (types.size() != call.parameters().size()) {
+      throw invalid(
+          "the statement takes %d parameters, not %d"
+              .formatted(types.size(), call.parameters().size()));
+    }
+    List<Expr.Literal> values = new ArrayList<>();
+    for (Type type : types) {
+      try {
+        values.add(
+            new Expr.Literal(
+                type, cell(type, call.parameters().get(values.size()), session.zone())));
+      } catch (SqlException error) {
+        throw error.withContext("parameter $" + (values.size() + 1));
+      }
+    }
+    Portal portal = prepared.command().bind(session, values, Formats.TEXT);
+    session.portals().put("", portal, 0);
+    portal.executeWhole();
+  }
+
+  private static @Nullable Object cell(Type type, JsonNode value, ZoneId zone) {
+    if (value.isNull()) {
+      return null;
+    }
+    String text;
+    if (type.kind() == Type.Kind.JSONB || value.isObject()) {
+      text = value.toString();
+    } else if (value.isArray()) {
+      text =
+          ArrayText.format(
+              value
+                  .valueStream()
+                  .<@Nullable String>map(one -> one.isNull() ? null : scalar(one))
+                  .toList());
+    } else {
+      text = scalar(value);
+    }
+    return TextFormat.parse(type, checked(text), zone);
+  }
+
+  private static String scalar(JsonNode value) {
+    return value.isString() ? value.stringValue() : value.toString();
+  }
+
+  private static Call read(Exchange exchange, ClientMemory.Share memory) throws IOException {
+    boolean isJson = exchange.mediaType().equals(Json.TYPE);
+    if (!isJson && !exchange.mediaType().equals("application/sql")) {
+      throw Failures.wrongMediaType("application/sql or application/json");
+    }
+    byte[] body = exchange.wholeBody(memory);
+    memory.take(Command.parsingBytes(body) + (isJson ? (long) TREE_GROWTH * body.length : 0));
+    Call call =
+        isJson
+            ? readJson(body)
+            : new Call(
+                Command.parse(Utf8.decode(body, 0, body.length).replaceFirst("^\uFEFF", "")),
+                List.of());
+    if (call.commands().size() != 1
+        && (Sessions.hasKey(exchange) || !call.parameters().isEmpty())) {
+      throw invalid("parameters and an Idempotency-Key go with exactly one statement");
+    }
+    return call;
+  }
+
+  private static Call readJson(byte[] body) {
+    JsonNode json;
+    try {
+      json = EXACT.readTree(body);
+    } catch (JacksonException malformed) {
+      throw invalid("the body is not JSON: " + malformed.getOriginalMessage());
+    }
+    boolean hasParameters = json.path("params").isArray();
+    if (!json.path("sql").isString() || json.size() != (hasParameters ? 2 : 1)) {
+      throw invalid("the body must have \"sql\", a string, and may have \"params\", an array");
+    }
+    return new Call(
+        Command.parse(checked(json.path("sql").stringValue())),
+        json.path("params").valueStream().toList());
+  }
+
+  /** JSON's escapes can make what no text may hold. */
+  private static String checked(String text) {
+    byte[] bytes = Utf8.encode(text);
+    return Utf8.decode(bytes, 0, bytes.length);
+  }
+
+  private static SqlException invalid(String what) {
+    return new SqlException(SqlState.INVALID_PARAMETER, what);
+  }
+}

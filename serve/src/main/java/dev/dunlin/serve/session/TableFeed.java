@@ -1,0 +1,72 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.serve.copy.NamedRows;
+import dev.dunlin.serve.copy.RowLoader;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.sql.Statement;
+import dev.dunlin.sql.syntax.Names;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** Saves a stream of named rows in a table, as upserts and deletes, and leaves out the bad ones. */
+public final class TableFeed {
+  /** {@code saved} has a position for each of {@code loaded}'s rows. */
+  public record Outcome(RowLoader.Loaded loaded, Database.Saved saved) {}
+
+  private final Session session;
+  private final Relation.Table table;
+
+  public TableFeed(Session session, String name) {
+    this.session = session;
+    session.transaction().checkWritable("INSERT");
+    // The binder settles defaults such as now().
+    Command.Parsed copy =
+        (Command.Parsed)
+            Command.parse("COPY " + Names.quoteIfNeeded(name) + " FROM STDIN").getFirst();
+    table = ((Statement.CopyIn) copy.statement(session)).table();
+    // Errors tell of the columns.
+    if (!session.principal().permissions().sees(table)) {
+      session.principal().check(Privilege.INSERT, table);
+    }
+    session.database().checkRoomForWrite();
+  }
+
+  public Outcome save(NamedRows rows, ClientMemory.Share memory) throws IOException {
+    Optional<WriteId> given = session.versions().takeWriteId();
+    // A repeat must bring the same rows, so only the shards may judge the age of a named write's.
+    Optional<Instant> now = Optional.of(session.transaction().start()).filter(_ -> given.isEmpty());
+    RowLoader.Loaded loaded = new RowLoader(table, session.zone(), now).load(rows, memory);
+    if (!loaded.rows().isEmpty()) {
+      session.principal().checkMayPut(table, loaded.rows());
+    }
+    Database.Saved saved =
+        new Writes(session, new Reads(session))
+            .save(
+                given.map(id -> nameOfRest(id, loaded.refusals())),
+                table,
+                new Mutation.Put(loaded.rows()),
+                false,
+                Optional.empty());
+    return new Outcome(loaded, saved);
+  }
+
+  /**
+   * A client may correct its refused rows and send them under the same name. That must not pass for
+   * a repeat of the rows that were saved.
+   */
+  private static WriteId nameOfRest(WriteId id, List<RowLoader.Refusal> refusals) {
+    if (refusals.isEmpty()) {
+      return id;
+    }
+    long lines = refusals.stream().mapToLong(RowLoader.Refusal::line).reduce(0, Hashing::combine);
+    return new WriteId(Long.toHexString(lines) + "/" + id.producer(), id.sequence());
+  }
+}

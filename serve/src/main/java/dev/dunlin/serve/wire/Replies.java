@@ -1,0 +1,29 @@
+package dev.dunlin.serve.wire;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.List;
+
+/** What a session tells its client, in whichever protocol that speaks. */
+public interface Replies {
+  void rowDescription(List<Field> fields, Formats formats);
+
+  void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row);
+
+  void commandComplete(String tag);
+
+  void error(SqlException error);
+
+  void warning(SqlException warning);
+
+  void notice(String text);
+
+  /** Called after each row. */
+  void flushIfFull() throws IOException;
+
+  /** Called before the session waits for more to say. */
+  void flush() throws IOException;
+}
