@@ -166,8 +166,8 @@ public final class NodeProcess {
     command.add("-Xmx" + settings.memoryPerNode());
     command.add("-XX:ActiveProcessorCount=" + settings.coresPerNode());
     command.addAll(standardJavaOptions());
-    // Small heaps, so that dozens of nodes fit on one machine.
-    command.addAll(List.of("-Xms32m", "-XX:MaxHeapFreeRatio=70"));
+    // Heaps start small, and grow and shrink as is usual, so that dozens fit on one machine.
+    command.addAll(List.of("-Xms32m", "-XX:GCTimeRatio=12", "-XX:MaxHeapFreeRatio=70"));
     command.addAll(settings.javaOptions());
     command.addAll(javaOptions);
     command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));
