@@ -102,10 +102,10 @@ public record Survey(
     for (Inlet inlet : plan.inletsByLane().values()) {
       if (inlet instanceof Inlet.JoinSide side
           && side.side() == 0
-          && operators.get(side.join()) instanceof Running running
-          && running.holder instanceof JoinHolder holder
+          && operators.containsKey(side.join())
+          && operators.get(side.join()).holder instanceof JoinHolder holder
           && (holder.hasLeadingKey()
-              || running.node.operator().inlets().size() > JoinLayout.SIDES)) {
+              || operators.get(side.join()).node.operator().inlets().size() > JoinLayout.SIDES)) {
         Spreading.of(side.join(), plan.nodes())
             .filter(join -> join.canSpread() || join.layout() == JoinLayout.SPREAD)
             .ifPresent(join -> joins.add(holder.survey(side.join(), join.layout())));

@@ -36,6 +36,9 @@ public final class RunningNode implements AutoCloseable {
   /** Service managers kill a process that takes much longer to stop. */
   private static final long HANDOVER_SECONDS_MAX = 60;
 
+  /** Lets a fault test with few rows spill. */
+  private static final String HOT_BYTES_PROPERTY = "dunlin.hotBytes";
+
   private static final int FAILURE_EXIT_CODE = 70;
 
   private final NodeOptions options;
@@ -181,7 +184,7 @@ public final class RunningNode implements AutoCloseable {
                 options.directory()));
     keep(new HeapWarmer(guard));
     Memory memory =
-        new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull);
+        new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull).spillingPast(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
     Links links =
         startEngine(
             identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);

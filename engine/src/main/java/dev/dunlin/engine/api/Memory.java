@@ -24,6 +24,11 @@ public record Memory(long heapBytes, long hotBytesMax, BooleanSupplier isNearlyF
     return stateBytesMax(heapBytes);
   }
 
+  /** The same, but it spills once state takes this much, if that is sooner. */
+  public Memory spillingPast(long bytes) {
+    return new Memory(heapBytes, Math.min(hotBytesMax, bytes), isNearlyFull);
+  }
+
   private static long stateBytesMax(long heapBytes) {
     return (heapBytes - Math.min(FIXED_BYTES, heapBytes / 4)) / 25 * 11;
   }

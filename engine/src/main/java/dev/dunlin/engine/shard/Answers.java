@@ -61,12 +61,12 @@ final class Answers {
 
   /** As {@link #answer}, but a scan is left to {@link #advance}, and then has no reply yet. */
   Optional<Message.Reply> begin(Message.Ask ask, Rules rules, Allowance allowance) {
-    if (!(ask.question() instanceof Question.Rows rows)
-        || rows.fragments().isEmpty()
-        || !rows.fragments().stream().allMatch(fragment -> canBeSliced(fragment, rules))) {
-      return Optional.of(answer(ask, rules, allowance));
-    }
     try {
+      if (!(ask.question() instanceof Question.Rows rows)
+          || rows.fragments().isEmpty()
+          || !rows.fragments().stream().allMatch(fragment -> canBeSliced(fragment, rules))) {
+        return Optional.of(answer(ask, rules, allowance));
+      }
       List<LongRead.Slices> inputs =
           rows.fragments().stream()
               .map(fragment -> slices(scanOf(fragment), ask.version(), rules.catalog()))

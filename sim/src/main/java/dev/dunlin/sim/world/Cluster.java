@@ -70,8 +70,7 @@ public final class Cluster {
   }
 
   Memory memoryOf(Machine machine) {
-    Memory usual = new Memory(machine.heapBytes(), () -> false);
-    return new Memory(usual.heapBytes(), Math.min(hotBytesMax, usual.hotBytesMax()), () -> false);
+    return new Memory(machine.heapBytes(), () -> false).spillingPast(hotBytesMax);
   }
 
   public Scheduler scheduler() {
