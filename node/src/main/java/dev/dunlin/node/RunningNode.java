@@ -184,7 +184,8 @@ public final class RunningNode implements AutoCloseable {
                 options.directory()));
     keep(new HeapWarmer(guard));
     Memory memory =
-        new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull).spillingPast(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
+        new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull)
+            .spillingPast(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
     Links links =
         startEngine(
             identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);
