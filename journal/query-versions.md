@@ -48,7 +48,7 @@ kept changes, two whole results for each switch, were more than one answer may b
 argued: it would put every query's busiest group on one root. So the shards now exchange both results by the hash of the whole
 row, and that epoch finishes one hop later. The same command then passed, and `LargeReplaceTest` holds the case.
 
-Both scans still run in one turn of the worker. With the core set over 5 million payments, on 3 nodes of 2 cores, seven replaces
+Both scans then ran in one turn of the worker, which [storms](storms.md) changed. With the core set over 5 million payments, on 3 nodes of 2 cores, seven replaces
 in 60 s gave these waits. Each is one run on a busy machine.
 
 | | p50 | p99 | longest |

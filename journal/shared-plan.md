@@ -63,7 +63,7 @@ place of the changes that it held before.
 ## Known weak points
 
 - The planner is told no primary keys or sizes. It guesses that a join is many to many only if it has no key or joins a
-  source to itself, and it never copies a small side to every shard.
+  source to itself. [Hot roots](hot-roots.md) later copied small sides.
 - A build was one step of its stage, and did not yield. [Paced builds](paced-builds.md) replaced that.
 - Inlining can double expressions or arms at each level of views. Past 200 nodes in a column or 64 arms, the rows are
   stored and read from there.

@@ -157,6 +157,16 @@ class GeneratorTest {
   }
 
   @Test
+  void oneMerchantDriftsFromOnePercentToTwentyNineInAHundredSeconds() {
+    Batch rows = run(Scenario.DRIFT, 1).getFirst().rows();
+    Batch first = rows.slice(0, 4_000);
+    Batch last = rows.slice(rows.size() - 10_000, rows.size());
+    assertThat(share(first, row -> longs(first, 1)[row] == Scale.MERCHANTS)).isBetween(0.005, 0.02);
+    assertThat(share(last, row -> longs(last, 1)[row] == Scale.MERCHANTS))
+        .isCloseTo(0.29, within(0.02));
+  }
+
+  @Test
   void eachStormChangesStatusAndCountry() {
     Batch cards = generator(Scenario.STORM, 1).initial(Table.CARDS, 0, Scale.FLEET_CARDS);
     Map<Object, List<Object>> held = new HashMap<>();

@@ -1,0 +1,52 @@
+# Storms: let the other routes pass
+
+## The problem
+
+Each route had its own progress, but a node closed no epoch while three were unfinished. So a join that was busy for longer than three epochs stopped all views.
+`StallCasesTest` shows it: with that rule, the subscriber of another view gets no more than three versions past the storm.
+
+## Closing more epochs (062fc07)
+
+The bound of three is what makes epochs grow under load, so it cannot simply be raised.
+
+| option | |
+|---|---|
+| a bit in the word that says "storm" | Only argued. Under load the last word that may be sent has gone before the join begins |
+| **past three, close after 1.5 times the usual length** | Built. It is local, and affects only speed. The usual length is an average, so in a true overload epochs still grow until they keep up |
+
+Five nodes of 4 cores, 300 views, 150,000 events/s, at 2ba54d0. One run each, in ms. "Off" also had no spreading.
+
+| | untouched p99 | p99.9 | max | touched p99 | twenty cards and a merchant |
+|---|---|---|---|---|---|
+| `storm`, off, new processes | 249 | 530 | 713 | 292 | 338 |
+| `storm`, on, new processes | 264 | 401 | 519 | 328 | 687 |
+| `steady`, on, second run | 122 | 240 | 357 | 141 | |
+
+So it did nothing for p99 there, and the great storm took twice as long. It shortened the longest waits of untouched views. I first read 264 against 122 as the storms' cost, but seconds with no
+storm were as slow: a first run on new processes is much worse than a second. Later pairs are in the [figures](../docs/hot-keys.md#storms-1). The gain is certain only in the simulator. It stays because
+a storm grows with history, and without it every view waits for all of one.
+
+## Shorter turns (fd3a36c)
+
+A turn of 16,384 rows was meant to take a millisecond. In a join it took up to 16 ms, and an event meets a worker about four times. With a great storm every 5 s, on three local nodes and a busy machine:
+
+| turn | untouched p99 | touched p99 | great storm, p50 |
+|---|---|---|---|
+| 16,384 rows | 84 and 129 ms | 167 and 233 ms | 242 and 305 ms |
+| **4,096** | 72 ms | 180 ms | 261 ms |
+
+That is within the noise, and a few turns still took 15 ms. Always running the stage that has done least was only argued: at 70% load the storm would get the other 30%, and outlast the second after which writes are refused.
+
+## Making it small
+
+Joins hold all columns so that views can share them, and so a renamed merchant met all its payments. Now a revision that cancels in the columns read is stored and pairs with nothing.
+
+Aggregating below the join was only argued. For cards it saves nothing, as a card's minute has about one payment. For merchants, the full set's 120 views would need three more aggregates and joins
+if currency joined the key, or 48 if not, and every event would pay for them. A spread join shares the storm among all shards at no cost to the others.
+
+## The switch of a replace (4762171)
+
+It scanned both results in one turn: 1.4 s over 5 million payments, on three nodes of 2 cores. Slicing the scans alone would not have helped. The exchange was one message, and the stage's feed waited for it. So
+there are also 32 rounds, and the difference has a route of its own. The longest wait is now 228 ms, but on five nodes of 4 cores, so the two do not compare well.
+
+Building the difference as an operator beside the new version would make the switch instant. It was only argued. Whether a view is watched may not affect the plan, so every replace would pay, in memory too.
