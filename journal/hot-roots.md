@@ -38,7 +38,8 @@ A helper is newer than the operator that it feeds. Only the walk downstream had 
 Boyer and Moore's vote needs two numbers and no clock. For values it is one vote for each shard, against all that the shard takes. A vote for each operator would
 split every aggregate that groups by country, however little it does, and each split is a scan of all payments.
 
-In `drift` the three were found at about 10%, 13% and 24% of all events. The last is late. I did not find out why.
+In `drift` the three were found by 10%, 13% and 24% of all events. The last is late, and I did not find out why. At that run's 40,000 events/s spreading gained nothing.
+Its p99 was 716 ms with it and 185 ms without, on a machine whose other load swung widely.
 
 ## What the runs taught
 
