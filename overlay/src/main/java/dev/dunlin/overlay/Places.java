@@ -1,4 +1,7 @@
 package dev.dunlin.overlay;
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
+import java.util.Collection;
 
 import static dev.dunlin.core.Invariants.check;
 
@@ -21,14 +24,27 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
   public static final NodeId VACANT = new NodeId(-1);
   public static final Places NONE = new Places(List.of(), List.of());
 
-  /** The members in order, in the shape with the fewest hops and the most even radices. */
+  /**
+   * The members in the shape with the fewest hops and the most even radices. But if all machines have
+   * as many nodes, the first hop stays inside a machine, where it costs no network and folds what
+   * leaves.
+   */
   static Places of(List<Member> members, int width) {
     if (members.isEmpty()) {
       return NONE;
     }
     List<Integer> radices = new ArrayList<>();
     int count = 1;
-    for (int hopsLeft = hopsFor(members.size(), width); hopsLeft > 0; hopsLeft--) {
+    int hops = hopsFor(members.size(), width);
+    Collection<List<Member>> machines = members.stream().collect(Collectors.groupingBy(Member::machine, LinkedHashMap::new, Collectors.toList())).values();
+    int each = members.size() / machines.size();
+    List<Member> inOrder = members;
+    if (hops > 1 && each > 1 && each <= width && hopsFor(machines.size(), width) < hops && machines.stream().allMatch(machine -> machine.size() == each)) {
+      radices.add(each);
+      count = each;
+      inOrder = machines.stream().flatMap(List::stream).toList();
+    }
+    for (int hopsLeft = hops - radices.size(); hopsLeft > 0; hopsLeft--) {
       int radix = 1;
       while (Math.pow(radix, hopsLeft) < Math.ceilDiv(members.size(), count)) {
         radix++;
@@ -36,8 +52,8 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
       radices.add(radix);
       count *= radix;
     }
-    List<NodeId> nodes = new ArrayList<>(members.stream().map(Member::id).toList());
-    nodes.addAll(Collections.nCopies(count - members.size(), VACANT));
+    List<NodeId> nodes = new ArrayList<>(inOrder.stream().map(Member::id).toList());
+nodes.addAll(Collections.nCopies(count - members.size(), VACANT));
     return new Places(List.copyOf(radices), List.copyOf(nodes));
   }
 
@@ -48,7 +64,7 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
     }
     int rowLength = nodes.size() / radices.getLast();
     int rowCount = Math.max(radices.getLast(), Math.ceilDiv(members.size(), rowLength));
-    if (radices.size() > 1 && rowCount > Math.min(width, 2 * radices.getFirst())) {
+    if (radices.size() > 1 && rowCount > Math.max(radices.getLast(), Math.min(width, 2 * radices.getFirst()))) {
       return of(members, width);
     }
     Set<NodeId> unplaced = new LinkedHashSet<>(members.stream().map(Member::id).toList());
