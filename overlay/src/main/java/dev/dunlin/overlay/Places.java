@@ -1,16 +1,16 @@
 package dev.dunlin.overlay;
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.Collection;
 
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.NodeId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Where the members sit in the {@link Grid}. A member keeps its place while it is down, and a
@@ -25,9 +25,9 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
   public static final Places NONE = new Places(List.of(), List.of());
 
   /**
-   * The members in the shape with the fewest hops and the most even radices. But if all machines have
-   * as many nodes, the first hop stays inside a machine, where it costs no network and folds what
-   * leaves.
+   * The members in the shape with the fewest hops and the most even radices. But if all machines
+   * have as many nodes, the first hop stays inside a machine, where it costs no network and folds
+   * what leaves.
    */
   static Places of(List<Member> members, int width) {
     if (members.isEmpty()) {
@@ -36,10 +36,18 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
     List<Integer> radices = new ArrayList<>();
     int count = 1;
     int hops = hopsFor(members.size(), width);
-    Collection<List<Member>> machines = members.stream().collect(Collectors.groupingBy(Member::machine, LinkedHashMap::new, Collectors.toList())).values();
+    Collection<List<Member>> machines =
+        members.stream()
+            .collect(
+                Collectors.groupingBy(Member::machine, LinkedHashMap::new, Collectors.toList()))
+            .values();
     int each = members.size() / machines.size();
     List<Member> inOrder = members;
-    if (hops > 1 && each > 1 && each <= width && hopsFor(machines.size(), width) < hops && machines.stream().allMatch(machine -> machine.size() == each)) {
+    if (hops > 1
+        && each > 1
+        && each <= width
+        && hopsFor(machines.size(), width) < hops
+        && machines.stream().allMatch(machine -> machine.size() == each)) {
       radices.add(each);
       count = each;
       inOrder = machines.stream().flatMap(List::stream).toList();
@@ -53,7 +61,7 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
       count *= radix;
     }
     List<NodeId> nodes = new ArrayList<>(inOrder.stream().map(Member::id).toList());
-nodes.addAll(Collections.nCopies(count - members.size(), VACANT));
+    nodes.addAll(Collections.nCopies(count - members.size(), VACANT));
     return new Places(List.copyOf(radices), List.copyOf(nodes));
   }
 
@@ -64,7 +72,8 @@ nodes.addAll(Collections.nCopies(count - members.size(), VACANT));
     }
     int rowLength = nodes.size() / radices.getLast();
     int rowCount = Math.max(radices.getLast(), Math.ceilDiv(members.size(), rowLength));
-    if (radices.size() > 1 && rowCount > Math.max(radices.getLast(), Math.min(width, 2 * radices.getFirst()))) {
+    if (radices.size() > 1
+        && rowCount > Math.max(radices.getLast(), Math.min(width, 2 * radices.getFirst()))) {
       return of(members, width);
     }
     Set<NodeId> unplaced = new LinkedHashSet<>(members.stream().map(Member::id).toList());

@@ -62,6 +62,24 @@ class GridTest {
   }
 
   @Test
+  void theFirstHopStaysInsideMachinesThatHaveAsManyNodes() {
+    List<Member> members =
+        IntStream.range(0, 120)
+            .mapToObj(id -> new Member(new NodeId(id), "n" + id, "m" + id % 30, ""))
+            .toList();
+    Roster roster = Founding.roster(members, 1, 32, false);
+    Grid grid = new Grid(roster);
+    assertThat(roster.places().radices()).containsExactly(4, 30);
+    for (Member member : members) {
+      NodeId firstInRow = grid.host(grid.withDigit(grid.place(member.id()), 0, 0));
+      assertThat(roster.member(firstInRow).orElseThrow().machine()).isEqualTo(member.machine());
+    }
+    assertThat(roster.places().fitTo(members.subList(1, 120), 32).radices()).containsExactly(4, 30);
+    assertThat(Founding.roster(members.subList(1, 120), 1, 32, false).places().radices())
+        .containsExactly(11, 11);
+  }
+
+  @Test
   void membersKeepTheirPlacesUntilTheShapeIsOutgrownOrHalfEmpty() {
     List<Member> all = Members.apart(1000);
     List<Member> members = new ArrayList<>(all.subList(0, 3));
