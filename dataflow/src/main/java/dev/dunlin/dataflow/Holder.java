@@ -225,8 +225,10 @@ interface Holder {
     @Override
     public void load(int part, Batch rows) {
       state.load(part, rows);
-      // Until then its groups count as touched, and cannot go to disk.
-      state.loaded();
+      if (state.tier().hasRows()) {
+        // Or every group that a long chain has emptied would stay in memory until its end.
+        state.loaded();
+      }
     }
 
     @Override

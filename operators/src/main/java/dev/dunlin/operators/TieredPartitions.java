@@ -1,7 +1,5 @@
 package dev.dunlin.operators;
 
-import static dev.dunlin.store.RowStore.NONE;
-
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.store.Arc;
@@ -99,9 +97,7 @@ final class TieredPartitions implements PartitionedState {
       SortedRows sorted = hot.sorted();
       IntArrayList ids = new IntArrayList();
       for (int owner : sorted.smallOnes(tier.unused(hot.partitions(), arc), tier)) {
-        for (int id = sorted.startWalk(owner); id != NONE; id = sorted.walkOn(id)) {
-          ids.add(id);
-        }
+        sorted.list(owner, Integer.MAX_VALUE, ids);
       }
       Batch evicted = sorted.read(ids.toArray(), width);
       hot.load(evicted.negate());

@@ -231,7 +231,7 @@ public final class RowMultimap {
   }
 
   /** The ids of all rows with the keys of these heads, key by key. Some may be no row. */
-  public int[] chains(int[] headIds) {
+  int[] chains(int[] headIds) {
     IntArrayList ids = new IntArrayList(headIds.length);
     for (int head : headIds) {
       for (int id = head; id != NONE; id = next(id)) {
@@ -242,7 +242,7 @@ public final class RowMultimap {
   }
 
   /** Whether the key of a head, or of none, has at most this many rows in memory. */
-  public boolean hasAtMost(int head, long rowsMax) {
+  private boolean hasAtMost(int head, long rowsMax) {
     long count = 0;
     for (int id = head; id != NONE && count <= rowsMax; id = next(id)) {
       count++;

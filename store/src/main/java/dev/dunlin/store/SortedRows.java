@@ -8,7 +8,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A sorted set of weighted rows for each row of another store, its <em>owner</em>. The sets are
  * treaps whose nodes share one store, so a set costs its owner one link, and each of its rows two.
  */
-public final class SortedRows {
+public final class SortedRows implements OwnedRows {
   /** The number that holds a row's weight. */
   public static final int WEIGHT = 3;
 
@@ -83,7 +82,7 @@ public final class SortedRows {
     return priority(id) > Long.MAX_VALUE - Long.divideUnsigned(-1, oneIn);
   }
 
-  /** Adds each change to its owner's set. Returns +1 if its row came, -1 if it went, or else 0. */
+  @Override
   public long[] add(int[] ownerIds, Batch changes) {
     long[] prefixes = prefixes(changes);
     Column[] columns = RowStore.array(changes.columns());
@@ -186,23 +185,25 @@ public final class SortedRows {
     return lowestFrom(rows.link(id, HIGHER));
   }
 
-  /** Leaves out the owners whose sets are too large to go to disk. */
-  public int[] smallOnes(int[] ownerIds, Tier tier) {
-    long rowsMax = tier.keyRowsMax(rows.size(), rows.bytes());
-    return rows.size() <= rowsMax
-        ? ownerIds
-        : Arrays.stream(ownerIds).filter(owner -> hasAtMost(owner, rowsMax)).toArray();
-  }
-
-  private boolean hasAtMost(int owner, long rowsMax) {
-    long count = 0;
-    for (int id = startWalk(owner); id != NONE && count <= rowsMax; id = walkOn(id)) {
-      count++;
+  @Override
+  public void list(int owner, long countMax, IntArrayList ids) {
+    long end = ids.size() + countMax;
+    for (int id = startWalk(owner); id != NONE && ids.size() < end; id = walkOn(id)) {
+      ids.add(id);
     }
-    return count <= rowsMax;
   }
 
-  /** The first cells of these rows, with their weights. */
+  @Override
+  public long size() {
+    return rows.size();
+  }
+
+  @Override
+  public long bytes() {
+    return rows.bytes();
+  }
+
+  @Override
   public Batch read(int[] ids, int cellCount) {
     return new Batch(rows.columns(ids, cellCount), rows.numbers(ids, WEIGHT));
   }

@@ -24,6 +24,11 @@ public final class Tier {
 
     long bytes();
 
+    /** Does a step of what {@link #evict} needs first, and says whether there was one. */
+    default boolean getReady() {
+      return false;
+    }
+
     /** Removes the rows whose keys hash onto an arc, but for any that must stay. */
     @Nullable Batch evict(Arc arc);
 
@@ -94,7 +99,7 @@ public final class Tier {
   }
 
   /** While it evicts: a key with more rows than this in a store of that size must stay. */
-  public long keyRowsMax(long storeRows, long storeBytes) {
+  long keyRowsMax(long storeRows, long storeBytes) {
     return (long)
         ((double) storeRows
             * (double) requireNonNull(shelf).grain.keyBytesMax()
@@ -242,6 +247,9 @@ public final class Tier {
   boolean evict() {
     if (isPinned || !isPassing()) {
       return false;
+    }
+    if (hot.getReady()) {
+      return true;
     }
     Arc arc = new Arc(passCursor, Math.min(Arc.TURN, passCursor + passStride));
     Batch rows = hot.evict(arc);

@@ -1,6 +1,5 @@
 package dev.dunlin.operators.aggregate;
 
-import static dev.dunlin.store.RowStore.NONE;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -13,7 +12,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.store.RowMultimap;
+import dev.dunlin.store.OwnedRows;
 import dev.dunlin.store.SortedRows;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +29,8 @@ final class ColdGroups {
   static Batch remove(Groups groups, int[] candidates) {
     int[] ids = candidates;
     for (Bag bag : groups.layout.bags) {
-      ids = smallOnes(groups, bag, ids);
+      OwnedRows sets = groups.sets(bag);
+      ids = sets == null ? ids : sets.smallOnes(ids, groups.tier());
     }
     List<Column> columns = groups.store.columns(ids);
     for (int number : plainNumbers(groups.layout)) {
@@ -63,20 +63,6 @@ final class ColdGroups {
     }
   }
 
-  private static int[] smallOnes(Groups groups, Bag bag, int[] ids) {
-    SortedRows sorted = groups.sorted(bag);
-    RowMultimap hashed = groups.hashed(bag);
-    if (hashed == null) {
-      return sorted == null ? ids : sorted.smallOnes(ids, groups.tier());
-    }
-    long rowsMax = groups.tier().keyRowsMax(hashed.size(), hashed.bytes());
-    int[] heads = hashed.heads(List.of(Groups.column(ids)), ids.length);
-    return IntStream.range(0, ids.length)
-        .filter(row -> hashed.hasAtMost(heads[row], rowsMax))
-        .map(row -> ids[row])
-        .toArray();
-  }
-
   private static int[] plainNumbers(AggregateLayout layout) {
     return IntStream.range(AggregateLayout.ROW_COUNT, layout.numberCount)
         .filter(number ->
@@ -87,46 +73,30 @@ final class ColdGroups {
   }
 
   private static Column removeValues(Groups groups, Bag bag, int[] ids) {
-    IntArrayList owners = new IntArrayList();
-    Batch values = values(groups, bag, ids, owners);
-    if (values == null || values.isEmpty()) {
-      return new ObjectColumn(new Object[ids.length], null);
-    }
     @Nullable Object[] cells = new Object[ids.length];
+    OwnedRows sets = groups.sets(bag);
+    if (sets == null) {
+      return new ObjectColumn(cells, null);
+    }
+    IntArrayList listed = new IntArrayList();
+    int[] ends = new int[ids.length];
+    for (int row = 0; row < ids.length; row++) {
+      sets.list(ids[row], Integer.MAX_VALUE, listed);
+      ends[row] = listed.size();
+    }
+    Batch values = sets.read(listed.toArray(), 1);
+    int[] owners = new int[values.size()];
     int at = 0;
     for (int row = 0; row < ids.length; row++) {
       WireWriter out = new WireWriter(32);
-      for (; at < owners.size() && owners.get(at) == ids[row]; at++) {
+      for (; at < ends[row]; at++) {
+        owners[at] = ids[row];
         BatchCodec.writeCell(values.column(0).cell(at), out.writeLong(values.weights()[at]));
       }
       cells[row] = out.size() == 0 ? null : new Bytes(out.toBytes());
     }
-    groups.addValues(bag, owners.toArray(), values.column(0), values.negate().weights());
+    sets.add(owners, values.negate());
     return new ObjectColumn(cells, null);
-  }
-
-  /** The values of each group in turn. It adds each one's group to {@code owners}. */
-  private static @Nullable Batch values(Groups groups, Bag bag, int[] ids, IntArrayList owners) {
-    SortedRows sorted = groups.sorted(bag);
-    RowMultimap hashed = groups.hashed(bag);
-    if (sorted != null) {
-      IntArrayList nodes = new IntArrayList();
-      for (int id : ids) {
-        for (int node = sorted.startWalk(id); node != NONE; node = sorted.walkOn(node)) {
-          nodes.add(node);
-          owners.add(id);
-        }
-      }
-      return sorted.read(nodes.toArray(), 1);
-    } else if (hashed != null) {
-      Batch rows =
-          hashed.read(hashed.chains(hashed.heads(List.of(Groups.column(ids)), ids.length)));
-      for (long owner : ((LongColumn) rows.column(0)).values()) {
-        owners.add((int) owner);
-      }
-      return rows.withColumns(List.of(rows.column(1)));
-    }
-    return null;
   }
 
   private static void restoreValues(Groups groups, Bag bag, int[] ids, Column cells) {

@@ -5,12 +5,12 @@ import static dev.dunlin.operators.aggregate.AggregateLayout.TOUCHED;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
-import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.order.RowOrder;
 import dev.dunlin.store.Arc;
+import dev.dunlin.store.HashedValues;
+import dev.dunlin.store.OwnedRows;
 import dev.dunlin.store.RowIndex;
-import dev.dunlin.store.RowMultimap;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
 import dev.dunlin.store.Tier;
@@ -37,14 +37,14 @@ public final class Groups {
   /** For each bag, one of these two is made when its first value comes. */
   private final @Nullable SortedRows[] sortedBags;
 
-  private final @Nullable RowMultimap[] hashedBags;
+  private final @Nullable HashedValues[] hashedBags;
 
   public Groups(AggregateLayout layout) {
     this.layout = layout;
     store = new RowStore(layout.cellTypes, layout.numberCount);
     index = new RowIndex(store, layout.keyCount);
     sortedBags = new SortedRows[layout.bags.size()];
-    hashedBags = new RowMultimap[layout.bags.size()];
+    hashedBags = new HashedValues[layout.bags.size()];
     tier = new Tier(IntStream.range(0, layout.keyCount).boxed().toList(), new InMemory());
   }
 
@@ -169,7 +169,7 @@ public final class Groups {
     for (SortedRows values : sortedBags) {
       bytes += values == null ? 0 : values.rows().bytes();
     }
-    for (RowMultimap values : hashedBags) {
+    for (HashedValues values : hashedBags) {
       bytes += values == null ? 0 : values.bytes();
     }
     return bytes;
@@ -180,18 +180,14 @@ public final class Groups {
     return sortedBags[bag.index];
   }
 
-  /** A hashed bag's groups and values, or null if it has never had any. */
-  @Nullable RowMultimap hashed(Bag bag) {
-    return hashedBags[bag.index];
+  /** A bag's values, or null if it has never had any. */
+  @Nullable OwnedRows sets(Bag bag) {
+    return bag.sorted ? sortedBags[bag.index] : hashedBags[bag.index];
   }
 
   /** Returns +1 for each value that came, -1 for each that went, and otherwise 0. */
   long[] addValues(Bag bag, int[] ids, Column values, long[] weights) {
     return bag.sorted ? addSorted(bag, ids, values, weights) : addHashed(bag, ids, values, weights);
-  }
-
-  static Column column(int[] ids) {
-    return new LongColumn(Arrays.stream(ids).asLongStream().toArray());
   }
 
   private void addTotals(List<Total> totals, int[] ids, List<Column> columns, int first) {
@@ -218,12 +214,15 @@ public final class Groups {
   }
 
   private long[] addHashed(Bag bag, int[] ids, Column values, long[] weights) {
-    RowMultimap hashed = hashedBags[bag.index];
+    HashedValues hashed = hashedBags[bag.index];
     if (hashed == null) {
-      hashed = new RowMultimap(List.of(Type.INTEGER, bag.type), List.of(0));
+      hashed = new HashedValues(bag.type, store, bag.rootNumber);
       hashedBags[bag.index] = hashed;
+      if (tier.hasRows()) {
+        hashed.link();
+      }
     }
-    return hashed.add(new Batch(List.of(column(ids), values), weights), null);
+    return hashed.add(ids, new Batch(List.of(values), weights));
   }
 
   private final class InMemory implements Tier.Hot {
@@ -235,6 +234,11 @@ public final class Groups {
     @Override
     public long bytes() {
       return hotBytes();
+    }
+
+    @Override
+    public boolean getReady() {
+      return Arrays.stream(hashedBags).anyMatch(values -> values != null && values.link());
     }
 
     @Override
