@@ -207,6 +207,21 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public List<OperatorUse> uses() {
+    Map<Integer, Long> lags = new TreeMap<>();
+    cursors.forEach(cursor -> lags.put(cursor.stage.number(), lastOpened + 1 - cursor.epoch));
+    return plan.nodes().values().stream()
+        .map(node -> operators.get(node.operator().number()))
+        .map(each ->
+            new OperatorUse(
+                each.number,
+                each.rowCount + each.timeline.postponedRowCount,
+                each.bytes,
+                lags.getOrDefault(each.node.operator().stage(), 0L)))
+        .toList();
+  }
+
+  @Override
   public void forgetBefore(long version) {
     scans.removeIf(scan -> scan.isDone() || scan.version < version);
     sweeper.forgetBefore(Math.min(version, lastOpened - open.size()));

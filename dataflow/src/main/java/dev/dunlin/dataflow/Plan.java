@@ -45,6 +45,9 @@ public interface Plan {
   /** Those of some operators that this plan has, and all that their rows reach. */
   Set<Integer> downstream(Collection<Integer> operators);
 
+  /** All operators that a view's rows pass, its last one first. */
+  List<Integer> operatorsOf(RelationId view);
+
   /** A view's operators and routes, and what it shares, as lines of text. */
   List<String> explain(RelationId view, Function<RelationId, String> tableName);
 

@@ -25,6 +25,9 @@ final class Running {
   /** The last epoch of its family's {@link Backlog} from which it has taken its rows. */
   long takenThrough;
 
+  /** The rows that it has taken at once, and given. */
+  long rowCount;
+
   /** Its state's size when it was last weighed. */
   long bytes;
 

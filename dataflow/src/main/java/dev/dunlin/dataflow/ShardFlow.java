@@ -102,6 +102,8 @@ public interface ShardFlow {
   /** As of the last epoch that has finished. It has bytes only if it is to {@code measure}. */
   Survey survey(boolean measure);
 
+  List<OperatorUse> uses();
+
   /** No version below this one will be scanned again. */
   void forgetBefore(long version);
 

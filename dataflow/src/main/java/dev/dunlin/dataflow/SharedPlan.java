@@ -109,6 +109,19 @@ record SharedPlan(
   }
 
   @Override
+  public List<Integer> operatorsOf(RelationId view) {
+    List<Integer> found = new ArrayList<>(List.of(tailOf(view)));
+    for (int place = 0; place < found.size(); place++) {
+      for (Feed feed : nodes.get(found.get(place)).operator().feeds()) {
+        if (!found.contains(feed.source())) {
+          found.add(feed.source());
+        }
+      }
+    }
+    return found;
+  }
+
+  @Override
   public List<String> explain(RelationId view, Function<RelationId, String> tableName) {
     return suspension(view)
         .map(suspension -> List.of("Suspended: " + suspension.reason()))

@@ -74,6 +74,7 @@ final class StagePass {
 
   void add(Running operator, int part, Batch rows) {
     operator.holder.add(part, rows);
+    operator.rowCount += rows.size();
     workRows += rows.size();
     enqueue(operator);
   }
@@ -246,6 +247,7 @@ final class StagePass {
 
   private void pass(Running operator, Batch changes) {
     workRows += changes.size();
+    operator.rowCount += changes.size();
     if (keepsChanges(operator)) {
       operator.timeline.addChange(epoch.number, changes);
       sweeper.track(operator);

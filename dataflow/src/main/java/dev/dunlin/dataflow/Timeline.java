@@ -34,6 +34,9 @@ final class Timeline {
   /** A slice may be applied with no regard to the rest of its epoch. */
   private record Input(long epoch, int part, Batch rows, boolean isSlice) {}
 
+  /** All the rows that were ever postponed. */
+  long postponedRowCount;
+
   Timeline(Holder holder) {
     this.holder = holder;
   }
@@ -52,11 +55,13 @@ final class Timeline {
   }
 
   void postpone(long epoch, int part, Batch rows) {
+    postponedRowCount += rows.size();
     waiting.addLast(new Input(epoch, part, rows, false));
   }
 
   /** For a state with one part, and an epoch below which no version will be read. */
   void postponeInSlices(long epoch, Batch rows) {
+    postponedRowCount += rows.size();
     for (int from = 0; from < rows.size(); from += SLICE_ROWS) {
       Batch slice = rows.slice(from, Math.min(rows.size(), from + SLICE_ROWS));
       waiting.addLast(new Input(epoch, 0, slice, true));

@@ -21,8 +21,10 @@ import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Rules;
@@ -268,12 +270,25 @@ final class Run implements Cluster, Residents.Listener {
                   trial.ticket(),
                   trial.command().array(),
                   epochs.clockMicros() + TRIAL_LEAD_MICROS);
+      case Message.Ask ask when ask.question() instanceof Question.Notes ->
+          hub.execute(() -> sendNote(ask));
       case Message.Ask ask -> {
         Allowance allowance = newAllowance();
         residents.ownedWorkers().forEach(worker -> worker.ask(ask, allowance));
       }
       case Message.AskOne one -> residents.worker(one.shard()).lookUp(one.ask(), newAllowance());
       case Message.Reply reply -> gateway.reply(reply);
+    }
+  }
+
+  private void sendNote(Message.Ask ask) {
+    if (abandoned) {
+      return;
+    }
+    List<Tagged> note = List.of(Tagged.of(seat.self.number(), gateway.note()));
+    for (var resident : residents.owned()) {
+      reply(ask.gateway(), new Message.Answered(ask.ticket(), resident.id(), note));
+      note = List.of();
     }
   }
 

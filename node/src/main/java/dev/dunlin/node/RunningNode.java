@@ -8,6 +8,7 @@ import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.login.Verifier;
+import dev.dunlin.serve.monitor.Monitor;
 import dev.dunlin.store.DamagedStateError;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -189,7 +190,26 @@ public final class RunningNode implements AutoCloseable {
     Links links =
         startEngine(
             identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);
-    doorway.serve(links, new ClientServer(database(), memory, admin, options.hosts())::serve);
+    Monitor monitor = new Monitor(database(), options.cores());
+    keep(new Watcher("monitor", guard, monitor::sample));
+    monitor.gauge(
+        "dunlin.heap.full",
+        "1 if a full collection left too little room",
+        () -> memory.isNearlyFull().getAsBoolean() ? 1 : 0);
+    monitor.gauge(
+        "dunlin.disk.free.bytes",
+        "The room on the data folder's disk",
+        options.directory().toFile()::getUsableSpace);
+    monitor.gauge(
+        "dunlin.links.waiting.bytes",
+        "Messages that wait to be sent to peers",
+        links::waitingBytes);
+    tls.ifPresent(own ->
+        monitor.gauge(
+            "dunlin.credentials.expiry.timestamp.seconds",
+            "When the credentials end",
+            own.end()::getEpochSecond));
+    doorway.serve(links, new ClientServer(monitor, memory, admin, options.hosts())::serve);
   }
 
   private Roster newestRoster(Identity identity) {

@@ -126,6 +126,10 @@ final class Tls {
     return certificateHash.clone();
   }
 
+  Instant end() {
+    return end;
+  }
+
   void warnOfExpiry() {
     if (end.minus(EXPIRY_NOTICE).isBefore(Instant.now())) {
       LOG.log(

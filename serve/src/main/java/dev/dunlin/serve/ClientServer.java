@@ -10,6 +10,7 @@ import dev.dunlin.serve.http.HttpServer;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.Verifier;
+import dev.dunlin.serve.monitor.Monitor;
 import dev.dunlin.serve.postgres.PostgresServer;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.room.Seats;
@@ -33,18 +34,18 @@ public final class ClientServer {
 
   /** For a node without credentials. */
   public ClientServer(Database database, Memory memory) {
-    this(database, memory, Optional.empty(), List.of());
+    this(new Monitor(database, 1), memory, Optional.empty(), List.of());
   }
 
   /** {@code hosts} are the names by which the node may be called. */
   public ClientServer(
-      Database database, Memory memory, Optional<Verifier> admin, List<String> hosts) {
-    this.database = database;
+      Monitor monitor, Memory memory, Optional<Verifier> admin, List<String> hosts) {
+    database = monitor.database();
     logins = new Logins(database, admin);
     clientMemory = new ClientMemory(memory.clientBytesMax());
     directSeats = new Seats(memory.clientsMax());
     postgres = new PostgresServer(database, logins, clientMemory, new Seats(memory.clientsMax()));
-    http = new HttpServer(database, logins, clientMemory, new Seats(memory.clientsMax()), hosts);
+    http = new HttpServer(monitor, logins, clientMemory, new Seats(memory.clientsMax()), hosts);
   }
 
   /** Blocks until the connection ends, and closes it. */

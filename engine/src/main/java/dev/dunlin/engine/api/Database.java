@@ -12,6 +12,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.User;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,14 @@ public interface Database {
   List<String> explain(RelationId view);
 
   NodeStatus status();
+
+  /** Replaces the numbers that this node gives to any that asks for {@link #notes}. */
+  void post(LongColumn note);
+
+  /** What each node that owns a shard has last posted. */
+  CompletableFuture<Map<NodeId, LongColumn>> notes();
+
+  CompletableFuture<Workings> workings();
 
   /**
    * Asks that a member's shards be moved away, and that it then leave. The roster shows how far

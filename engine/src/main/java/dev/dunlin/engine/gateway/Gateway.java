@@ -14,6 +14,7 @@ import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.api.Workings;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Authorship;
@@ -30,6 +31,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,7 @@ public final class Gateway implements Database {
   private final Events events = new Events();
   private volatile @Nullable Rules rules;
   private volatile NodeStatus standing = NO_MEMBER;
+  private volatile LongColumn note = new LongColumn(new long[0]);
   private volatile boolean live;
   private volatile long finished;
 
@@ -186,6 +189,24 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public void post(LongColumn newest) {
+    note = newest;
+  }
+
+  @Override
+  public CompletableFuture<Map<NodeId, LongColumn>> notes() {
+    return request(result -> desk.hub.execute(() -> new Lookout(desk, gathers).notes(result)));
+  }
+
+  @Override
+  public CompletableFuture<Workings> workings() {
+    return request(result -> {
+      Rules current = rules();
+      desk.hub.execute(() -> new Lookout(desk, gathers).workings(current, result));
+    });
+  }
+
+  @Override
   public void drain(NodeId node) {
     desk.hub.execute(() -> membership.drain(node));
   }
@@ -264,6 +285,12 @@ public final class Gateway implements Database {
                   : null;
       desk.obstacle = rosterObstacle;
       lose();
+    }
+
+    /** What this node has last posted. */
+    public Batch note() {
+      LongColumn numbers = note;
+      return Batch.inserts(List.of(numbers), numbers.size());
     }
 
     private void lose() {

@@ -25,10 +25,20 @@ public sealed interface Question {
   /** Samples of the keys that a shard has lately sent. */
   record Samples() implements Question {}
 
+  /**
+   * The note that each owner has posted, tagged with its number. Its first shard answers with it.
+   */
+  record Notes() implements Question {}
+
+  /** What each operator costs. */
+  record Uses() implements Question {}
+
   default void write(WireWriter out) {
     switch (this) {
       case Rows rows -> out.writeByte(1).writeList(rows.fragments(), RelCodec::write);
       case Samples _ -> out.writeByte(4);
+      case Notes _ -> out.writeByte(20);
+      case Uses _ -> out.writeByte(21);
       case History history ->
           out.writeByte(2).writeInt(history.relation().number()).writeLong(history.after());
       case Difference difference ->
@@ -43,6 +53,8 @@ public sealed interface Question {
       case 2 -> new History(new RelationId(in.readInt()), in.readLong());
       case 3 -> new Difference(new RelationId(in.readInt()), in.readLong());
       case 4 -> new Samples();
+      case 20 -> new Notes();
+      case 21 -> new Uses();
       default -> throw new MalformedException("unknown question " + tag);
     };
   }

@@ -13,6 +13,7 @@ import dev.dunlin.engine.message.HotKeys;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.message.Uses;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Lookup;
 import dev.dunlin.engine.rules.Rules;
@@ -116,6 +117,9 @@ final class Answers {
             case Question.Rows rows -> rows(rows.fragments(), version, rules, allowance);
             case Question.Samples _ ->
                 List.of(Tagged.of(0, HotKeys.ofShard(samples.recent(version), rules.plan())));
+            case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
+            // The hub has those.
+            case Question.Notes _ -> List.of();
             case Question.History history -> history(history, version, rules, allowance);
             case Question.Difference difference -> difference(difference, version, rules);
           });

@@ -9,6 +9,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
+import dev.dunlin.serve.monitor.Monitor;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.room.Seats;
 import dev.dunlin.serve.session.Attempt;
@@ -35,11 +36,15 @@ public final class HttpServer {
   private final ClientMemory memory;
   private final Seats seats;
   private final Origins origins;
+  private final Monitor monitor;
+  private final ConsoleEndpoint console;
 
   /** {@code hosts} are the names by which the node may be called. */
   public HttpServer(
-      Database database, Logins logins, ClientMemory memory, Seats seats, List<String> hosts) {
-    this.database = database;
+      Monitor monitor, Logins logins, ClientMemory memory, Seats seats, List<String> hosts) {
+    this.monitor = monitor;
+    database = monitor.database();
+    console = new ConsoleEndpoint(monitor);
     this.logins = logins;
     this.memory = memory;
     this.seats = seats;
@@ -77,7 +82,10 @@ public final class HttpServer {
     } else if (subscribe.matches()) {
       expect(exchange, HttpMethod.GET);
       new Events(exchange, sessions, subscribe.group(1)).stream();
-    } else {
+    } else if (path.equals("/metrics")) {
+      exchange.respond(
+          HttpResponseStatus.OK, "text/plain; version=0.0.4; charset=utf-8", monitor.scrape());
+    } else if (!console.answer(exchange, principal)) {
       throw new SqlException(Failures.NO_SUCH_PATH, "there is no such path")
           .withDetail("Use /v1/sql, /v1/tables/NAME/rows or /v1/subscribe/NAME.");
     }
@@ -93,10 +101,10 @@ public final class HttpServer {
     }
   }
 
-  private static void expect(Exchange exchange, HttpMethod... methods) {
-    if (!List.of(methods).contains(exchange.request.method())) {
-      exchange.headers.set(HttpHeaderNames.ALLOW, methods[0]);
-      throw new SqlException(Failures.WRONG_METHOD, "the method must be " + methods[0]);
+  private static void expect(Exchange exchange, HttpMethod method) {
+    if (!method.equals(exchange.request.method())) {
+      exchange.headers.set(HttpHeaderNames.ALLOW, method);
+      throw new SqlException(Failures.WRONG_METHOD, "the method must be " + method);
     }
   }
 

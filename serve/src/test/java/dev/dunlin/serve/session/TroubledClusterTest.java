@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -17,6 +18,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.api.Workings;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -39,6 +41,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -237,6 +240,19 @@ class TroubledClusterTest {
 
     @Override
     public List<String> explain(RelationId view) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void post(LongColumn note) {}
+
+    @Override
+    public CompletableFuture<Map<NodeId, LongColumn>> notes() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Workings> workings() {
       throw new UnsupportedOperationException();
     }
 

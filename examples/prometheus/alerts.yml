@@ -1,0 +1,55 @@
+groups:
+  - name: dunlin
+    rules:
+      - alert: DunlinTakesNoWrites
+        expr: max by (job) (dunlin_ready) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No node takes writes. Each node's log says what it waits for.
+      - alert: DunlinStandsStill
+        expr: changes(dunlin_version[1m]) == 0 and dunlin_ready == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has finished no version for a minute. Look for a stuck disk or process."
+      - alert: DunlinRefusesWrites
+        expr: sum by (job, outcome) (rate(dunlin_writes_total{outcome!~"ok|invalid"}[1m])) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Writes fail as {{ $labels.outcome }}. docs/monitoring.md says what to do for each outcome."
+      - alert: DunlinResultsAreLate
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(dunlin_freshness_seconds_bucket[5m]))) > 2
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Results take over 2 s. Add nodes, or drop the costliest views, which the console lists.
+      - alert: DunlinMemberIsDown
+        expr: max by (job) (dunlin_members{state="down"}) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: A member is down. Find it in dunlin.nodes, and start it or run dunlin remove-node.
+      - alert: DunlinViewIsSuspended
+        expr: max by (job) (dunlin_views{state="suspended"}) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A view has run away. dunlin.queries has the reason. Replace it or drop it.
+      - alert: DunlinDiskFills
+        expr: predict_linear(dunlin_disk_free_bytes[1h], 4 * 3600) < 2^30
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} will reach its disk's reserve within 4 hours. Free some room, or add nodes."
+      - alert: DunlinHeapIsFull
+        expr: dunlin_heap_full == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is out of memory. Drop views, add nodes, or restart it with more."
+      - alert: DunlinCredentialsExpire
+        expr: min by (job) (dunlin_credentials_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: The credentials end within 30 days. Run dunlin rotate.

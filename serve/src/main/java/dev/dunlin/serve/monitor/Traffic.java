@@ -1,0 +1,177 @@
+package dev.dunlin.serve.monitor;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Query;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and times what one node's clients ask for. Any thread may call. */
+final class Traffic {
+  private static final Duration[] BUCKETS =
+      LongStream.of(2, 5, 10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 10_000, 30_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private static final Duration PROBE_PAUSE = Duration.ofMillis(100);
+  private static final Duration PROBE_STEP = Duration.ofMillis(3);
+  private static final long PROBE_NANOS_MAX = TimeUnit.MINUTES.toNanos(1);
+  static final long NONE = -1;
+
+  /** How a request ended. */
+  private enum Ending {
+    OK,
+    INVALID,
+    OVERLOAD,
+    MEMORY,
+    DISK,
+    UNAVAILABLE,
+    UNKNOWN;
+
+    static Ending of(@Nullable Throwable failure) {
+      if (!(failure instanceof SqlException error)) {
+        return failure == null ? OK : UNKNOWN;
+      }
+      return switch (error.state()) {
+        case SqlState.OVERLOADED -> OVERLOAD;
+        case SqlState.OUT_OF_MEMORY -> MEMORY;
+        case SqlState.DISK_FULL -> DISK;
+        case SqlState.UNAVAILABLE -> UNAVAILABLE;
+        case SqlState.OUTCOME_UNKNOWN, SqlState.INTERNAL_ERROR -> UNKNOWN;
+        default -> INVALID;
+      };
+    }
+  }
+
+  final LongAdder rowsSaved = new LongAdder();
+
+  /** The writes that failed through no fault of their own. */
+  final LongAdder refusals = new LongAdder();
+
+  final LongAdder subscriptions = new LongAdder();
+
+  private final Database database;
+  private final List<Counter> writes;
+  private final List<Counter> reads;
+  private final Timer writeTime;
+  private final Timer readTime;
+  private final Timer freshness;
+  private final AtomicBoolean isProbing = new AtomicBoolean();
+  private final AtomicLong stalestNanos = new AtomicLong(NONE);
+
+  Traffic(Database database, MeterRegistry registry) {
+    this.database = database;
+    writes = byEnding("dunlin.writes", "Writes sent to this node, by how they ended", registry);
+    reads = byEnding("dunlin.reads", "Reads sent to this node, by how they ended", registry);
+    writeTime = timer("dunlin.write", "From taking a write to its being on three disks", registry);
+    readTime = timer("dunlin.read", "From taking a read to having its answer", registry);
+    freshness =
+        timer(
+            "dunlin.freshness",
+            "From taking a sampled write to finishing its version on this node",
+            registry);
+    FunctionCounter.builder("dunlin.rows.saved", rowsSaved, LongAdder::sum)
+        .description("Rows of the writes that were saved through this node")
+        .register(registry);
+    Gauge.builder("dunlin.subscriptions", subscriptions, LongAdder::sum)
+        .description("Subscriptions that are open on this node")
+        .register(registry);
+  }
+
+  CompletableFuture<Database.Saved> write(Database.Write write) {
+    long startNanos = System.nanoTime();
+    int rowCount = write.mutation().rows().size();
+    CompletableFuture<Database.Saved> saving = database.write(write);
+    var _ =
+        saving.whenComplete((_, failure) -> {
+          wrote(failure);
+          if (failure == null) {
+            rowsSaved.add(rowCount);
+            writeTime.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+          }
+        });
+    if (isProbing.compareAndSet(false, true)) {
+      Thread.startVirtualThread(() -> probe(saving, startNanos));
+    }
+    return saving;
+  }
+
+  void wrote(@Nullable Throwable failure) {
+    Ending ending = Ending.of(failure);
+    writes.get(ending.ordinal()).increment();
+    if (ending != Ending.OK && ending != Ending.INVALID) {
+      refusals.increment();
+    }
+  }
+
+  CompletableFuture<Database.Answer> read(Query query, long versionMin, boolean latest) {
+    long startNanos = System.nanoTime();
+    CompletableFuture<Database.Answer> reading = database.read(query, versionMin, latest);
+    var _ =
+        reading.whenComplete((_, failure) -> {
+          reads.get(Ending.of(failure).ordinal()).increment();
+          readTime.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        });
+    return reading;
+  }
+
+  /**
+   * The worst freshness since the last call, also of a write that still waits, or {@link #NONE}.
+   */
+  long takeStalestNanos() {
+    return stalestNanos.getAndSet(NONE);
+  }
+
+  /** Follows one write at a time, so that the cost does not grow with the load. */
+  private void probe(CompletableFuture<Database.Saved> saving, long startNanos) {
+    try {
+      long waitedNanos;
+      do {
+        Thread.sleep(PROBE_STEP);
+        if (saving.isCompletedExceptionally()) {
+          return;
+        }
+        waitedNanos = System.nanoTime() - startNanos;
+        stalestNanos.accumulateAndGet(waitedNanos, Math::max);
+      } while (waitedNanos < PROBE_NANOS_MAX
+          && (saving.state() != Future.State.SUCCESS
+              || database.status().version() < saving.resultNow().version()));
+      freshness.record(waitedNanos, TimeUnit.NANOSECONDS);
+      Thread.sleep(PROBE_PAUSE);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      isProbing.set(false);
+    }
+  }
+
+  private static List<Counter> byEnding(String name, String help, MeterRegistry registry) {
+    return Stream.of(Ending.values())
+        .map(ending ->
+            Counter.builder(name)
+                .description(help)
+                .tag("outcome", ending.name().toLowerCase(Locale.ROOT))
+                .register(registry))
+        .toList();
+  }
+
+  private static Timer timer(String name, String help, MeterRegistry registry) {
+    return Timer.builder(name).description(help).serviceLevelObjectives(BUCKETS).register(registry);
+  }
+}
