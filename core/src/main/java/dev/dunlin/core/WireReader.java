@@ -140,27 +140,28 @@ public final class WireReader {
     }
     long least = readLong();
     int width = readByte();
-    if (width < 0 || width > Long.BYTES) {
+    if (width < 0 || (width > WireWriter.PACKED_BITS_MAX && width != Long.SIZE)) {
       throw new MalformedException("packed numbers have a width of " + width);
     }
     if (width == 0) {
       Arrays.fill(values, least);
       return values;
     }
-    int next = take((long) count * width);
-    long mask = -1L >>> (Long.SIZE - 8 * width);
-    int i = 0;
-    for (; i < count && next <= bytes.length - Long.BYTES; i++, next += width) {
-      values[i] = least + ((long) WireWriter.LONGS.get(bytes, next) & mask);
-    }
-    for (; i < count; i++, next += width) {
-      long excess = 0;
-      for (int b = 0; b < width; b++) {
-        excess |= (bytes[next + b] & 0xFFL) << (8 * b);
-      }
-      values[i] = least + excess;
+    long step = readLong();
+    long bit = (long) Byte.SIZE * take(Math.ceilDiv((long) count * width, Byte.SIZE));
+    long mask = -1L >>> (Long.SIZE - width);
+    for (int i = 0; i < count; i++, bit += width) {
+      values[i] = least + ((wordAt((int) (bit >>> 3)) >>> (bit & 7)) & mask) * step;
     }
     return values;
+  }
+
+  /** Eight bytes, or as many as there are. */
+  private long wordAt(int from) {
+    if (from <= bytes.length - Long.BYTES) {
+      return (long) WireWriter.LONGS.get(bytes, from);
+    }
+    return (long) WireWriter.LONGS.get(Arrays.copyOfRange(bytes, from, from + Long.BYTES), 0);
   }
 
   private boolean isAsciiAt(String text, int from, int length) {

@@ -24,6 +24,9 @@ public final class WireWriter {
   /** Those that are not lent. There are as many as were ever in use at once. */
   private static final Deque<WireWriter> SCRATCH = new ConcurrentLinkedDeque<>();
 
+  /** A packed number of more bits than this could span nine bytes, so it takes all 64. */
+  static final int PACKED_BITS_MAX = 56;
+
   private byte[] bytes;
   private int size;
 
@@ -129,7 +132,10 @@ public final class WireWriter {
     return writeList(values, (value, out) -> out.writeInt(value));
   }
 
-  /** Writes the least value, then each one's excess in the fewest whole bytes. Not the count. */
+  /**
+   * Writes the least value, the largest step that divides each one's excess over it, and each one's
+   * steps in the fewest bits. Not the count. Starts of minutes, say, then take a few bits each.
+   */
   public WireWriter writePacked(long[] values) {
     if (values.length == 0) {
       return this;
@@ -140,18 +146,45 @@ public final class WireWriter {
       least = Math.min(least, value);
       most = Math.max(most, value);
     }
-    int width = (Long.SIZE - Long.numberOfLeadingZeros(most - least) + 7) / 8;
-    writeLong(least).writeByte(width);
-    if (width > 0) {
-      makeRoom(Math.multiplyExact(values.length, width) + Long.BYTES);
-      int at = size;
-      for (long value : values) {
-        LONGS.set(bytes, at, value - least);
-        at += width;
-      }
-      size = at;
+    writeLong(least);
+    if (least == most) {
+      return writeByte(0);
     }
+    long step = most - least > 0 ? commonStep(values, least, most - least) : 1;
+    int width = Long.SIZE - Long.numberOfLeadingZeros((most - least) / step);
+    width = width > PACKED_BITS_MAX ? Long.SIZE : width;
+    writeByte(width).writeLong(step);
+    makeRoom(Math.toIntExact((long) values.length * width / Byte.SIZE + 2 * Long.BYTES));
+    int at = size;
+    long pending = 0;
+    int pendingBits = 0;
+    for (long value : values) {
+      pending |= (step == 1 ? value - least : (value - least) / step) << pendingBits;
+      pendingBits += width;
+      LONGS.set(bytes, at, pending);
+      int whole = pendingBits >>> 3;
+      at += whole;
+      // In two shifts, because one of 64 bits would be none.
+      pending = pending >>> (4 * whole) >>> (4 * whole);
+      pendingBits &= 7;
+    }
+    size = at + Integer.signum(pendingBits);
     return this;
+  }
+
+  /** The greatest common divisor of the excesses, of which {@code range} is the largest. */
+  private static long commonStep(long[] values, long least, long range) {
+    long step = range;
+    for (int i = 0; i < values.length && step > 1; i++) {
+      if (i == 0 || values[i] != values[i - 1]) {
+        for (long rest = (values[i] - least) % step; rest != 0; ) {
+          long next = step % rest;
+          step = rest;
+          rest = next;
+        }
+      }
+    }
+    return step;
   }
 
   private void makeRoom(int more) {

@@ -71,9 +71,9 @@ class BatchCodecTest {
             .add(-1, 5L, null)
             .build();
     String size = "04" + "04";
-    String weights = "01" + "01" + "0200";
-    String longs = "00" + "0a" + "02" + "27010000";
-    String texts = "03" + "0001" + "04" + "02046162" + "00" + "00" + "01" + "0001";
+    String weights = "01" + "01" + "04" + "01";
+    String longs = "00" + "0a" + "01" + "ce04" + "01";
+    String texts = "03" + "0001" + "04" + "02046162" + "00" + "00" + "01" + "02" + "02";
     assertThat(HexFormat.of().formatHex(bytes(batch))).isEqualTo(size + weights + longs + texts);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,24 @@ class WireFormatTest {
                   .readPacked(values.length))
           .isEqualTo(values);
     }
+  }
+
+  @Test
+  void numbersThatShareAStepComeBackFromFewBits() {
+    Random random = new Random(1);
+    for (int round = 0; round < 10_000; round++) {
+      long least = random.nextLong() >> random.nextInt(Long.SIZE);
+      long step = random.nextLong() >>> random.nextInt(Long.SIZE);
+      long bound = 1L << random.nextInt(Long.SIZE - 1);
+      long[] values =
+          random.longs(random.nextInt(40), 0, bound).map(steps -> least + steps * step).toArray();
+      byte[] bytes = new WireWriter(0).writePacked(values).toBytes();
+      WireReader in = new WireReader(bytes);
+      assertThat(in.readPacked(values.length)).as("round %d", round).isEqualTo(values);
+      assertThat(in.remaining()).isZero();
+    }
+    long[] minutes = random.longs(800, 0, 8).map(n -> (30_000_000 + n) * 60_000_000).toArray();
+    assertThat(new WireWriter().writePacked(minutes).size()).isLessThan(320);
   }
 
   @Test
@@ -69,7 +88,7 @@ class WireFormatTest {
     assertMalformed(new WireWriter().writeInt(Integer.MAX_VALUE), WireReader::readString);
     assertMalformed(new WireWriter().writeInt(Integer.MAX_VALUE), WireReader::readInts);
     assertMalformed(new WireWriter().writeString("MONEY"), Type::read);
-    assertMalformed(new WireWriter().writeLong(0).writeByte(9), in -> in.readPacked(1));
+    assertMalformed(new WireWriter().writeLong(0).writeByte(65), in -> in.readPacked(1));
     assertMalformed(new WireWriter().writeByte(99), BatchCodec::readCell);
   }
 

@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  */
 public final class DataFolder implements Closeable {
   /** Covers the layout of the folder and of the identity file. The logs carry their own. */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private static final String MAGIC = "dunlin node";
   private static final String IDENTITY = "identity";

@@ -15,7 +15,7 @@ import java.util.function.IntConsumer;
  * length, seven bits to a byte, and one {@link Request} or {@link Response}.
  */
 public final class Frames {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /** "DUNC". */
   public static final int START_CODE = 0x44554E43;
