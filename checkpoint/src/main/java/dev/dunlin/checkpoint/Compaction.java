@@ -29,6 +29,9 @@ final class Compaction {
    */
   private static final int LEISURELY_REST = 7;
 
+  private static final double LATE_TIMES_DUE = 1.25;
+  private static final int LEISURELY_GROWTH_PART = 16;
+
   /** A chain is left as it is unless a compaction would keep at most this share of it. */
   private static final double KEPT_SHARE_MAX = 2.0 / 3;
 
@@ -60,7 +63,8 @@ final class Compaction {
   private final DeltaWriter output;
   private final String spillFile;
   private final long pileBytesMax;
-  private final int restFactor;
+  private final boolean startsLate;
+  private final long startWeight;
   private final NavigableMap<Long, Pile> piles = new TreeMap<>();
   private final Deque<Pile> spilled = new ArrayDeque<>();
   private Phase phase;
@@ -84,7 +88,8 @@ final class Compaction {
     phase = isMixed(chain, cut) ? Phase.MEASURING : Phase.SAMPLING;
     output = new DeltaWriter(host, chain.files);
     spillFile = chain.files.create(ShardFiles.Kind.SPILL);
-    restFactor = timesDue(chain, cut, host.settings) >= 2 ? 1 : LEISURELY_REST;
+    startsLate = timesDue(chain, cut, host.settings) >= LATE_TIMES_DUE;
+    startWeight = wholeWeight();
     pileBytesMax = EXPANSION * host.settings.partitionBytes();
   }
 
@@ -104,11 +109,13 @@ final class Compaction {
     return 0 < mixedThrough && mixedThrough <= cut;
   }
 
-  private static long timesDue(Chain chain, long cut, CheckpointSettings settings) {
+  private static double timesDue(Chain chain, long cut, CheckpointSettings settings) {
     Chain.Judged last = chain.judged();
     long charge = settings.deltaChargeBytes();
-    return (chain.weightThrough(cut, charge) - chain.weightThrough(last.cut(), charge))
-        / Math.max(settings.compactionFloorBytes(), settings.compactionGrowth() * last.liveBytes());
+    return (double) (chain.weightThrough(cut, charge) - chain.weightThrough(last.cut(), charge))
+        / (double)
+            Math.max(
+                settings.compactionFloorBytes(), settings.compactionGrowth() * last.liveBytes());
   }
 
   void step() {
@@ -134,7 +141,7 @@ final class Compaction {
     if (phase == Phase.OVER) {
       return;
     }
-    long restMillis = restFactor * (host.loop.nowMillis() - startMillis);
+    long restMillis = restFactor() * (host.loop.nowMillis() - startMillis);
     long writtenBytes = output.length() + host.disk.size(spillFile);
     // Syncs bound the disk's queue, and the spill can be read only after one.
     if (writtenBytes - syncedBytes > pileBytesMax || (phase != before && !spilled.isEmpty())) {
@@ -143,6 +150,17 @@ final class Compaction {
     } else {
       host.loop.schedule(restMillis, this::step);
     }
+  }
+
+  /** With a retention a chain never stops growing, so the disk levels off only if this keeps up. */
+  private int restFactor() {
+    return startsLate || wholeWeight() - startWeight > inputWeight / LEISURELY_GROWTH_PART
+        ? 1
+        : LEISURELY_REST;
+  }
+
+  private long wholeWeight() {
+    return chain.weightThrough(Long.MAX_VALUE, host.settings.deltaChargeBytes());
   }
 
   private void sample() throws Delta.DamagedException {
