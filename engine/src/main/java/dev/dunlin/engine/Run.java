@@ -46,6 +46,9 @@ final class Run implements Cluster, Residents.Listener {
   /** A trial judges the age of rows as it will be a little later, when they are applied. */
   private static final long TRIAL_LEAD_MICROS = 1_000_000;
 
+  /** Far more epochs than any shard can have promised ahead of another. */
+  private static final long RESERVED_LEAD_MAX = 1_000;
+
   private final Seat seat;
   private final Grid grid;
   private final Loop hub;
@@ -218,6 +221,14 @@ final class Run implements Cluster, Residents.Listener {
         }
       }
       case Message.Try trial -> requireOwned(trial.shard());
+      case Message.Reserve reserve -> requireOwned(reserve.shard());
+      case Message.AppendIn append -> {
+        requireOwned(append.shard());
+        byte[] command = append.command().array();
+        require(command.length > 0 && Command.isOfPiece(command), "it holds no piece of a write");
+        require(append.epoch() <= residents.ledger().current() + RESERVED_LEAD_MAX, "nobody has reserved its epoch");
+      }
+      case Message.Release release -> requireOwned(release.shard());
       case Message.Ask ask ->
           require(grid.contains(ask.gateway()), "its sender is not in the grid");
       case Message.AskOne one -> {
@@ -263,8 +274,17 @@ final class Run implements Cluster, Residents.Listener {
         epochs.append(append.shard(), append.command().array());
         queueTurn();
       }
-      case Message.Try trial ->
-          residents
+      case Message.Reserve reserve -> reply(reserve.gateway(), new Message.Reserved(reserve.ticket(), epochs.reserve(reserve.shard(), reserve.ticket())));
+      case Message.AppendIn append -> {
+        epochs.release(append.shard(), append.ticket());
+        epochs.appendIn(append.shard(), append.epoch(), append.command().array());
+        queueTurn();
+      }
+      case Message.Release release -> {
+        epochs.release(release.shard(), release.ticket());
+        queueTurn();
+      }
+      case Message.Try trial -> residents
               .worker(trial.shard())
               .tryOut(
                   trial.ticket(),

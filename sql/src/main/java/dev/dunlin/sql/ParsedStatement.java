@@ -31,7 +31,8 @@ public final class ParsedStatement {
   private final long heapBytes;
   private final int parameterCount;
   private final boolean createsMaterializedView;
-  private final Supplier<StatementContext> tree;
+  private final boolean inserts;
+ private final Supplier<StatementContext> tree;
 
   /** The last token is the semicolon or EOF. */
   ParsedStatement(List<Token> tokens) {
@@ -40,7 +41,8 @@ public final class ParsedStatement {
     createsMaterializedView =
         tokens.get(0).getType() == SqlLexer.CREATE
             && tokens.get(1).getType() == SqlLexer.MATERIALIZED;
-    // The parameters in a PREPARE belong to the statement inside it.
+    inserts = tokens.getFirst().getType() == SqlLexer.INSERT;
+ // The parameters in a PREPARE belong to the statement inside it.
     parameterCount =
         tokens.getFirst().getType() == SqlLexer.PREPARE ? 0 : highestParameter(tokens.stream());
     Optional<String> unsupported = UnsupportedStatements.name(tokens);
@@ -66,6 +68,7 @@ public final class ParsedStatement {
             Trees.findAllTokenNodes(inner, SqlLexer.PARAMETER).stream()
                 .map(node -> ((TerminalNode) node).getSymbol()));
     createsMaterializedView = false;
+ inserts = inner.getStart().getType() == SqlLexer.INSERT;
     tree = () -> inner;
   }
 
@@ -100,6 +103,11 @@ public final class ParsedStatement {
   /** Whether it starts so, without OR REPLACE. */
   public boolean createsMaterializedView() {
     return createsMaterializedView;
+  }
+
+  /** Whether it starts with INSERT. */
+  public boolean inserts() {
+    return inserts;
   }
 
   Optional<QueryContext> query() {

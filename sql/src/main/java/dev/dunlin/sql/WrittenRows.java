@@ -47,11 +47,8 @@ record WrittenRows(Batch known, Optional<Query> query) {
       requireCount(0, places, node);
       return listed(List.of(table.defaults()), table, binding);
     }
-    if (query.with() == null
-        && query.ordered().getChildCount() == 1
-        && query.ordered().body() instanceof ValuesContext values) {
-      return listed(values(values, places, node, table, binding), table, binding);
-    }
+    Optional<ValuesContext> values = listOf(node);
+if (values.isPresent()) { return listed(values(values.get(), places, node, table, binding), table, binding); }
     Block block = QueryBinder.bind(query, Scope.EMPTY, binding);
     requireCount(block.outputs().size(), places, node);
     List<Expr> row = new ArrayList<>(table.defaults());
@@ -67,6 +64,13 @@ record WrittenRows(Batch known, Optional<Query> query) {
               binding));
     }
     return of(block.rows(row, binding), table);
+  }
+
+  /** An INSERT's VALUES, if it has nothing around them. */
+  static Optional<ValuesContext> listOf(WriteContext node) {
+    QueryContext query = node.query();
+    return query != null && query.with() == null && query.ordered().getChildCount() == 1 && query.ordered().body() instanceof ValuesContext values
+      ? Optional.of(values) : Optional.empty();
   }
 
   /** Unlike in a query, each value takes its column's type, and not one that its rows share. */
@@ -96,7 +100,7 @@ record WrittenRows(Batch known, Optional<Query> query) {
 
   private static WrittenRows listed(List<List<Expr>> rows, Relation.Table table, Binding binding) {
     Symbols symbols = binding.symbols();
-    if (rows.stream().flatMap(List::stream).anyMatch(symbols::hasSubquery)) {
+    if (rows.stream().flatMap(List::stream).anyMatch(cell -> !(cell instanceof Expr.Literal) && symbols.hasSubquery(cell))) {
       Flow nothing = Flow.oneRow(symbols);
       Rel all = new Rel.Union(rows.stream().map(nothing::project).toList());
       return of(Flow.of(symbols, all, symbols.fresh(table.types())).rel(), table);

@@ -78,8 +78,8 @@ record Calls(String address, Connection sql, DunlinClient client, Scripts script
       case HTTP_SUBSCRIBE -> new HttpCalls(address)::subscribe;
       case INSERT_VALUES -> execute(inserts(rows, VALUES_ROWS));
       case INSERT_SINGLE -> execute(inserts(rows, 1));
-      case BATCH -> writing(() -> batch(rows, "off"));
-      case BATCH_AS_ONE -> writing(() -> batch(rows, "on"));
+      case BATCH -> writing(() -> batch(rows, "DEFAULT"));
+case BATCH_ONE_BY_ONE -> writing(() -> batch(rows, "off"));
       case SCRIPT_COPY ->
           script("COPY " + TABLE + " FROM STDIN;\n" + new String(Format.TEXT.file(rows), UTF_8));
       case SCRIPT_VALUES -> script(String.join(";\n", inserts(rows, VALUES_ROWS)));

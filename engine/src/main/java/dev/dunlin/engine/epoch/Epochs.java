@@ -78,7 +78,8 @@ public final class Epochs {
   private final Pace pace;
   private final Headroom headroom;
   private final Expiry expiry;
-  private final long nodesUp;
+  private final Reservations reservations = new Reservations();
+ private final long nodesUp;
   private final InstantSource calendar;
   private final Map<ShardId, Progress> shards = new LinkedHashMap<>();
   private final Map<Long, Word> earlyWords = new HashMap<>();
@@ -173,12 +174,35 @@ public final class Epochs {
 
   public void append(ShardId shard, byte[] command) {
     if (Command.isOfPiece(command)) {
-      expiry.append(shard, command);
-      pace.want(log.openEpoch(shard));
+      appendIn(shard, reservations.firstFor(shard, log.openEpoch(shard)), command);
     } else {
       log.append(shard, residents.resident(shard).toLog(command));
       pace.wantAtOnce(log.openEpoch(shard));
     }
+  }
+
+  /** Logs a piece of a write in this epoch, or at once if that has closed. */
+  public void appendIn(ShardId shard, long epoch, byte[] piece) {
+    if (epoch > log.openEpoch(shard)) {
+      reservations.keepUntil(shard, epoch, piece);
+      pace.wantAtOnce(epoch - 1);
+      pace.want(epoch);
+    } else {
+      expiry.append(shard, piece);
+      pace.want(log.openEpoch(shard));
+    }
+  }
+
+  /** Gives an epoch from which on none closes here, until the ticket is released. */
+  public long reserve(ShardId shard, long ticket) {
+    long first = reservations.firstToPromise(shard, log.openEpoch(shard));
+    long epoch = expiry.isForExpiry(first) ? first + 1 : first;
+    reservations.promise(shard, ticket, epoch, pace.nowMillis());
+    return epoch;
+  }
+
+  public void release(ShardId shard, long ticket) {
+    reservations.release(shard, ticket);
   }
 
   /**
@@ -410,9 +434,15 @@ public final class Epochs {
         if (!due) {
           return pace.dueAtMillis(current, isBehind);
         }
+        long nowMillis = pace.nowMillis();
+        long closableAtMillis = reservations.closableAtMillis(current, nowMillis);
+        if (closableAtMillis > nowMillis) {
+          return closableAtMillis;
+        }
         if (expiry.closeEpoch(id)) {
           pace.want(current + 1);
         }
+        reservations.opened(id, current + 1, piece -> expiry.append(id, piece));
         pace.closed(current);
       }
     }

@@ -101,6 +101,10 @@ public final class Pace {
     closedAtMillis = clock.nowMillis();
   }
 
+  long nowMillis() {
+    return clock.nowMillis();
+  }
+
   void setHurried(boolean hurried) {
     isHurried = hurried;
   }

@@ -305,7 +305,8 @@ public final class Gateway implements Database {
       boolean hadRoom = gathers.hasRoom();
       switch (reply) {
         case Message.Written written -> writes.written(written);
-        case Message.Answered answered -> gathers.answered(answered);
+        case Message.Reserved reserved -> writes.reserved(reserved);
+ case Message.Answered answered -> gathers.answered(answered);
         case Message.Failed failed -> gathers.failed(failed.ticket(), failed.error());
       }
       if (!hadRoom && gathers.hasRoom()) {

@@ -47,7 +47,7 @@ final class PendingWrite {
   final long bytes;
   final boolean onlyDeletes;
 
-  /** Whether one row could be rejected and another saved. */
+  /** Whether one row could be rejected and another saved, or its shards must agree on an epoch. */
   final boolean needsTrial;
 
   Phase phase = Phase.QUEUED;
@@ -67,7 +67,10 @@ final class PendingWrite {
    */
   final Map<Strand, OptionalLong> open = new LinkedHashMap<>();
 
-  private List<Strand> unsettled;
+  /** From the start of its trial, if it is to land in one epoch. */
+ @Nullable Booking booking;
+
+ private List<Strand> unsettled;
   private final long[] positions;
   private final List<Batch> returned = new ArrayList<>();
   private @Nullable SqlException rejection;
@@ -88,7 +91,7 @@ final class PendingWrite {
     int[] rows = split.rowsToSend();
     needsTrial =
         rows.length > 1
-            && (split.mayBeRejected()
+            && (split.mayBeRejected() || split.request().inOneEpoch()
                 || StoredWrites.mayBeTooOld(split.request(), desk.clockMicros));
     unsettled = split.strands(rows, 0, Database.Stretch.WHOLE, desk.place().ring());
     bytes = unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum();

@@ -31,7 +31,7 @@ final class StoredWrites {
         && (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert)) {
       mutation = mutation.withRows(highestRevisions(mutation.rows(), table));
     }
-    return new Database.Write(write.id(), table, mutation, write.returning(), write.searched());
+    return new Database.Write(write.id(), table, mutation, write.returning(), write.searched(), write.inOneEpoch());
   }
 
   /**

@@ -1,4 +1,5 @@
 package dev.dunlin.engine.gateway;
+import java.util.HashMap;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
@@ -42,7 +43,8 @@ final class Writes {
   private final Deque<PendingWrite> queued = new ArrayDeque<>();
   private final Deque<Paused> paused = new ArrayDeque<>();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
-  private long heldBytes;
+  private final Map<Long, Booking> bookings = new HashMap<>();
+ private long heldBytes;
 
   Writes(Desk desk) {
     this.desk = desk;
@@ -92,6 +94,13 @@ final class Writes {
   void finished(long version) {
     budget.finished(version, desk.nowMillis(), graceMillis());
     admit();
+  }
+
+  void reserved(Message.Reserved reserved) {
+    Booking booking = bookings.get(reserved.ticket());
+    if (booking != null) {
+      booking.reserved(reserved.epoch());
+    }
   }
 
   void written(Message.Written written) {
@@ -175,7 +184,24 @@ final class Writes {
   private void begin(PendingWrite write, PendingWrite.Phase phase) {
     withdraw(write);
     write.begin(phase, desk.place().ring());
+    if (phase != PendingWrite.Phase.SAVING) {
+      cancelBooking(write);
+    }
+    if (phase == PendingWrite.Phase.TRYING && write.split.request().inOneEpoch()) {
+      Booking booking = new Booking(desk);
+      write.booking = booking;
+      bookings.put(booking.ticket, booking);
+      write.open.keySet().forEach(strand -> booking.reserve(strand.shard.id()));
+    }
     List.copyOf(write.open.keySet()).forEach(strand -> send(write, strand));
+  }
+
+  private void cancelBooking(PendingWrite write) {
+    if (write.booking != null) {
+      bookings.remove(write.booking.ticket);
+      write.booking.cancel();
+      write.booking = null;
+    }
   }
 
   private void passed(PendingWrite write, Strand strand) {
@@ -249,7 +275,7 @@ final class Writes {
           strand,
           piece.ticket(),
           Optional.of(piece),
-          new Message.Append(shard, piece.command()));
+          write.booking == null ? new Message.Append(shard, piece.command()) : write.booking.append(shard, piece.command()));
     }
   }
 
@@ -286,7 +312,8 @@ final class Writes {
   }
 
   private void forget(PendingWrite write) {
-    pending.remove(write);
+    cancelBooking(write);
+ pending.remove(write);
     heldBytes -= write.bytes;
   }
 

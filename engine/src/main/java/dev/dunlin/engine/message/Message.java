@@ -23,6 +23,18 @@ public sealed interface Message {
   /** Say whether this {@link Command.Write} would be rejected, and change nothing. */
   record Try(ShardId shard, long ticket, Bytes command) implements Message {}
 
+  /** Keep an epoch open for a piece of a write, until an AppendIn or a Release of this ticket. */
+  record Reserve(ShardId shard, NodeId gateway, long ticket) implements Message {}
+
+  /** Log this {@link Command.Write} in an epoch that is no earlier than the one reserved. */
+  record AppendIn(ShardId shard, long ticket, long epoch, Bytes command) implements Message {}
+
+  /** No piece will come for that Reserve. */
+  record Release(ShardId shard, long ticket) implements Message {}
+
+  /** Answers a Reserve: the shard closes no epoch from this one on. */
+  record Reserved(long ticket, long epoch) implements Reply {}
+
   /** Goes to every shard, which answers once it has finished {@code version}. */
   record Ask(NodeId gateway, long ticket, long version, Question question) implements Message {}
 
@@ -47,6 +59,10 @@ public sealed interface Message {
               .writeInt(trial.shard().number())
               .writeLong(trial.ticket())
               .writeBytes(trial.command().array());
+      case Reserve reserve -> out.writeByte(8).writeInt(reserve.shard().number()).writeInt(reserve.gateway().number()).writeLong(reserve.ticket());
+      case AppendIn append -> out.writeByte(9).writeInt(append.shard().number()).writeLong(append.ticket()).writeLong(append.epoch()).writeBytes(append.command().array());
+      case Release release -> out.writeByte(10).writeInt(release.shard().number()).writeLong(release.ticket());
+      case Reserved reserved -> out.writeByte(11).writeLong(reserved.ticket()).writeLong(reserved.epoch());
       case Ask ask ->
           ask.question()
               .write(
@@ -81,6 +97,10 @@ public sealed interface Message {
         }
         yield new AskOne(shard, readAsk(in));
       }
+      case 8 -> new Reserve(new ShardId(in.readInt()), new NodeId(in.readInt()), in.readLong());
+      case 9 -> new AppendIn(new ShardId(in.readInt()), in.readLong(), in.readLong(), new Bytes(in.readBytes()));
+      case 10 -> new Release(new ShardId(in.readInt()), in.readLong());
+      case 11 -> new Reserved(in.readLong(), in.readLong());
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

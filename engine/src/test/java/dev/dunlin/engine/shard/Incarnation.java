@@ -150,7 +150,8 @@ final class Incarnation implements ShardWorker.Hub {
     switch (reply) {
       case Message.Written written ->
           observations.see(encoded(written.outcome()), "outcome", written.ticket());
-      case Message.Answered answered ->
+      case Message.Reserved _ -> throw new AssertionError("only the hub reserves");
+ case Message.Answered answered ->
           requireNonNull(asked.remove(answered.ticket())).accept(reply);
       case Message.Failed failed -> requireNonNull(asked.remove(failed.ticket())).accept(reply);
     }

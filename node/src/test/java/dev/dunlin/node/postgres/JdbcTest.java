@@ -1,4 +1,7 @@
 package dev.dunlin.node.postgres;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.PGConnection;
 
 import static dev.dunlin.node.postgres.SqlCluster.error;
 import static dev.dunlin.node.postgres.SqlCluster.number;
@@ -144,6 +147,50 @@ class JdbcTest {
           .hasMessageContaining("duplicate key");
       assertThat(rows(db, "SELECT count(*), min(id), sum(n) FROM " + table))
           .containsExactly("320|80|20");
+    }
+  }
+
+  @Test
+  void noVersionHoldsAStatementOfABatchWithoutThoseBeforeIt() throws Exception {
+    try (Connection db = CLUSTER.connect(1); Connection other = CLUSTER.connect(2)) {
+      run(db, "CREATE TABLE in_order (id INT PRIMARY KEY, n INT)");
+      CopyOut changes = other.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE in_order) TO STDOUT");
+      changes.readFromCopy();
+      int count = 30_000;
+      PreparedStatement insert = db.prepareStatement("INSERT INTO in_order VALUES (?, ?)");
+      addRows(insert, 0, count, 0);
+      insert.executeBatch();
+
+      long[] versions = new long[count];
+      for (int left = count; left > 0; ) {
+        List<String> change = List.of(new String(changes.readFromCopy(), UTF_8).split("\t", -1));
+        if (change.get(2).equals("insert")) {
+          versions[Integer.parseInt(change.get(3))] = Long.parseLong(change.get(0));
+          left--;
+        }
+      }
+      other.abort(Runnable::run);
+      assertThat(versions).isSorted();
+    }
+  }
+
+  @Test
+  void aBatchAnswersEachStatementAsIfItRanAlone() throws Exception {
+    try (Connection db = CLUSTER.connect(1)) {
+      run(db, "CREATE TABLE alone (note VARCHAR(3) DEFAULT 'new', n SMALLINT, id INT PRIMARY KEY)");
+      run(db, "INSERT INTO alone VALUES ('old', 0, 2)");
+      PreparedStatement skip = db.prepareStatement("INSERT INTO alone (id, n) VALUES (?, ?) ON CONFLICT DO NOTHING");
+      addRows(skip, 1, 4, 1);
+      addRows(skip, 3, 5, 2);
+      assertThat(skip.executeBatch()).containsExactly(1, 0, 1, 0, 1);
+
+      PreparedStatement add = db.prepareStatement("INSERT INTO alone (id, n) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = alone.n + excluded.n");
+      addRows(add, 3, 6, 10);
+      addRows(add, 4, 6, 100);
+      addRows(add, 6, 7, 40_000);
+      addRows(add, 7, 8, 0);
+      assertThatThrownBy(add::executeBatch).hasMessageContainingAll("Batch entry 5 ", "out of range");
+      assertThat(rows(db, "SELECT id, n, note FROM alone ORDER BY id")).containsExactly("1|1|new", "2|0|old", "3|11|new", "4|112|new", "5|110|new");
     }
   }
 

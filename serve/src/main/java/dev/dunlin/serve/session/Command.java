@@ -52,7 +52,7 @@ public sealed interface Command {
     @Override
     public Prepared prepare(Session session, List<Type> declared) {
       Binder.Description description =
-          checked(session, List.of(), context -> Binder.describe(parsed, context, declared));
+          checked(session, List.of(), context -> describe(session, context, declared));
       Statement statement = description.statement();
       Optional<List<Field>> fixed = statement.fields();
       // A plan is not kept, since its constants can be far larger than its text.
@@ -65,17 +65,33 @@ public sealed interface Command {
       return new Prepared(this, description.parameters(), fields, Formats.TEXT.of(statement));
     }
 
-    @Override
-    public long heapBytes() {
-      return parsed.heapBytes();
+    /** With no parameters, describing a statement is all the work of binding it. */
+    private Binder.Description describe(Session session, SessionContext context, List<Type> declared) {
+      Binder.Description description = Binder.describe(parsed, context, declared);
+      if (parsed.parameterCount() == 0) {
+        remember(session, new Bound(description.statement(), context));
+      }
+      return description;
     }
+
+    private Bound remember(Session session, Bound bound) {
+      if (parsed.inserts() && bound.statement() instanceof Statement.Write write && write.rows().isEmpty()) {
+        session.setLastInsert(new LastInsert(parsed, write, bound.context()));
+      }
+      return bound;
+    }
+
+    @Override public long heapBytes() { return parsed.heapBytes(); }
 
     @Override
     public Portal bind(Session session, List<Expr.Literal> values, Formats formats) {
-      Supplier<Bound> binding =
-          () ->
+      if (!parsed.inserts()) {
+        // Binding may look at the session, such as at its last version.
+        session.saveHeld();
+      }
+      Supplier<Bound> binding = () ->
               checked(session, values, context -> new Bound(Binder.bind(parsed, context), context));
-      Bound first = binding.get();
+      Bound first = session.lastInsert().flatMap(last -> last.bindAgain(parsed, values).map(write -> new Bound(write, last.context()))).orElseGet(() -> remember(session, binding.get()));
       Statement statement = first.statement();
       return new Portal(
           session,

@@ -1,4 +1,9 @@
 package dev.dunlin.serve.session;
+import dev.dunlin.core.Grouping;
+import dev.dunlin.engine.api.Database;
+import java.util.BitSet;
+import dev.dunlin.core.RowBytes;
+import java.util.Arrays;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
@@ -12,16 +17,22 @@ import java.util.Optional;
 
 /**
  * Single-row INSERTs that a client sent without waiting, held so that they are saved as one write.
- * Their answers are written at once but not flushed, and are taken back if the write fails. Rows of
- * one write may land in any order across keys, so a session must ask for this.
+ * Their answers are written at once but not flushed, and are taken back if the write fails. The
+ * write lands in one epoch, so no version holds a statement without those before it.
  */
 final class InsertRun {
+  /** Within these, each shard's rows make one piece, whatever their keys. */
+  private static final int ROWS_MAX = 4096;
+
+  private static final long BYTES_MAX = 512 << 10;
+
   /** {@code mark} is where its answer starts. */
   private record Held(Statement.Write write, int mark) {}
 
   private final Session session;
   private final Writes writes;
   private final List<Held> held = new ArrayList<>();
+  private long heldBytes;
 
   InsertRun(Session session, Writes writes) {
     this.session = session;
@@ -34,44 +45,94 @@ final class InsertRun {
       save();
       return Optional.empty();
     }
-    if (!held.isEmpty() && !alike(held.getFirst().write(), write)) {
+    long bytes = RowBytes.of(write.mutation().rows());
+    if (!held.isEmpty()
+        && (held.size() == ROWS_MAX
+            || heldBytes + bytes > BYTES_MAX
+            || !alike(held.getFirst().write(), write))) {
       save();
     }
     held.add(new Held(write, session.backend().mark()));
+    heldBytes += bytes;
     return Optional.of(Result.done(Writes.tag(write.verb(), 1)));
   }
 
   /** Must come before a flush, and before anything that an earlier error should have skipped. */
   void save() {
-    if (held.isEmpty()) {
-      return;
+ session.setLastInsert(null);
+ if (!held.isEmpty()) {
+      List<Held> run = List.copyOf(held);
+      held.clear();
+      heldBytes = 0;
+      save(run);
     }
-    List<Held> run = List.copyOf(held);
-    held.clear();
-    Batch rows = Batch.concat(run.stream().map(one -> one.write().mutation().rows()).toList());
+  }
+
+  private void save(List<Held> run) {
     Held first = run.getFirst();
     try {
-      writes.save(first.write().table(), first.write().mutation().withRows(rows), false);
+      saveAsOne(run);
     } catch (SqlException error) {
-      if (error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+      boolean isInDoubt = error.state().equals(SqlState.OUTCOME_UNKNOWN);
+      if (run.size() == 1 || isInDoubt || isRefusalOfAll(error)) {
         session.backend().rewind(first.mark());
-        throw error.withContext("this INSERT and the " + (run.size() - 1) + " after it");
+        throw isInDoubt && run.size() > 1
+            ? error.withContext("this INSERT and the " + (run.size() - 1) + " after it")
+            : error;
       }
-      // Nothing was saved, so one by one they meet just the fate that they would have had.
-      run.forEach(this::saveAlone);
+      // Nothing was saved, so in halves each meets just the fate that it would have had alone.
+      save(run.subList(0, run.size() / 2));
+      save(run.subList(run.size() / 2, run.size()));
     }
   }
 
-  private void saveAlone(Held one) {
-    try {
-      writes.save(one.write().table(), one.write().mutation(), false);
-    } catch (SqlException error) {
-      session.backend().rewind(one.mark());
-      throw error;
+  private void saveAsOne(List<Held> run) {
+    Statement.Write first = run.getFirst().write();
+    if (run.size() == 1) {
+      if (writes.save(first.table(), first.mutation(), false).rowCount() == 0) {
+        answerNone(run.getFirst());
+      }
+      return;
+    }
+    Batch rows = Batch.concat(run.stream().map(one -> one.write().mutation().rows()).toList());
+    // The keys are settled here, so that the rows which were inserted can be told by them.
+    Mutation all = first.mutation().withRows(NewUuids.fill(rows, first.table(), Optional.empty()));
+    boolean maySkip = all instanceof Mutation.Insert insert && insert.skipConflicts();
+    Database.Saved saved = writes.saveTogether(first.table(), all, maySkip);
+    long[] positions = saved.positions().values();
+    if (Arrays.stream(positions).anyMatch(position -> position != positions[0])) {
+      throw new SqlException(
+          SqlState.OUTCOME_UNKNOWN,
+          "a fault came while the rows were saved, and they may not have kept their order");
+    }
+    if (maySkip && saved.rowCount() < run.size()) {
+      answerSkipped(run, all.rows(), saved.returned());
     }
   }
 
-  /** The answer must be known beforehand: one row, if there is no error. */
+  /** Of several rows with one key, only the first can have been inserted. */
+  private void answerSkipped(List<Held> run, Batch rows, Batch inserted) {
+    List<Integer> key = run.getFirst().write().table().primaryKey();
+    Batch both = Batch.concat(List.of(rows.withColumns(rows.columns(key)), inserted.withColumns(inserted.columns(key))));
+    int[] first = Grouping.firstRows(both.columns(), both.size());
+    BitSet isInserted = new BitSet();
+    Arrays.stream(first, rows.size(), first.length).forEach(isInserted::set);
+    for (int row = 0; row < run.size(); row++) {
+      if (!isInserted.get(row)) {
+        answerNone(run.get(row));
+      }
+    }
+  }
+
+  private void answerNone(Held one) {
+    session.backend().replaceTag(one.mark(), Writes.tag(one.write().verb(), 0));
+  }
+
+  private static boolean isRefusalOfAll(SqlException error) {
+    return error.state().startsWith("53") || error.state().equals(SqlState.UNAVAILABLE);
+  }
+
+  /** The answer is one row, if there is no error and no conflict is skipped. */
   private boolean canHold(Statement.Write write) {
     return session.settings().get(Setting.BATCH_INSERTS).equals("on")
         && write.verb() == Statement.Verb.INSERT
@@ -82,8 +143,7 @@ final class InsertRun {
         && session.versions().nextWriteId().isEmpty()
         && !session.transaction().isReadOnly()
         && switch (write.mutation()) {
-          case Mutation.Put _ -> true;
-          case Mutation.Insert insert -> !insert.skipConflicts();
+          case Mutation.Put _, Mutation.Insert _ -> true;
           case Mutation.Upsert upsert -> upsert.condition().equals(Ops.TRUE);
           case Mutation.Update _, Mutation.Delete _ -> false;
         };
@@ -91,6 +151,7 @@ final class InsertRun {
 
   private static boolean alike(Statement.Write first, Statement.Write second) {
     return first.table().id().equals(second.table().id())
-        && first.mutation().withRows(second.mutation().rows()).equals(second.mutation());
+        && first.mutation().width() == second.mutation().width()
+ && first.mutation().withRows(second.mutation().rows()).equals(second.mutation());
   }
 }

@@ -76,7 +76,10 @@ public record Prepared(
   }
 
   static void checkSameTypes(Optional<List<Field>> described, Optional<List<Field>> given) {
-    List<Field> was = described.orElse(List.of());
+    if (described.equals(given)) {
+ return;
+ }
+ List<Field> was = described.orElse(List.of());
     List<Field> now = given.orElse(List.of());
     if (was.size() != now.size()
         || !IntStream.range(0, was.size()).allMatch(c -> describes(was.get(c), now.get(c)))) {

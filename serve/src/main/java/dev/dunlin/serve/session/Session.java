@@ -1,4 +1,5 @@
 package dev.dunlin.serve.session;
+import org.jspecify.annotations.Nullable;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -35,6 +36,7 @@ public final class Session implements AutoCloseable {
   private final Registry<Portal> portals;
   private boolean maySubscribe;
   private Runnable readGuard = () -> {};
+  private Optional<LastInsert> lastInsert = Optional.empty();
   private Login login = new Login("dunlin", "dunlin");
 
   private record Postgres(Frontend frontend, Backend backend) {}
@@ -254,6 +256,14 @@ public final class Session implements AutoCloseable {
 
   void guardReadsWith(Runnable guard) {
     readGuard = guard;
+  }
+
+  Optional<LastInsert> lastInsert() {
+    return lastInsert;
+  }
+
+  void setLastInsert(@Nullable LastInsert last) {
+    lastInsert = Optional.ofNullable(last);
   }
 
   Login login() {

@@ -80,6 +80,12 @@ final class SessionContext implements BindContext, Catalog {
             !session.database().catalog().find(relation.name()).equals(Optional.of(relation)));
   }
 
+  /** Whether the next statement of the transaction would get the same answers from it. */
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  boolean holdsForNextStatement() {
+    return statementStart == null && catalog == session.database().catalog();
+  }
+
   Runnable readGuard() {
     return session.principal().guard(read);
   }

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 /** The settings that a session knows. A value that we would not honour is refused. */
 enum Setting {
   READ_MODE("read_mode", "fresh", oneOf("fresh", "latest")),
-  BATCH_INSERTS("batch_inserts", "off", Setting::onOrOff),
+  BATCH_INSERTS("batch_inserts", "on", Setting::onOrOff),
   APPLICATION_NAME("application_name", "", Optional::of),
   STATEMENT_TIMEOUT("statement_timeout", "0", Setting::duration),
   /** Nothing takes a lock, so every limit is kept. */

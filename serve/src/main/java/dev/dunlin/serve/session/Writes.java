@@ -185,12 +185,17 @@ record Writes(Session session, Reads reads) {
     return save(session.versions().takeWriteId(), table, mutation, returning, searched);
   }
 
-  Database.Saved save(
-      Optional<WriteId> given,
-      Relation.Table table,
-      Mutation mutation,
-      boolean returning,
-      Optional<Database.Stretch> searched) {
+  /** Saves the rows of several statements, which have no name, in one epoch if it can. */
+  Database.Saved saveTogether(Relation.Table table, Mutation mutation, boolean returning) {
+    session.waiter().checkCanceled();
+    return save(Optional.empty(), table, mutation, returning, Optional.empty(), true);
+  }
+
+  Database.Saved save(Optional<WriteId> given, Relation.Table table, Mutation mutation, boolean returning, Optional<Database.Stretch> searched) {
+    return save(given, table, mutation, returning, searched, false);
+  }
+
+  private Database.Saved save(Optional<WriteId> given, Relation.Table table, Mutation mutation, boolean returning, Optional<Database.Stretch> searched, boolean inOneEpoch) {
     // A COPY, or an INSERT that was held, may have begun long ago.
     if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {
       checkMayInsert(table);
@@ -207,7 +212,7 @@ record Writes(Session session, Reads reads) {
     try {
       saved =
           Waiter.outcome(
-              session.database().write(new Database.Write(id, table, filled, returning, toMark)));
+              session.database().write(new Database.Write(id, table, filled, returning, toMark, inOneEpoch)));
     } catch (SqlException error) {
       throw noted(error);
     } catch (CompletionException unexpected) {

@@ -173,6 +173,14 @@ public final class Backend implements Replies {
     messageStart = mark;
   }
 
+  /** Gives the CommandComplete that starts at {@code mark} another tag of the same length. */
+  public void replaceTag(int mark, String tag) {
+    int end = mark();
+    rewind(mark);
+    commandComplete(tag);
+    rewind(end);
+  }
+
   public boolean isFull() {
     return buffer.position() >= SEND_BYTES;
   }

@@ -123,7 +123,6 @@ class TroubledClusterTest {
 
   @Test
   void heldInsertsAreOneWriteAndNoneIsAcknowledgedEarly() throws Exception {
-    statement.execute("SET batch_inserts = on");
     for (int id = 0; id < 20; id++) {
       statement.addBatch("INSERT INTO t VALUES (" + id + ")");
     }

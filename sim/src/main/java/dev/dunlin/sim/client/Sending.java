@@ -54,7 +54,9 @@ final class Sending {
     this.draft = draft;
     this.ended = ended;
     boolean returning = !(draft.mutation() instanceof Mutation.Put);
-    write = new Database.Write(Optional.of(id), table, draft.mutation(), returning);
+    // Reserving an epoch must break no promise, whatever faults come between.
+ boolean inOneEpoch = id.sequence() % 3 == 0;
+ write = new Database.Write(Optional.of(id), table, draft.mutation(), returning, Optional.empty(), inOneEpoch);
     finish = users.begin(toString());
     versionSeenBefore = users.checker.versionSeen();
     timeOut();

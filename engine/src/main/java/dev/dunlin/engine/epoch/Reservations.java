@@ -1,0 +1,82 @@
+package dev.dunlin.engine.epoch;
+
+import dev.dunlin.core.ShardId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Keeps epochs open for the writes that must land in one, under one roster. While such a write is
+ * on trial, each of its shards promises to close no epoch from some number on. The gateway takes the
+ * highest number, and a shard that is not there yet keeps its piece until it is.
+ *
+ * <p>No promise to clients rests on this: the positions in a write's answer show whether it worked.
+ */
+final class Reservations {
+  /** A gateway that fails takes a new roster, so this only keeps a bug from stopping epochs. */
+  private static final long KEPT_MILLIS_MAX = 10_000;
+
+  private record Key(ShardId shard, long ticket) {}
+
+  private record Promise(long epoch, long endsAtMillis) {}
+
+  private record Early(long epoch, byte[] piece) {}
+
+  private final Map<Key, Promise> promises = new HashMap<>();
+  private final Map<ShardId, List<Early>> early = new HashMap<>();
+
+  /** The last epoch that was due, and had to stay open. */
+  private long overdue;
+
+  /** The first epoch that a new piece may go into. It must not pass a piece that came before it. */
+  long firstFor(ShardId shard, long openEpoch) {
+    List<Early> waiting = early.get(shard);
+    return waiting == null
+        ? openEpoch
+        : waiting.stream().mapToLong(Early::epoch).max().orElseThrow();
+  }
+
+  /** An overdue epoch takes no more promises, or a row of them could keep it open for ever. */
+  long firstToPromise(ShardId shard, long openEpoch) {
+    return Math.max(firstFor(shard, openEpoch), overdue + 1);
+  }
+
+  void promise(ShardId shard, long ticket, long epoch, long nowMillis) {
+    promises.put(new Key(shard, ticket), new Promise(epoch, nowMillis + KEPT_MILLIS_MAX));
+  }
+
+  void release(ShardId shard, long ticket) {
+    promises.remove(new Key(shard, ticket));
+  }
+
+  /** Call when an epoch is due. Says when it may close, if no promise is released before. */
+  long closableAtMillis(long epoch, long nowMillis) {
+    promises.values().removeIf(promise -> promise.endsAtMillis() <= nowMillis);
+    long atMillis = nowMillis;
+    for (Promise promise : promises.values()) {
+      if (promise.epoch() <= epoch) {
+        overdue = epoch;
+        atMillis = Math.max(atMillis, promise.endsAtMillis());
+      }
+    }
+    return atMillis;
+  }
+
+  void keepUntil(ShardId shard, long epoch, byte[] piece) {
+    early.computeIfAbsent(shard, _ -> new ArrayList<>()).add(new Early(epoch, piece));
+  }
+
+  /** Gives the pieces that waited for this epoch, in the order in which they came. */
+  void opened(ShardId shard, long epoch, Consumer<byte[]> out) {
+    List<Early> waiting = early.remove(shard);
+    for (Early next : waiting == null ? List.<Early>of() : waiting) {
+      if (next.epoch() <= epoch) {
+        out.accept(next.piece());
+      } else {
+        keepUntil(shard, next.epoch(), next.piece());
+      }
+    }
+  }
+}
