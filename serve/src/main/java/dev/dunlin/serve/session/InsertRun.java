@@ -134,7 +134,7 @@ final class InsertRun {
 
   /** The answer is one row, if there is no error and no conflict is skipped. */
   private boolean canHold(Statement.Write write) {
-    return session.settings().get(Setting.BATCH_INSERTS).equals("on")
+    return session.hasBackend() && session.settings().get(Setting.BATCH_INSERTS).equals("on")
         && write.verb() == Statement.Verb.INSERT
         && write.rows().isEmpty()
         && write.returning().isEmpty()

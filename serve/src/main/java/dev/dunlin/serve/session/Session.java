@@ -221,6 +221,11 @@ public final class Session implements AutoCloseable {
     return replies;
   }
 
+  /** Whether its answers wait in a {@link #backend}, from which they can be taken back. */
+  boolean hasBackend() {
+    return postgres.isPresent();
+  }
+
   Backend backend() {
     return postgres().backend();
   }
@@ -237,7 +242,7 @@ public final class Session implements AutoCloseable {
 
   private Postgres postgres() {
     return postgres.orElseThrow(() ->
-        SqlException.notSupported("COPY or batch_inserts over HTTP")
+        SqlException.notSupported("COPY over HTTP")
             .withDetail("Send rows to /v1/tables/NAME/rows, and read them with SELECT."));
   }
 
