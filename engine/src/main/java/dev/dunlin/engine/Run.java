@@ -58,7 +58,8 @@ final class Run implements Cluster, Residents.Listener {
   private final InputLog log;
   private final Residents residents;
   private final Gateway.Events gateway;
-  private final Trees trees;
+  private final Headroom headroom;
+ private final Trees trees;
   private final Epochs epochs;
   private final Foreman foreman;
   private boolean turnQueued;
@@ -79,6 +80,7 @@ final class Run implements Cluster, Residents.Listener {
     this.log = log;
     this.residents = residents;
     this.gateway = gateway;
+ this.headroom = headroom;
     hub = environment.hub();
     observer = environment.observer();
     grid = new Grid(seat.roster);
@@ -172,7 +174,11 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   @Override
-  public boolean isShortOf(Shortage shortage) {
+  public double bytesCausedByRow() {
+    return headroom.bytesCausedByRow();
+  }
+
+  @Override public boolean isShortOf(Shortage shortage) {
     return epochs.isShortOf(shortage);
   }
 

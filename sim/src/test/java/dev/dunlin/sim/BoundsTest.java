@@ -1,4 +1,8 @@
 package dev.dunlin.sim;
+import dev.dunlin.plan.Relation;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,6 +169,55 @@ class BoundsTest {
     assertThat(console.cluster.isServing()).isFalse();
     setLinkBacklogs(0);
     assertThat(console.countRows(database, "SELECT * FROM c WHERE count = 400")).isEqualTo(7);
+  }
+
+  @Test
+  void aSubscriberResumesOverMoreChangesThanOneAnswerMayHold() {
+    startWithCopies(20);
+    long version = console.await(database.subscribe(copies(), OptionalLong.empty(), false, 0).next()).version();
+    for (int block = 0; block < 40; block++) {
+      console.await(insertKeys(block, 250));
+      console.scheduler.runFor(SECOND / 2);
+    }
+    assertThat(console.outcome(console.startRead(database, "SELECT * FROM copies", 0))).isEqualTo(SqlState.LIMIT_EXCEEDED);
+
+    Subscription resumed = database.subscribe(copies(), OptionalLong.of(version), false, 0);
+    Set<List<?>> rows = new HashSet<>();
+    while (rows.size() < 40 * 250 * 20) {
+      Changes changes = console.await(resumed.next());
+      for (int row = 0; row < changes.rows().size(); row++) {
+        assertThat(rows.add(changes.rows().row(row))).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void fewerRowsAreLetInAtOnceIfAViewMultipliesThem() {
+    startWithCopies(50);
+    // The node has to see first what a row causes.
+    for (int block = 100; block < 105; block++) {
+      console.await(insertKeys(block, 1000));
+      console.scheduler.runFor(3 * SECOND);
+    }
+    List<CompletableFuture<Database.Saved>> burst = IntStream.range(1, 21).mapToObj(block -> insertKeys(block, 250)).toList();
+    assertThat(console.outcomes(burst)).isSubsetOf(Console.DONE, SqlState.OVERLOADED);
+    Map<Long, Long> writesByVersion = burst.stream().filter(write -> !write.isCompletedExceptionally()).collect(Collectors.groupingBy(write -> write.join().version(), Collectors.counting()));
+    assertThat(writesByVersion.values()).isNotEmpty().allMatch(writes -> writes <= 12);
+  }
+
+  private void startWithCopies(int count) {
+    start(3, Settings.DEFAULT);
+    console.define(database, "CREATE MATERIALIZED VIEW copies AS SELECT k, n FROM t, generate_series(1, %d + 0 * k) AS n".formatted(count));
+    var _ = subscribe("copies");
+  }
+
+  private Relation copies() {
+    return database.catalog().find("copies").orElseThrow();
+  }
+
+  private CompletableFuture<Database.Saved> insertKeys(int block, int rows) {
+    return console.startWrite(database, ++sequence,
+        IntStream.range(1000 * block, 1000 * block + rows).mapToObj("(%d)"::formatted).collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
   }
 
   private void start(int nodes, Settings settings) {

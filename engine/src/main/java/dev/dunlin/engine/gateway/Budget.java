@@ -1,4 +1,5 @@
 package dev.dunlin.engine.gateway;
+import dev.dunlin.engine.api.Memory;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -6,7 +7,8 @@ import java.util.TreeMap;
 /**
  * Bounds the rows and bytes that this node has let in and whose results are not out yet. What a row
  * costs depends on the queries, so the bound on rows is learned: it grows while results come
- * promptly, and halves when they do not.
+ * promptly, and halves when they do not. That takes a second or more, in which rows that views multiply
+ * could fill the heap. So the changes that they will cause are bounded too.
  */
 final class Budget {
   private static final long ROWS_MIN = 2_000;
@@ -18,6 +20,7 @@ final class Budget {
   private record Saved(long rows, long bytes, long admittedAtMillis) {}
 
   private final long bytesMax;
+ private final long causedBytesMax;
 
   private final NavigableMap<Long, Saved> byPosition = new TreeMap<>();
   private long rowsMax = ROWS_AT_START;
@@ -28,12 +31,9 @@ final class Budget {
   private long abandonedRows;
   private long abandonedBytes;
 
-  Budget(long bytesMax) {
-    this.bytesMax = bytesMax;
-  }
+  Budget(Memory memory) { bytesMax = memory.unfinishedWriteBytesMax(); causedBytesMax = memory.recentBytesMax() / 2; }
 
-  boolean hasRoom() {
-    return rows < rowsMax && bytes < bytesMax;
+  boolean hasRoom(double bytesCausedByRow) { return rows < rowsMax && bytes < bytesMax && (rows < ROWS_MIN || (double) rows * bytesCausedByRow < (double) causedBytesMax);
   }
 
   void take(Strand.Piece piece) {

@@ -22,6 +22,9 @@ public interface Cluster {
   /** Whether any owner is short of this. */
   boolean isShortOf(Shortage shortage);
 
+  /** How many bytes of changes one row of input has lately caused, going by this node's shards. */
+  double bytesCausedByRow();
+
   /** Whether the last cut has long failed to become safe. */
   boolean isBehindWithCheckpoints();
 

@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins one subscriber to its relation's feed with no gap and no repeat. The feed gives the
- * versions after some base. What the subscriber lacks up to that base is fetched from the shards.
+ * versions after some base. What the subscriber lacks up to that base is fetched from the shards. One
+ * that is far behind first fetches pages of versions, as it reads them, until it is near the feed.
  */
 final class Subscriber {
   private static final long NO_VERSION = -1;
+
+  private static final long FIRST_PAGE_VERSIONS = 16;
+  private static final int PAGE_GROWTH_MAX = 4;
 
   private record Held(long version, @Nullable Batch rows) {}
 
@@ -47,7 +51,12 @@ final class Subscriber {
   /** The last version that the outlet was given, or that the client says it has. */
   private long given;
 
-  private long base = Long.MAX_VALUE;
+  private long pageVersions = FIRST_PAGE_VERSIONS;
+
+ /** The last version that the feed is known to have passed. */
+ private long feedVersion;
+
+ private long base = Long.MAX_VALUE;
   private OptionalLong fetch = OptionalLong.empty();
 
   Subscriber(
@@ -71,9 +80,8 @@ final class Subscriber {
    * The feed will give every version after {@code feedVersion}. Call it until it has taken effect.
    */
   void attach(long feedVersion, QueryVersions versions, Cluster cluster) {
-    if (base != Long.MAX_VALUE || !gathers.hasRoom()) {
-      return;
-    }
+    this.feedVersion = feedVersion;
+    if (base != Long.MAX_VALUE || isFetching() || !gathers.hasRoom() || outlet.fetchedBytes() > outlet.bytesMax()) { return; }
     label(versions);
     Optional<Relation> live = cluster.rules().catalog().findByOrigin(relation.origin());
     try {
@@ -93,18 +101,42 @@ final class Subscriber {
           "a subscription starts at %d, before its feed at %d",
           base,
           feedVersion);
-      fetch(
-          new Question.Rows(snapshot ? List.of(live.get().scan()) : List.of()),
-          rows -> caughtUp(Map.of(base, rows)),
+      fetch(base, new Question.Rows(snapshot ? List.of(live.get().scan()) : List.of()), rows -> caughtUp(base, Map.of(base, rows)),
           this::fetchFailed);
     } else if (given >= feedVersion) {
       base = given;
+    } else if (feedVersion - given > pageVersions) {
+      fetchHistory(given + pageVersions, cluster);
     } else {
       base = feedVersion;
-      fetch(
-          new Question.History(relation.origin(), given),
-          this::caughtUpByTag,
-          _ -> fetchDifference());
+      fetchHistory(base, cluster);
+    }
+  }
+
+  private void fetchHistory(long through, Cluster cluster) {
+    long count = through - given;
+    fetch(
+        through,
+        new Question.History(relation.origin(), given),
+        rows -> {
+          long bytes = 1 + rows.stream().mapToLong(Tagged::heapBytes).sum();
+          pageVersions = Math.clamp(count * (outlet.bytesMax() / 2) / bytes, 1, PAGE_GROWTH_MAX * Math.max(count, FIRST_PAGE_VERSIONS));
+          caughtUpByTag(through, rows);
+          attach(feedVersion, queryVersions, cluster);
+        },
+        error -> historyFailed(error, count));
+  }
+
+  private void historyFailed(SqlException error, long count) {
+    boolean isTooLarge = error.state().equals(SqlState.LIMIT_EXCEEDED) || error.state().equals(SqlState.OUT_OF_MEMORY);
+    if (isTooLarge && count > 1) {
+      pageVersions = 1;
+      detach();
+    } else if (isTooLarge) {
+      outlet.end(error);
+    } else {
+      base = Math.min(base, feedVersion);
+      fetchDifference();
     }
   }
 
@@ -129,9 +161,8 @@ final class Subscriber {
 
   /** The feed's next version. {@code rows} is null if nothing changed. */
   void version(long version, @Nullable Batch rows) {
-    if (version <= base) {
-      return;
-    }
+    feedVersion = version;
+ if (version <= base) { return; }
     if (isFetching()) {
       held.add(new Held(version, rows));
       heldBytes += rows == null ? 0 : RowBytes.onHeap(rows);
@@ -166,8 +197,7 @@ final class Subscriber {
 
   private void fetchDifference() {
     netVersion = base;
-    fetch(
-        new Question.Difference(relation.origin(), given), this::caughtUpByTag, this::fetchFailed);
+    fetch(base, new Question.Difference(relation.origin(), given), rows -> caughtUpByTag(base, rows), this::fetchFailed);
   }
 
   /**
@@ -196,33 +226,28 @@ final class Subscriber {
     }
   }
 
-  private void fetch(
-      Question question, Consumer<List<Tagged>> done, Consumer<SqlException> failed) {
-    fetch = OptionalLong.of(gathers.ask(base, question, done, failed));
+  private void fetch(long version, Question question, Consumer<List<Tagged>> done, Consumer<SqlException> failed) {
+    fetch = OptionalLong.of(gathers.ask(version, question, done, failed));
   }
 
-  private void caughtUpByTag(List<Tagged> rows) {
+  private void caughtUpByTag(long through, List<Tagged> rows) {
     Map<Long, List<Tagged>> versions =
         rows.stream()
             .collect(Collectors.groupingBy(Tagged::tag, TreeMap::new, Collectors.toList()));
     // A switch is reported at its own position, even if it changed no row.
     for (QueryVersions.Entry entry : queryVersions.entries()) {
-      if (entry.firstVersion() > given && entry.firstVersion() <= base) {
+      if (entry.firstVersion() > given && entry.firstVersion() <= through) {
         versions.putIfAbsent(entry.firstVersion(), List.of());
       }
     }
-    caughtUp(versions);
+    caughtUp(through, versions);
   }
 
-  private void caughtUp(Map<Long, List<Tagged>> versions) {
-    outlet.fetched(
-        base, versions.values().stream().flatMap(List::stream).mapToLong(Tagged::heapBytes).sum());
+  private void caughtUp(long through, Map<Long, List<Tagged>> versions) { outlet.fetched(through, versions.values().stream().flatMap(List::stream).mapToLong(Tagged::heapBytes).sum());
     fetch = OptionalLong.empty();
     versions.forEach(
         (version, parts) -> give(version, () -> parts.stream().map(Tagged::rows).toList(), 0));
-    if (given < base) {
-      give(base, null, 0);
-    }
+    if (given < through) { give(through, null, 0); }
     heldBytes = 0;
     for (Held next : held) {
       version(next.version(), next.rows());

@@ -48,7 +48,7 @@ final class Writes {
 
   Writes(Desk desk) {
     this.desk = desk;
-    budget = new Budget(desk.memory.unfinishedWriteBytesMax());
+    budget = new Budget(desk.memory);
   }
 
   /** Any thread may call. */
@@ -147,7 +147,7 @@ final class Writes {
     Cluster cluster = desk.cluster();
     while (cluster != null
         && !cluster.isShortOf(Shortage.RECENT)
-        && budget.hasRoom()
+        && budget.hasRoom(cluster.bytesCausedByRow())
         && !(paused.isEmpty() && queued.isEmpty())) {
       if (!paused.isEmpty()) {
         Paused next = paused.removeFirst();

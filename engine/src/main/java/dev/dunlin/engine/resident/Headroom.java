@@ -9,6 +9,15 @@ import dev.dunlin.engine.shard.Footprint;
  * Says what this node is short of, so that the cluster stops taking input in time. Used on the hub.
  */
 public final class Headroom {
+  /** How much of what was seen before an epoch still counts after it. */
+  private static final double KEPT_PART = 0.99;
+
+  /** What was seen also fades over about so many rows. */
+  private static final double FADING_ROWS = 50_000;
+
+  /** As if so many more rows had cost nothing, so that one correction's storm is no trend. */
+  private static final double FREE_ROWS = 1_000;
+
   private final Environment environment;
   private final Residents residents;
 
@@ -17,6 +26,8 @@ public final class Headroom {
   private boolean isTight;
   private boolean hasRoomForBuilds = true;
   private long shortages;
+ private double inputRows;
+ private double changeBytes;
 
   public Headroom(Environment environment, Residents residents) {
     this.environment = environment;
@@ -26,6 +37,11 @@ public final class Headroom {
   /** The {@link Shortage#bit bits} of the last review. */
   public long shortages() {
     return shortages;
+  }
+
+  /** How many bytes of changes one row of input has lately caused, in tables and operators. */
+  public double bytesCausedByRow() {
+    return changeBytes / (inputRows + FREE_ROWS);
   }
 
   /** Builds give way before writes have to. */
@@ -50,7 +66,8 @@ public final class Headroom {
     Memory memory = environment.memory();
     long stateBytes = 0;
     long recentBytes = 0;
-    for (Footprint footprint : residents.footprints()) {
+    reviewCause();
+for (Footprint footprint : residents.footprints()) {
       stateBytes += footprint.stateBytes();
       recentBytes += footprint.recentBytes();
     }
@@ -74,6 +91,17 @@ public final class Headroom {
         (environment.disks().isNearlyFull().getAsBoolean() ? Shortage.DISK.bit() : 0)
             | (isFull || memory.isNearlyFull().getAsBoolean() ? Shortage.STATE.bit() : 0)
             | (recentBytes > recentBytesMax ? Shortage.RECENT.bit() : 0);
+  }
+
+  private void reviewCause() {
+    long newRows = residents.footprints().stream().mapToLong(Footprint::takeInputRows).sum();
+    long newBytes = residents.footprints().stream().mapToLong(Footprint::takeChangeBytes).sum();
+    // A build's rows come of no input, and have a pace of their own.
+    if (residents.ledger().rules().building().isEmpty()) {
+      double kept = KEPT_PART * FADING_ROWS / (FADING_ROWS + (double) newRows);
+      inputRows = kept * inputRows + (double) newRows;
+      changeBytes = kept * changeBytes + (double) newBytes;
+    }
   }
 
   private void reviewState(long bytes, long bytesMax) {

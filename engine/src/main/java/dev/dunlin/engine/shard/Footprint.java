@@ -1,4 +1,7 @@
 package dev.dunlin.engine.shard;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.Batch;
+import java.util.concurrent.atomic.AtomicLong;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,7 +24,9 @@ public final class Footprint {
 
   private final LongSupplier scales;
   private final LongConsumer onChange;
-  private long keptByFlowBytes;
+  private final AtomicLong newInputRows = new AtomicLong();
+ private final AtomicLong newChangeBytes = new AtomicLong();
+ private long keptByFlowBytes;
   private long unweighedBytes;
   private int unweighedTurns;
   private volatile long stateBytes;
@@ -61,6 +66,16 @@ public final class Footprint {
     return recentBytes;
   }
 
+  /** The rows by which tables have changed since the last call. */
+  public long takeInputRows() {
+    return newInputRows.getAndSet(0);
+  }
+
+  /** The size of those, and of all that operators have made of them, since the last call. */
+  public long takeChangeBytes() {
+    return newChangeBytes.getAndSet(0);
+  }
+
   void addLoaded(long bytes) {
     onChange.accept(bytes);
     unweighedBytes += bytes;
@@ -69,8 +84,9 @@ public final class Footprint {
     }
   }
 
-  void addChanges(long epoch, long bytes) {
-    add(changes, epoch, bytes);
+  void addChanges(long epoch, Batch rows) {
+ newInputRows.addAndGet(rows.size());
+ add(changes, epoch, RowBytes.onHeap(rows));
   }
 
   void addInFlow(long epoch, long bytes) {
@@ -105,6 +121,7 @@ public final class Footprint {
   private void add(Tally tally, long epoch, long bytes) {
     onChange.accept(bytes);
     tally.add(epoch, bytes);
+ newChangeBytes.addAndGet(bytes);
     unweighedBytes += bytes;
   }
 }

@@ -248,7 +248,7 @@ public final class ShardWorker {
       }
       Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog(), deltas.of(epoch));
       changes.forEach((table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), rules));
-      changes.values().forEach(rows -> footprint.addChanges(epoch, RowBytes.onHeap(rows)));
+      changes.values().forEach(rows -> footprint.addChanges(epoch, rows));
       excessOutcomes = tables.producers.excess(epoch, outcomeBytesMax);
       feed(Routes.TABLE_STAGE, epoch);
       flow.open(epoch, rules.plan(), rules.watches().views(), changes);
