@@ -1,4 +1,6 @@
 package dev.dunlin.engine.gateway;
+import java.util.HashMap;
+import java.util.Map;
 import dev.dunlin.engine.api.Memory;
 
 import java.util.NavigableMap;
@@ -14,6 +16,9 @@ final class Budget {
   private static final long ROWS_MIN = 2_000;
   private static final long ROWS_AT_START = 20_000;
   private static final long ROWS_MAX = 2_000_000;
+  /** A large write is long on trial, and must not keep all others out meanwhile. */
+  private static final long TRIAL_ROWS_MAX = 8_192;
+
   private static final long PROMPT_MILLIS = 600;
   private static final long LATE_MILLIS = 1_200;
 
@@ -23,7 +28,8 @@ final class Budget {
  private final long causedBytesMax;
 
   private final NavigableMap<Long, Saved> byPosition = new TreeMap<>();
-  private long rowsMax = ROWS_AT_START;
+  private final Map<PendingWrite, Long> onTrial = new HashMap<>();
+ private long rowsMax = ROWS_AT_START;
   private long rows;
   private long cutAtMillis = Long.MIN_VALUE;
 
@@ -34,6 +40,19 @@ final class Budget {
   Budget(Memory memory) { bytesMax = memory.unfinishedWriteBytesMax(); causedBytesMax = memory.recentBytesMax() / 2; }
 
   boolean hasRoom(double bytesCausedByRow) { return rows < rowsMax && bytes < bytesMax && (rows < ROWS_MIN || (double) rows * bytesCausedByRow < (double) causedBytesMax);
+  }
+
+  /** A write that passes its trial is sent at once, so it counts from the trial's start. */
+  void startTrial(PendingWrite write) {
+    long count = Math.min(TRIAL_ROWS_MAX, write.split.hashes().size());
+    onTrial.put(write, count);
+    rows += count;
+  }
+
+  /** Does nothing if the write is not on trial. */
+  void endTrial(PendingWrite write) {
+    Long count = onTrial.remove(write);
+    rows -= count == null ? 0 : count;
   }
 
   void take(Strand.Piece piece) {

@@ -184,8 +184,10 @@ final class Writes {
   private void begin(PendingWrite write, PendingWrite.Phase phase) {
     withdraw(write);
     write.begin(phase, desk.place().ring());
-    if (phase != PendingWrite.Phase.SAVING) {
-      cancelBooking(write);
+    if (phase == PendingWrite.Phase.TRYING) {
+      budget.startTrial(write);
+    }
+    if (phase != PendingWrite.Phase.SAVING) { cancelBooking(write);
     }
     if (phase == PendingWrite.Phase.TRYING && write.split.request().inOneEpoch()) {
       Booking booking = new Booking(desk);
@@ -295,6 +297,7 @@ final class Writes {
   }
 
   private void withdraw(PendingWrite write) {
+ budget.endTrial(write);
     for (OptionalLong ticket : write.open.values()) {
       Sent unanswered = ticket.isPresent() ? sent.remove(ticket.getAsLong()) : null;
       if (unanswered != null) {
