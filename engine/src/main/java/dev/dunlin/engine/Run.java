@@ -59,7 +59,7 @@ final class Run implements Cluster, Residents.Listener {
   private final Residents residents;
   private final Gateway.Events gateway;
   private final Headroom headroom;
- private final Trees trees;
+  private final Trees trees;
   private final Epochs epochs;
   private final Foreman foreman;
   private boolean turnQueued;
@@ -80,7 +80,7 @@ final class Run implements Cluster, Residents.Listener {
     this.log = log;
     this.residents = residents;
     this.gateway = gateway;
- this.headroom = headroom;
+    this.headroom = headroom;
     hub = environment.hub();
     observer = environment.observer();
     grid = new Grid(seat.roster);
@@ -178,7 +178,8 @@ final class Run implements Cluster, Residents.Listener {
     return headroom.bytesCausedByRow();
   }
 
-  @Override public boolean isShortOf(Shortage shortage) {
+  @Override
+  public boolean isShortOf(Shortage shortage) {
     return epochs.isShortOf(shortage);
   }
 
@@ -232,7 +233,9 @@ final class Run implements Cluster, Residents.Listener {
         requireOwned(append.shard());
         byte[] command = append.command().array();
         require(command.length > 0 && Command.isOfPiece(command), "it holds no piece of a write");
-        require(append.epoch() <= residents.ledger().current() + RESERVED_LEAD_MAX, "nobody has reserved its epoch");
+        require(
+            append.epoch() <= residents.ledger().current() + RESERVED_LEAD_MAX,
+            "nobody has reserved its epoch");
       }
       case Message.Release release -> requireOwned(release.shard());
       case Message.Ask ask ->
@@ -280,7 +283,8 @@ final class Run implements Cluster, Residents.Listener {
         epochs.append(append.shard(), append.command().array());
         queueTurn();
       }
-      case Message.Reserve reserve -> reply(reserve.gateway(), new Message.Reserved(reserve.ticket(), epochs.reserve(reserve.shard(), reserve.ticket())));
+      case Message.Reserve reserve ->
+          reply(reserve.gateway(), new Message.Reserved(reserve.ticket(), epochs.reserve(reserve)));
       case Message.AppendIn append -> {
         epochs.release(append.shard(), append.ticket());
         epochs.appendIn(append.shard(), append.epoch(), append.command().array());
@@ -290,7 +294,8 @@ final class Run implements Cluster, Residents.Listener {
         epochs.release(release.shard(), release.ticket());
         queueTurn();
       }
-      case Message.Try trial -> residents
+      case Message.Try trial ->
+          residents
               .worker(trial.shard())
               .tryOut(
                   trial.ticket(),

@@ -1,8 +1,4 @@
 package dev.dunlin.sim;
-import dev.dunlin.plan.Relation;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +7,17 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -174,12 +175,16 @@ class BoundsTest {
   @Test
   void aSubscriberResumesOverMoreChangesThanOneAnswerMayHold() {
     startWithCopies(20);
-    long version = console.await(database.subscribe(copies(), OptionalLong.empty(), false, 0).next()).version();
+    long version =
+        console
+            .await(database.subscribe(copies(), OptionalLong.empty(), false, 0).next())
+            .version();
     for (int block = 0; block < 40; block++) {
       console.await(insertKeys(block, 250));
       console.scheduler.runFor(SECOND / 2);
     }
-    assertThat(console.outcome(console.startRead(database, "SELECT * FROM copies", 0))).isEqualTo(SqlState.LIMIT_EXCEEDED);
+    assertThat(console.outcome(console.startRead(database, "SELECT * FROM copies", 0)))
+        .isEqualTo(SqlState.LIMIT_EXCEEDED);
 
     Subscription resumed = database.subscribe(copies(), OptionalLong.of(version), false, 0);
     Set<List<?>> rows = new HashSet<>();
@@ -199,15 +204,23 @@ class BoundsTest {
       console.await(insertKeys(block, 1000));
       console.scheduler.runFor(3 * SECOND);
     }
-    List<CompletableFuture<Database.Saved>> burst = IntStream.range(1, 21).mapToObj(block -> insertKeys(block, 250)).toList();
+    List<CompletableFuture<Database.Saved>> burst =
+        IntStream.range(1, 21).mapToObj(block -> insertKeys(block, 250)).toList();
     assertThat(console.outcomes(burst)).isSubsetOf(Console.DONE, SqlState.OVERLOADED);
-    Map<Long, Long> writesByVersion = burst.stream().filter(write -> !write.isCompletedExceptionally()).collect(Collectors.groupingBy(write -> write.join().version(), Collectors.counting()));
-    assertThat(writesByVersion.values()).isNotEmpty().allMatch(writes -> writes <= 12);
+    Map<Long, Long> rowsByPosition =
+        burst.stream()
+            .filter(write -> !write.isCompletedExceptionally())
+            .flatMap(write -> Arrays.stream(write.join().positions().values()).boxed())
+            .collect(Collectors.groupingBy(position -> position, Collectors.counting()));
+    assertThat(rowsByPosition.values()).isNotEmpty().allMatch(rows -> rows <= 2_000 + 250);
   }
 
   private void startWithCopies(int count) {
     start(3, Settings.DEFAULT);
-    console.define(database, "CREATE MATERIALIZED VIEW copies AS SELECT k, n FROM t, generate_series(1, %d + 0 * k) AS n".formatted(count));
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW copies AS SELECT k, n FROM t, generate_series(1, %d + 0 * k) AS n"
+            .formatted(count));
     var _ = subscribe("copies");
   }
 
@@ -216,8 +229,12 @@ class BoundsTest {
   }
 
   private CompletableFuture<Database.Saved> insertKeys(int block, int rows) {
-    return console.startWrite(database, ++sequence,
-        IntStream.range(1000 * block, 1000 * block + rows).mapToObj("(%d)"::formatted).collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
+    return console.startWrite(
+        database,
+        ++sequence,
+        IntStream.range(1000 * block, 1000 * block + rows)
+            .mapToObj("(%d)"::formatted)
+            .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
   }
 
   private void start(int nodes, Settings settings) {

@@ -1,5 +1,4 @@
 package dev.dunlin.sql;
-import org.jspecify.annotations.Nullable;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.antlr.v4.runtime.tree.Trees;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bound INSERT of one row, whose parameters are whole cells of that row. Other values can be put

@@ -32,7 +32,7 @@ public final class ParsedStatement {
   private final int parameterCount;
   private final boolean createsMaterializedView;
   private final boolean inserts;
- private final Supplier<StatementContext> tree;
+  private final Supplier<StatementContext> tree;
 
   /** The last token is the semicolon or EOF. */
   ParsedStatement(List<Token> tokens) {
@@ -42,7 +42,7 @@ public final class ParsedStatement {
         tokens.get(0).getType() == SqlLexer.CREATE
             && tokens.get(1).getType() == SqlLexer.MATERIALIZED;
     inserts = tokens.getFirst().getType() == SqlLexer.INSERT;
- // The parameters in a PREPARE belong to the statement inside it.
+    // The parameters in a PREPARE belong to the statement inside it.
     parameterCount =
         tokens.getFirst().getType() == SqlLexer.PREPARE ? 0 : highestParameter(tokens.stream());
     Optional<String> unsupported = UnsupportedStatements.name(tokens);
@@ -68,7 +68,7 @@ public final class ParsedStatement {
             Trees.findAllTokenNodes(inner, SqlLexer.PARAMETER).stream()
                 .map(node -> ((TerminalNode) node).getSymbol()));
     createsMaterializedView = false;
- inserts = inner.getStart().getType() == SqlLexer.INSERT;
+    inserts = inner.getStart().getType() == SqlLexer.INSERT;
     tree = () -> inner;
   }
 

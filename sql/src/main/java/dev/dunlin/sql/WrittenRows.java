@@ -48,7 +48,9 @@ record WrittenRows(Batch known, Optional<Query> query) {
       return listed(List.of(table.defaults()), table, binding);
     }
     Optional<ValuesContext> values = listOf(node);
-if (values.isPresent()) { return listed(values(values.get(), places, node, table, binding), table, binding); }
+    if (values.isPresent()) {
+      return listed(values(values.get(), places, node, table, binding), table, binding);
+    }
     Block block = QueryBinder.bind(query, Scope.EMPTY, binding);
     requireCount(block.outputs().size(), places, node);
     List<Expr> row = new ArrayList<>(table.defaults());
@@ -69,8 +71,12 @@ if (values.isPresent()) { return listed(values(values.get(), places, node, table
   /** An INSERT's VALUES, if it has nothing around them. */
   static Optional<ValuesContext> listOf(WriteContext node) {
     QueryContext query = node.query();
-    return query != null && query.with() == null && query.ordered().getChildCount() == 1 && query.ordered().body() instanceof ValuesContext values
-      ? Optional.of(values) : Optional.empty();
+    return query != null
+            && query.with() == null
+            && query.ordered().getChildCount() == 1
+            && query.ordered().body() instanceof ValuesContext values
+        ? Optional.of(values)
+        : Optional.empty();
   }
 
   /** Unlike in a query, each value takes its column's type, and not one that its rows share. */
@@ -100,7 +106,9 @@ if (values.isPresent()) { return listed(values(values.get(), places, node, table
 
   private static WrittenRows listed(List<List<Expr>> rows, Relation.Table table, Binding binding) {
     Symbols symbols = binding.symbols();
-    if (rows.stream().flatMap(List::stream).anyMatch(cell -> !(cell instanceof Expr.Literal) && symbols.hasSubquery(cell))) {
+    if (rows.stream()
+        .flatMap(List::stream)
+        .anyMatch(cell -> !(cell instanceof Expr.Literal) && symbols.hasSubquery(cell))) {
       Flow nothing = Flow.oneRow(symbols);
       Rel all = new Rel.Union(rows.stream().map(nothing::project).toList());
       return of(Flow.of(symbols, all, symbols.fresh(table.types())).rel(), table);

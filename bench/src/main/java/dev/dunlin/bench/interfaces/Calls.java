@@ -79,7 +79,7 @@ record Calls(String address, Connection sql, DunlinClient client, Scripts script
       case INSERT_VALUES -> execute(inserts(rows, VALUES_ROWS));
       case INSERT_SINGLE -> execute(inserts(rows, 1));
       case BATCH -> writing(() -> batch(rows, "DEFAULT"));
-case BATCH_ONE_BY_ONE -> writing(() -> batch(rows, "off"));
+      case BATCH_ONE_BY_ONE -> writing(() -> batch(rows, "off"));
       case SCRIPT_COPY ->
           script("COPY " + TABLE + " FROM STDIN;\n" + new String(Format.TEXT.file(rows), UTF_8));
       case SCRIPT_VALUES -> script(String.join(";\n", inserts(rows, VALUES_ROWS)));

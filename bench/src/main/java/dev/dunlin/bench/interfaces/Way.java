@@ -14,7 +14,7 @@ public enum Way {
   INSERT_VALUES(true, 50_000),
   INSERT_SINGLE(true, 200),
   BATCH(true, 200_000),
- BATCH_ONE_BY_ONE(true, 200),
+  BATCH_ONE_BY_ONE(true, 200),
   SCRIPT_COPY(true, Integer.MAX_VALUE),
   SCRIPT_VALUES(true, 50_000),
   JAVA_SUBSCRIBE(false, Integer.MAX_VALUE),

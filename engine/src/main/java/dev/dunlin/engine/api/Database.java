@@ -102,14 +102,16 @@ public interface Database {
    *
    * @param searched where its keys were looked for, if a repeat could find others. Each shard there
    *     logs it, even with no rows, and so knows a repeat
-   * @param inOneEpoch whether its rows should all get one position. They do if they fit in one piece for each shard, and no fault comes between
+   * @param inOneEpoch whether its rows should all get one position. They do if they fit in one
+   *     piece for each shard, and no fault comes between
    */
   record Write(
       Optional<WriteId> id,
       Relation.Table table,
       Mutation mutation,
       boolean returning,
-      Optional<Stretch> searched, boolean inOneEpoch) {
+      Optional<Stretch> searched,
+      boolean inOneEpoch) {
     public Write(Optional<WriteId> id, Relation.Table table, Mutation mutation, boolean returning) {
       this(id, table, mutation, returning, Optional.empty(), false);
     }

@@ -8,6 +8,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.Headroom;
@@ -79,7 +80,7 @@ public final class Epochs {
   private final Headroom headroom;
   private final Expiry expiry;
   private final Reservations reservations = new Reservations();
- private final long nodesUp;
+  private final long nodesUp;
   private final InstantSource calendar;
   private final Map<ShardId, Progress> shards = new LinkedHashMap<>();
   private final Map<Long, Word> earlyWords = new HashMap<>();
@@ -194,10 +195,10 @@ public final class Epochs {
   }
 
   /** Gives an epoch from which on none closes here, until the ticket is released. */
-  public long reserve(ShardId shard, long ticket) {
-    long first = reservations.firstToPromise(shard, log.openEpoch(shard));
+  public long reserve(Message.Reserve request) {
+    long first = reservations.firstToPromise(request.shard(), log.openEpoch(request.shard()));
     long epoch = expiry.isForExpiry(first) ? first + 1 : first;
-    reservations.promise(shard, ticket, epoch, pace.nowMillis());
+    reservations.promise(request, epoch, pace.nowMillis());
     return epoch;
   }
 

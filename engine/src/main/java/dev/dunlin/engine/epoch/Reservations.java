@@ -1,6 +1,8 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,8 +11,8 @@ import java.util.function.Consumer;
 
 /**
  * Keeps epochs open for the writes that must land in one, under one roster. While such a write is
- * on trial, each of its shards promises to close no epoch from some number on. The gateway takes the
- * highest number, and a shard that is not there yet keeps its piece until it is.
+ * on trial, each of its shards promises to close no epoch from some number on. The gateway takes
+ * the highest number, and a shard that is not there yet keeps its piece until it is.
  *
  * <p>No promise to clients rests on this: the positions in a write's answer show whether it worked.
  */
@@ -20,11 +22,14 @@ final class Reservations {
 
   private record Key(ShardId shard, long ticket) {}
 
+  private record Asker(ShardId shard, NodeId gateway) {}
+
   private record Promise(long epoch, long endsAtMillis) {}
 
   private record Early(long epoch, byte[] piece) {}
 
   private final Map<Key, Promise> promises = new HashMap<>();
+  private final Map<Asker, Long> lastTickets = new HashMap<>();
   private final Map<ShardId, List<Early>> early = new HashMap<>();
 
   /** The last epoch that was due, and had to stay open. */
@@ -43,8 +48,15 @@ final class Reservations {
     return Math.max(firstFor(shard, openEpoch), overdue + 1);
   }
 
-  void promise(ShardId shard, long ticket, long epoch, long nowMillis) {
-    promises.put(new Key(shard, ticket), new Promise(epoch, nowMillis + KEPT_MILLIS_MAX));
+  /** A gateway's tickets rise. Nobody would release the promise to a late copy of a request. */
+  void promise(Message.Reserve request, long epoch, long nowMillis) {
+    Asker asker = new Asker(request.shard(), request.gateway());
+    if (request.ticket() > lastTickets.getOrDefault(asker, Long.MIN_VALUE)) {
+      lastTickets.put(asker, request.ticket());
+      promises.put(
+          new Key(request.shard(), request.ticket()),
+          new Promise(epoch, nowMillis + KEPT_MILLIS_MAX));
+    }
   }
 
   void release(ShardId shard, long ticket) {

@@ -1,21 +1,22 @@
 package dev.dunlin.engine.gateway;
+
+import dev.dunlin.engine.api.Memory;
 import java.util.HashMap;
 import java.util.Map;
-import dev.dunlin.engine.api.Memory;
-
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
  * Bounds the rows and bytes that this node has let in and whose results are not out yet. What a row
  * costs depends on the queries, so the bound on rows is learned: it grows while results come
- * promptly, and halves when they do not. That takes a second or more, in which rows that views multiply
- * could fill the heap. So the changes that they will cause are bounded too.
+ * promptly, and halves when they do not. That takes a second or more, in which rows that views
+ * multiply could fill the heap. So the changes that they will cause are bounded too.
  */
 final class Budget {
   private static final long ROWS_MIN = 2_000;
   private static final long ROWS_AT_START = 20_000;
   private static final long ROWS_MAX = 2_000_000;
+
   /** A large write is long on trial, and must not keep all others out meanwhile. */
   private static final long TRIAL_ROWS_MAX = 8_192;
 
@@ -25,11 +26,11 @@ final class Budget {
   private record Saved(long rows, long bytes, long admittedAtMillis) {}
 
   private final long bytesMax;
- private final long causedBytesMax;
+  private final long causedBytesMax;
 
   private final NavigableMap<Long, Saved> byPosition = new TreeMap<>();
   private final Map<PendingWrite, Long> onTrial = new HashMap<>();
- private long rowsMax = ROWS_AT_START;
+  private long rowsMax = ROWS_AT_START;
   private long rows;
   private long cutAtMillis = Long.MIN_VALUE;
 
@@ -37,9 +38,15 @@ final class Budget {
   private long abandonedRows;
   private long abandonedBytes;
 
-  Budget(Memory memory) { bytesMax = memory.unfinishedWriteBytesMax(); causedBytesMax = memory.recentBytesMax() / 2; }
+  Budget(Memory memory) {
+    bytesMax = memory.unfinishedWriteBytesMax();
+    causedBytesMax = memory.recentBytesMax() / 2;
+  }
 
-  boolean hasRoom(double bytesCausedByRow) { return rows < rowsMax && bytes < bytesMax && (rows < ROWS_MIN || (double) rows * bytesCausedByRow < (double) causedBytesMax);
+  boolean hasRoom(double bytesCausedByRow) {
+    return rows < rowsMax
+        && bytes < bytesMax
+        && (rows < ROWS_MIN || (double) rows * bytesCausedByRow < (double) causedBytesMax);
   }
 
   /** A write that passes its trial is sent at once, so it counts from the trial's start. */

@@ -306,7 +306,7 @@ public final class Gateway implements Database {
       switch (reply) {
         case Message.Written written -> writes.written(written);
         case Message.Reserved reserved -> writes.reserved(reserved);
- case Message.Answered answered -> gathers.answered(answered);
+        case Message.Answered answered -> gathers.answered(answered);
         case Message.Failed failed -> gathers.failed(failed.ticket(), failed.error());
       }
       if (!hadRoom && gathers.hasRoom()) {

@@ -68,9 +68,9 @@ final class PendingWrite {
   final Map<Strand, OptionalLong> open = new LinkedHashMap<>();
 
   /** From the start of its trial, if it is to land in one epoch. */
- @Nullable Booking booking;
+  @Nullable Booking booking;
 
- private List<Strand> unsettled;
+  private List<Strand> unsettled;
   private final long[] positions;
   private final List<Batch> returned = new ArrayList<>();
   private @Nullable SqlException rejection;
@@ -91,7 +91,8 @@ final class PendingWrite {
     int[] rows = split.rowsToSend();
     needsTrial =
         rows.length > 1
-            && (split.mayBeRejected() || split.request().inOneEpoch()
+            && (split.mayBeRejected()
+                || split.request().inOneEpoch()
                 || StoredWrites.mayBeTooOld(split.request(), desk.clockMicros));
     unsettled = split.strands(rows, 0, Database.Stretch.WHOLE, desk.place().ring());
     bytes = unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum();

@@ -31,7 +31,8 @@ final class StoredWrites {
         && (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert)) {
       mutation = mutation.withRows(highestRevisions(mutation.rows(), table));
     }
-    return new Database.Write(write.id(), table, mutation, write.returning(), write.searched(), write.inOneEpoch());
+    return new Database.Write(
+        write.id(), table, mutation, write.returning(), write.searched(), write.inOneEpoch());
   }
 
   /**

@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins one subscriber to its relation's feed with no gap and no repeat. The feed gives the
- * versions after some base. What the subscriber lacks up to that base is fetched from the shards. One
- * that is far behind first fetches pages of versions, as it reads them, until it is near the feed.
+ * versions after some base. What the subscriber lacks up to that base is fetched from the shards.
+ * One that is far behind first fetches pages of versions, as it reads them, until it is near the
+ * feed.
  */
 final class Subscriber {
   private static final long NO_VERSION = -1;
@@ -53,10 +54,10 @@ final class Subscriber {
 
   private long pageVersions = FIRST_PAGE_VERSIONS;
 
- /** The last version that the feed is known to have passed. */
- private long feedVersion;
+  /** The last version that the feed is known to have passed. */
+  private long feedVersion;
 
- private long base = Long.MAX_VALUE;
+  private long base = Long.MAX_VALUE;
   private OptionalLong fetch = OptionalLong.empty();
 
   Subscriber(
@@ -81,7 +82,12 @@ final class Subscriber {
    */
   void attach(long feedVersion, QueryVersions versions, Cluster cluster) {
     this.feedVersion = feedVersion;
-    if (base != Long.MAX_VALUE || isFetching() || !gathers.hasRoom() || outlet.fetchedBytes() > outlet.bytesMax()) { return; }
+    if (base != Long.MAX_VALUE
+        || isFetching()
+        || !gathers.hasRoom()
+        || outlet.fetchedBytes() > outlet.bytesMax()) {
+      return;
+    }
     label(versions);
     Optional<Relation> live = cluster.rules().catalog().findByOrigin(relation.origin());
     try {
@@ -101,7 +107,10 @@ final class Subscriber {
           "a subscription starts at %d, before its feed at %d",
           base,
           feedVersion);
-      fetch(base, new Question.Rows(snapshot ? List.of(live.get().scan()) : List.of()), rows -> caughtUp(base, Map.of(base, rows)),
+      fetch(
+          base,
+          new Question.Rows(snapshot ? List.of(live.get().scan()) : List.of()),
+          rows -> caughtUp(base, Map.of(base, rows)),
           this::fetchFailed);
     } else if (given >= feedVersion) {
       base = given;
@@ -120,7 +129,11 @@ final class Subscriber {
         new Question.History(relation.origin(), given),
         rows -> {
           long bytes = 1 + rows.stream().mapToLong(Tagged::heapBytes).sum();
-          pageVersions = Math.clamp(count * (outlet.bytesMax() / 2) / bytes, 1, PAGE_GROWTH_MAX * Math.max(count, FIRST_PAGE_VERSIONS));
+          pageVersions =
+              Math.clamp(
+                  count * (outlet.bytesMax() / 2) / bytes,
+                  1,
+                  PAGE_GROWTH_MAX * Math.max(count, FIRST_PAGE_VERSIONS));
           caughtUpByTag(through, rows);
           attach(feedVersion, queryVersions, cluster);
         },
@@ -128,7 +141,9 @@ final class Subscriber {
   }
 
   private void historyFailed(SqlException error, long count) {
-    boolean isTooLarge = error.state().equals(SqlState.LIMIT_EXCEEDED) || error.state().equals(SqlState.OUT_OF_MEMORY);
+    boolean isTooLarge =
+        error.state().equals(SqlState.LIMIT_EXCEEDED)
+            || error.state().equals(SqlState.OUT_OF_MEMORY);
     if (isTooLarge && count > 1) {
       pageVersions = 1;
       detach();
@@ -162,7 +177,9 @@ final class Subscriber {
   /** The feed's next version. {@code rows} is null if nothing changed. */
   void version(long version, @Nullable Batch rows) {
     feedVersion = version;
- if (version <= base) { return; }
+    if (version <= base) {
+      return;
+    }
     if (isFetching()) {
       held.add(new Held(version, rows));
       heldBytes += rows == null ? 0 : RowBytes.onHeap(rows);
@@ -197,7 +214,11 @@ final class Subscriber {
 
   private void fetchDifference() {
     netVersion = base;
-    fetch(base, new Question.Difference(relation.origin(), given), rows -> caughtUpByTag(base, rows), this::fetchFailed);
+    fetch(
+        base,
+        new Question.Difference(relation.origin(), given),
+        rows -> caughtUpByTag(base, rows),
+        this::fetchFailed);
   }
 
   /**
@@ -226,7 +247,8 @@ final class Subscriber {
     }
   }
 
-  private void fetch(long version, Question question, Consumer<List<Tagged>> done, Consumer<SqlException> failed) {
+  private void fetch(
+      long version, Question question, Consumer<List<Tagged>> done, Consumer<SqlException> failed) {
     fetch = OptionalLong.of(gathers.ask(version, question, done, failed));
   }
 
@@ -243,11 +265,16 @@ final class Subscriber {
     caughtUp(through, versions);
   }
 
-  private void caughtUp(long through, Map<Long, List<Tagged>> versions) { outlet.fetched(through, versions.values().stream().flatMap(List::stream).mapToLong(Tagged::heapBytes).sum());
+  private void caughtUp(long through, Map<Long, List<Tagged>> versions) {
+    outlet.fetched(
+        through,
+        versions.values().stream().flatMap(List::stream).mapToLong(Tagged::heapBytes).sum());
     fetch = OptionalLong.empty();
     versions.forEach(
         (version, parts) -> give(version, () -> parts.stream().map(Tagged::rows).toList(), 0));
-    if (given < through) { give(through, null, 0); }
+    if (given < through) {
+      give(through, null, 0);
+    }
     heldBytes = 0;
     for (Held next : held) {
       version(next.version(), next.rows());

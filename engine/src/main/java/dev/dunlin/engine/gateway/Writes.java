@@ -1,5 +1,4 @@
 package dev.dunlin.engine.gateway;
-import java.util.HashMap;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
@@ -12,6 +11,7 @@ import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,7 +44,7 @@ final class Writes {
   private final Deque<Paused> paused = new ArrayDeque<>();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private final Map<Long, Booking> bookings = new HashMap<>();
- private long heldBytes;
+  private long heldBytes;
 
   Writes(Desk desk) {
     this.desk = desk;
@@ -187,7 +187,8 @@ final class Writes {
     if (phase == PendingWrite.Phase.TRYING) {
       budget.startTrial(write);
     }
-    if (phase != PendingWrite.Phase.SAVING) { cancelBooking(write);
+    if (phase != PendingWrite.Phase.SAVING) {
+      cancelBooking(write);
     }
     if (phase == PendingWrite.Phase.TRYING && write.split.request().inOneEpoch()) {
       Booking booking = new Booking(desk);
@@ -277,7 +278,9 @@ final class Writes {
           strand,
           piece.ticket(),
           Optional.of(piece),
-          write.booking == null ? new Message.Append(shard, piece.command()) : write.booking.append(shard, piece.command()));
+          write.booking == null
+              ? new Message.Append(shard, piece.command())
+              : write.booking.append(shard, piece.command()));
     }
   }
 
@@ -297,7 +300,7 @@ final class Writes {
   }
 
   private void withdraw(PendingWrite write) {
- budget.endTrial(write);
+    budget.endTrial(write);
     for (OptionalLong ticket : write.open.values()) {
       Sent unanswered = ticket.isPresent() ? sent.remove(ticket.getAsLong()) : null;
       if (unanswered != null) {
@@ -316,7 +319,7 @@ final class Writes {
 
   private void forget(PendingWrite write) {
     cancelBooking(write);
- pending.remove(write);
+    pending.remove(write);
     heldBytes -= write.bytes;
   }
 

@@ -59,10 +59,21 @@ public sealed interface Message {
               .writeInt(trial.shard().number())
               .writeLong(trial.ticket())
               .writeBytes(trial.command().array());
-      case Reserve reserve -> out.writeByte(8).writeInt(reserve.shard().number()).writeInt(reserve.gateway().number()).writeLong(reserve.ticket());
-      case AppendIn append -> out.writeByte(9).writeInt(append.shard().number()).writeLong(append.ticket()).writeLong(append.epoch()).writeBytes(append.command().array());
-      case Release release -> out.writeByte(10).writeInt(release.shard().number()).writeLong(release.ticket());
-      case Reserved reserved -> out.writeByte(11).writeLong(reserved.ticket()).writeLong(reserved.epoch());
+      case Reserve reserve ->
+          out.writeByte(8)
+              .writeInt(reserve.shard().number())
+              .writeInt(reserve.gateway().number())
+              .writeLong(reserve.ticket());
+      case AppendIn append ->
+          out.writeByte(9)
+              .writeInt(append.shard().number())
+              .writeLong(append.ticket())
+              .writeLong(append.epoch())
+              .writeBytes(append.command().array());
+      case Release release ->
+          out.writeByte(10).writeInt(release.shard().number()).writeLong(release.ticket());
+      case Reserved reserved ->
+          out.writeByte(11).writeLong(reserved.ticket()).writeLong(reserved.epoch());
       case Ask ask ->
           ask.question()
               .write(
@@ -98,7 +109,9 @@ public sealed interface Message {
         yield new AskOne(shard, readAsk(in));
       }
       case 8 -> new Reserve(new ShardId(in.readInt()), new NodeId(in.readInt()), in.readLong());
-      case 9 -> new AppendIn(new ShardId(in.readInt()), in.readLong(), in.readLong(), new Bytes(in.readBytes()));
+      case 9 ->
+          new AppendIn(
+              new ShardId(in.readInt()), in.readLong(), in.readLong(), new Bytes(in.readBytes()));
       case 10 -> new Release(new ShardId(in.readInt()), in.readLong());
       case 11 -> new Reserved(in.readLong(), in.readLong());
       default -> throw new MalformedException("unknown message " + tag);

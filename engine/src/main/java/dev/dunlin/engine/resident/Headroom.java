@@ -26,8 +26,8 @@ public final class Headroom {
   private boolean isTight;
   private boolean hasRoomForBuilds = true;
   private long shortages;
- private double inputRows;
- private double changeBytes;
+  private double inputRows;
+  private double changeBytes;
 
   public Headroom(Environment environment, Residents residents) {
     this.environment = environment;
@@ -67,7 +67,7 @@ public final class Headroom {
     long stateBytes = 0;
     long recentBytes = 0;
     reviewCause();
-for (Footprint footprint : residents.footprints()) {
+    for (Footprint footprint : residents.footprints()) {
       stateBytes += footprint.stateBytes();
       recentBytes += footprint.recentBytes();
     }

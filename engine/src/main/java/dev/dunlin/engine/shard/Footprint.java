@@ -1,10 +1,10 @@
 package dev.dunlin.engine.shard;
-import dev.dunlin.core.RowBytes;
-import dev.dunlin.core.Batch;
-import java.util.concurrent.atomic.AtomicLong;
 
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -25,8 +25,8 @@ public final class Footprint {
   private final LongSupplier scales;
   private final LongConsumer onChange;
   private final AtomicLong newInputRows = new AtomicLong();
- private final AtomicLong newChangeBytes = new AtomicLong();
- private long keptByFlowBytes;
+  private final AtomicLong newChangeBytes = new AtomicLong();
+  private long keptByFlowBytes;
   private long unweighedBytes;
   private int unweighedTurns;
   private volatile long stateBytes;
@@ -85,8 +85,8 @@ public final class Footprint {
   }
 
   void addChanges(long epoch, Batch rows) {
- newInputRows.addAndGet(rows.size());
- add(changes, epoch, RowBytes.onHeap(rows));
+    newInputRows.addAndGet(rows.size());
+    add(changes, epoch, RowBytes.onHeap(rows));
   }
 
   void addInFlow(long epoch, long bytes) {
@@ -121,7 +121,7 @@ public final class Footprint {
   private void add(Tally tally, long epoch, long bytes) {
     onChange.accept(bytes);
     tally.add(epoch, bytes);
- newChangeBytes.addAndGet(bytes);
+    newChangeBytes.addAndGet(bytes);
     unweighedBytes += bytes;
   }
 }

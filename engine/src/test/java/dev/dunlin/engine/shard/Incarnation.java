@@ -151,7 +151,7 @@ final class Incarnation implements ShardWorker.Hub {
       case Message.Written written ->
           observations.see(encoded(written.outcome()), "outcome", written.ticket());
       case Message.Reserved _ -> throw new AssertionError("only the hub reserves");
- case Message.Answered answered ->
+      case Message.Answered answered ->
           requireNonNull(asked.remove(answered.ticket())).accept(reply);
       case Message.Failed failed -> requireNonNull(asked.remove(failed.ticket())).accept(reply);
     }

@@ -1,12 +1,10 @@
 package dev.dunlin.node.postgres;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.postgresql.copy.CopyOut;
-import org.postgresql.PGConnection;
 
 import static dev.dunlin.node.postgres.SqlCluster.error;
 import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** What the JDBC driver needs beyond plain statements. */
 class JdbcTest {
@@ -152,9 +152,14 @@ class JdbcTest {
 
   @Test
   void noVersionHoldsAStatementOfABatchWithoutThoseBeforeIt() throws Exception {
-    try (Connection db = CLUSTER.connect(1); Connection other = CLUSTER.connect(2)) {
+    try (Connection db = CLUSTER.connect(1);
+        Connection other = CLUSTER.connect(2)) {
       run(db, "CREATE TABLE in_order (id INT PRIMARY KEY, n INT)");
-      CopyOut changes = other.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE in_order) TO STDOUT");
+      CopyOut changes =
+          other
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut("COPY (SUBSCRIBE in_order) TO STDOUT");
       changes.readFromCopy();
       int count = 30_000;
       PreparedStatement insert = db.prepareStatement("INSERT INTO in_order VALUES (?, ?)");
@@ -179,18 +184,23 @@ class JdbcTest {
     try (Connection db = CLUSTER.connect(1)) {
       run(db, "CREATE TABLE alone (note VARCHAR(3) DEFAULT 'new', n SMALLINT, id INT PRIMARY KEY)");
       run(db, "INSERT INTO alone VALUES ('old', 0, 2)");
-      PreparedStatement skip = db.prepareStatement("INSERT INTO alone (id, n) VALUES (?, ?) ON CONFLICT DO NOTHING");
+      PreparedStatement skip =
+          db.prepareStatement("INSERT INTO alone (id, n) VALUES (?, ?) ON CONFLICT DO NOTHING");
       addRows(skip, 1, 4, 1);
       addRows(skip, 3, 5, 2);
       assertThat(skip.executeBatch()).containsExactly(1, 0, 1, 0, 1);
 
-      PreparedStatement add = db.prepareStatement("INSERT INTO alone (id, n) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = alone.n + excluded.n");
+      PreparedStatement add =
+          db.prepareStatement(
+              "INSERT INTO alone (id, n) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = alone.n + excluded.n");
       addRows(add, 3, 6, 10);
       addRows(add, 4, 6, 100);
       addRows(add, 6, 7, 40_000);
       addRows(add, 7, 8, 0);
-      assertThatThrownBy(add::executeBatch).hasMessageContainingAll("Batch entry 5 ", "out of range");
-      assertThat(rows(db, "SELECT id, n, note FROM alone ORDER BY id")).containsExactly("1|1|new", "2|0|old", "3|11|new", "4|112|new", "5|110|new");
+      assertThatThrownBy(add::executeBatch)
+          .hasMessageContainingAll("Batch entry 5 ", "out of range");
+      assertThat(rows(db, "SELECT id, n, note FROM alone ORDER BY id"))
+          .containsExactly("1|1|new", "2|0|old", "3|11|new", "4|112|new", "5|110|new");
     }
   }
 

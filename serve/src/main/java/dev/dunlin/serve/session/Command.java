@@ -66,7 +66,8 @@ public sealed interface Command {
     }
 
     /** With no parameters, describing a statement is all the work of binding it. */
-    private Binder.Description describe(Session session, SessionContext context, List<Type> declared) {
+    private Binder.Description describe(
+        Session session, SessionContext context, List<Type> declared) {
       Binder.Description description = Binder.describe(parsed, context, declared);
       if (parsed.parameterCount() == 0) {
         remember(session, new Bound(description.statement(), context));
@@ -75,13 +76,18 @@ public sealed interface Command {
     }
 
     private Bound remember(Session session, Bound bound) {
-      if (parsed.inserts() && bound.statement() instanceof Statement.Write write && write.rows().isEmpty()) {
+      if (parsed.inserts()
+          && bound.statement() instanceof Statement.Write write
+          && write.rows().isEmpty()) {
         session.setLastInsert(new LastInsert(parsed, write, bound.context()));
       }
       return bound;
     }
 
-    @Override public long heapBytes() { return parsed.heapBytes(); }
+    @Override
+    public long heapBytes() {
+      return parsed.heapBytes();
+    }
 
     @Override
     public Portal bind(Session session, List<Expr.Literal> values, Formats formats) {
@@ -89,9 +95,15 @@ public sealed interface Command {
         // Binding may look at the session, such as at its last version.
         session.saveHeld();
       }
-      Supplier<Bound> binding = () ->
+      Supplier<Bound> binding =
+          () ->
               checked(session, values, context -> new Bound(Binder.bind(parsed, context), context));
-      Bound first = session.lastInsert().flatMap(last -> last.bindAgain(parsed, values).map(write -> new Bound(write, last.context()))).orElseGet(() -> remember(session, binding.get()));
+      Bound first =
+          session
+              .lastInsert()
+              .flatMap(last ->
+                  last.bindAgain(parsed, values).map(write -> new Bound(write, last.context())))
+              .orElseGet(() -> remember(session, binding.get()));
       Statement statement = first.statement();
       return new Portal(
           session,

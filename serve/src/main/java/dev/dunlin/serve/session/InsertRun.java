@@ -1,17 +1,17 @@
 package dev.dunlin.serve.session;
-import dev.dunlin.core.Grouping;
-import dev.dunlin.engine.api.Database;
-import java.util.BitSet;
-import dev.dunlin.core.RowBytes;
-import java.util.Arrays;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Grouping;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -59,8 +59,8 @@ final class InsertRun {
 
   /** Must come before a flush, and before anything that an earlier error should have skipped. */
   void save() {
- session.setLastInsert(null);
- if (!held.isEmpty()) {
+    session.setLastInsert(null);
+    if (!held.isEmpty()) {
       List<Held> run = List.copyOf(held);
       held.clear();
       heldBytes = 0;
@@ -113,7 +113,10 @@ final class InsertRun {
   /** Of several rows with one key, only the first can have been inserted. */
   private void answerSkipped(List<Held> run, Batch rows, Batch inserted) {
     List<Integer> key = run.getFirst().write().table().primaryKey();
-    Batch both = Batch.concat(List.of(rows.withColumns(rows.columns(key)), inserted.withColumns(inserted.columns(key))));
+    Batch both =
+        Batch.concat(
+            List.of(
+                rows.withColumns(rows.columns(key)), inserted.withColumns(inserted.columns(key))));
     int[] first = Grouping.firstRows(both.columns(), both.size());
     BitSet isInserted = new BitSet();
     Arrays.stream(first, rows.size(), first.length).forEach(isInserted::set);
@@ -134,7 +137,8 @@ final class InsertRun {
 
   /** The answer is one row, if there is no error and no conflict is skipped. */
   private boolean canHold(Statement.Write write) {
-    return session.hasBackend() && session.settings().get(Setting.BATCH_INSERTS).equals("on")
+    return session.hasBackend()
+        && session.settings().get(Setting.BATCH_INSERTS).equals("on")
         && write.verb() == Statement.Verb.INSERT
         && write.rows().isEmpty()
         && write.returning().isEmpty()
@@ -152,6 +156,6 @@ final class InsertRun {
   private static boolean alike(Statement.Write first, Statement.Write second) {
     return first.table().id().equals(second.table().id())
         && first.mutation().width() == second.mutation().width()
- && first.mutation().withRows(second.mutation().rows()).equals(second.mutation());
+        && first.mutation().withRows(second.mutation().rows()).equals(second.mutation());
   }
 }

@@ -77,9 +77,9 @@ public record Prepared(
 
   static void checkSameTypes(Optional<List<Field>> described, Optional<List<Field>> given) {
     if (described.equals(given)) {
- return;
- }
- List<Field> was = described.orElse(List.of());
+      return;
+    }
+    List<Field> was = described.orElse(List.of());
     List<Field> now = given.orElse(List.of());
     if (was.size() != now.size()
         || !IntStream.range(0, was.size()).allMatch(c -> describes(was.get(c), now.get(c)))) {

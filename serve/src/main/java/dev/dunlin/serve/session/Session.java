@@ -1,5 +1,4 @@
 package dev.dunlin.serve.session;
-import org.jspecify.annotations.Nullable;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** All that is remembered for one SQL client. Only its own thread may call, but for cancel. */
 public final class Session implements AutoCloseable {

@@ -191,11 +191,22 @@ record Writes(Session session, Reads reads) {
     return save(Optional.empty(), table, mutation, returning, Optional.empty(), true);
   }
 
-  Database.Saved save(Optional<WriteId> given, Relation.Table table, Mutation mutation, boolean returning, Optional<Database.Stretch> searched) {
+  Database.Saved save(
+      Optional<WriteId> given,
+      Relation.Table table,
+      Mutation mutation,
+      boolean returning,
+      Optional<Database.Stretch> searched) {
     return save(given, table, mutation, returning, searched, false);
   }
 
-  private Database.Saved save(Optional<WriteId> given, Relation.Table table, Mutation mutation, boolean returning, Optional<Database.Stretch> searched, boolean inOneEpoch) {
+  private Database.Saved save(
+      Optional<WriteId> given,
+      Relation.Table table,
+      Mutation mutation,
+      boolean returning,
+      Optional<Database.Stretch> searched,
+      boolean inOneEpoch) {
     // A COPY, or an INSERT that was held, may have begun long ago.
     if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {
       checkMayInsert(table);
@@ -212,7 +223,9 @@ record Writes(Session session, Reads reads) {
     try {
       saved =
           Waiter.outcome(
-              session.database().write(new Database.Write(id, table, filled, returning, toMark, inOneEpoch)));
+              session
+                  .database()
+                  .write(new Database.Write(id, table, filled, returning, toMark, inOneEpoch)));
     } catch (SqlException error) {
       throw noted(error);
     } catch (CompletionException unexpected) {

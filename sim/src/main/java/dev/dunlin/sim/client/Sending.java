@@ -55,8 +55,10 @@ final class Sending {
     this.ended = ended;
     boolean returning = !(draft.mutation() instanceof Mutation.Put);
     // Reserving an epoch must break no promise, whatever faults come between.
- boolean inOneEpoch = id.sequence() % 3 == 0;
- write = new Database.Write(Optional.of(id), table, draft.mutation(), returning, Optional.empty(), inOneEpoch);
+    boolean inOneEpoch = id.sequence() % 3 == 0;
+    write =
+        new Database.Write(
+            Optional.of(id), table, draft.mutation(), returning, Optional.empty(), inOneEpoch);
     finish = users.begin(toString());
     versionSeenBefore = users.checker.versionSeen();
     timeOut();
