@@ -39,7 +39,7 @@ public final class Demo {
 
   /** Gives whether a result was revised before the user's eyes, and all answers were right. */
   public static boolean run(
-      List<String> addresses, Duration length, Path scratch, Consumer<String> out)
+      List<String> addresses, String console, Duration length, Path scratch, Consumer<String> out)
       throws IOException, InterruptedException {
     Trial trial = new Trial(RATE, Duration.ZERO, length, LIMIT, false);
     try (Testbed testbed =
@@ -50,12 +50,13 @@ public final class Demo {
       out.accept(
           """
 
-          Try it from another terminal, while the demo runs:
+          While the demo runs, open the console at %s, or try this in another terminal:
             psql -h %s -p %s -c 'SELECT *, _version FROM spend_per_minute WHERE merchant_id = 1 ORDER BY window_start DESC LIMIT 5'
 
           Sending 2,000 payments a second. One in fifty corrects the past.
           """
               .formatted(
+                  console,
                   node.substring(0, node.lastIndexOf(':')),
                   node.substring(node.lastIndexOf(':') + 1)));
       FutureTask<Figures> load = new FutureTask<>(() -> testbed.run(trial));

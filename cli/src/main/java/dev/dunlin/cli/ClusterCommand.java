@@ -62,13 +62,14 @@ final class ClusterCommand {
     out()
         .printf(
             "%d nodes take writes, on ports %d to %d. Connect with either of:%n"
-                + "  psql -h %s -p %d%n  dunlin sql --connect %s%n",
+                + "  psql -h %s -p %d%n  dunlin sql --connect %s%nThe console is at %s%n",
             members.size(),
             first.port(),
             members.getLast().address().port(),
             first.host(),
             first.port(),
-            first);
+            first,
+            cluster.consoleAddress());
     cluster
         .settings()
         .credentials()

@@ -38,11 +38,14 @@ final class DemoCommand implements Callable<Integer> {
     }
     try (Scratch scratch = new Scratch(cluster.directory, this::say)) {
       say("Starting a cluster with no master, and loading a small payment processor:");
-      List<String> addresses = scratch.startCluster(cluster).addresses();
+      LocalCluster nodes = scratch.startCluster(cluster);
+      List<String> addresses = nodes.addresses();
       say(
           "  started %d node processes, at %s to %s"
               .formatted(addresses.size(), addresses.getFirst(), addresses.getLast()));
-      return Demo.run(addresses, length, scratch.folder(), this::say) ? 0 : 1;
+      return Demo.run(addresses, nodes.consoleAddress(), length, scratch.folder(), this::say)
+          ? 0
+          : 1;
     } catch (BenchException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }

@@ -99,6 +99,10 @@ public final class LocalCluster {
   }
 
   /** Every member's address, as host:port. */
+  String consoleAddress() {
+    return (settings.credentials().isPresent() ? "https://" : "http://") + addresses().getFirst();
+  }
+
   public List<String> addresses() {
     return members().stream().map(node -> node.address().toString()).toList();
   }

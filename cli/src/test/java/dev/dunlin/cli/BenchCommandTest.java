@@ -47,7 +47,7 @@ class BenchCommandTest {
     Outcome demo = run("demo --for 2s --dir " + directory + SMALL_CLUSTER);
     assertThat(demo.exit()).as(demo.toString()).isZero();
     assertThat(demo.out())
-        .contains("psql -h 127.0.0.1 -p ", "The answers were right.")
+        .contains("psql -h 127.0.0.1 -p ", "http://127.0.0.1:", "The answers were right.")
         .containsPattern("A chargeback arrives.*\n +sent +version.*\n +revised +version");
     assertNothingIsLeft();
   }

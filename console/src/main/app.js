@@ -1,0 +1,31 @@
+import { hotKeys } from "./hot-keys.js";
+import { overview } from "./overview.js";
+import { queries } from "./queries.js";
+import { sql } from "./sql.js";
+
+/** @type {Map<string, (signal: AbortSignal) => HTMLElement>} */
+const PAGES = new Map(
+  Object.entries({ "#overview": overview, "#queries": queries, "#hot-keys": hotKeys, "#sql": sql }),
+);
+const root = document.documentElement;
+let visit = new AbortController();
+
+function open() {
+  visit.abort();
+  visit = new AbortController();
+  const hash = PAGES.has(location.hash) ? location.hash : "#overview";
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.getAttribute("href") === hash ? "page" : null;
+  }
+  document.getElementById("trouble")?.setAttribute("hidden", "");
+  document.querySelector("main")?.replaceChildren((PAGES.get(hash) ?? overview)(visit.signal));
+}
+
+root.style.colorScheme = localStorage.getItem("theme") ?? "";
+document.getElementById("theme")?.addEventListener("click", () => {
+  const system = matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light";
+  root.style.colorScheme = (root.style.colorScheme || system) === "dark" ? "light" : "dark";
+  localStorage.setItem("theme", root.style.colorScheme);
+});
+addEventListener("hashchange", open);
+open();

@@ -1,0 +1,130 @@
+import { repeat, report } from "./api.js";
+import { chart } from "./chart.js";
+import { health } from "./cluster.js";
+import { badge, card, html, meter, note, show } from "./dom.js";
+import { bytes, compact, millis, whole } from "./format.js";
+import { listing } from "./listing.js";
+import { ring } from "./ring.js";
+
+const KEPT_MILLIS = 15 * 60_000;
+
+/** @typedef {import("./cluster.js").Member} Member */
+
+/**
+ * What was seen stays, since a node that fails takes its part of the past with it.
+ * @type {(import("./cluster.js").Point & {time: number})[]}
+ */
+let past = [];
+
+/** @param {import("./cluster.js").Cluster} cluster */
+function remember({ history, stepMillis, nodes }) {
+  // A total that lacks some owners would look like a drop.
+  if (past.length > 0 && nodes.some((node) => node.up && node.owned > 0 && !node.load)) return;
+  const now = Date.now();
+  const known = past.at(-1)?.time ?? 0;
+  const fresh = history.map((point, age) => ({ ...point, time: now - age * stepMillis })).reverse();
+  past = [
+    ...past.filter(({ time }) => time > now - KEPT_MILLIS),
+    ...fresh.filter(({ time }) => time > known + stepMillis / 2),
+  ];
+}
+
+/** @type {import("./listing.js").Field<Member>[]} */
+const FIELDS = [
+  {
+    title: "Node",
+    value: (node) => `${node.id}`,
+    cell: (node) =>
+      html("span", {}, html("b", {}, `${node.id}`), html("span", "aside", `${node.address} ${node.zone}`)),
+  },
+  { title: "Health", value: (node) => health(node).rank, cell: (node) => badge(health(node).word, health(node).tone) },
+  {
+    title: "CPU",
+    value: ({ load }) => load?.cpuPercent ?? -1,
+    cell: ({ load }) => load && meter(load.cpuPercent / 100, `${load.cpuPercent}%`),
+  },
+  {
+    title: "Heap",
+    help: "In use, with its garbage",
+    value: ({ load }) => load?.heapBytes ?? -1,
+    cell: ({ load }) => load && meter(load.heapBytes / load.heapBytesMax, bytes(load.heapBytes), "second"),
+  },
+  {
+    title: "Rows/s",
+    help: "Written through this node",
+    kind: "number",
+    value: ({ load }) => load?.rowsPerSecond ?? -1,
+    cell: ({ load }) => load && compact(load.rowsPerSecond),
+  },
+  {
+    title: "Shards",
+    help: "Owned, of all that it keeps",
+    kind: "number",
+    value: (node) => node.owned,
+    cell: (node) => `${node.owned} of ${node.kept}`,
+  },
+];
+
+/** @param {AbortSignal} signal */
+export function overview(signal) {
+  const charts = /** @type {const} */ ([
+    [
+      "rowsPerSecond",
+      chart({ title: "Rows saved a second", help: "Through all nodes", tone: "good", format: compact }),
+    ],
+    [
+      "stalestMillis",
+      chart({
+        title: "Freshness",
+        help: "From a write to its results: the worst sample of any node",
+        tone: "second",
+        format: millis,
+      }),
+    ],
+    [
+      "refusalsPerSecond",
+      chart({
+        title: "Writes refused a second",
+        help: "For overload, memory, disk or an outage, or left unknown",
+        tone: "bad",
+        format: compact,
+      }),
+    ],
+  ]);
+  const picture = ring();
+  const standing = html("span", "standing");
+  const nodes = listing({
+    fields: FIELDS,
+    key: (node) => `${node.id}`,
+    text: (node) => `${node.id} ${node.address} ${node.zone} ${health(node).word}`,
+    empty: "This node has not joined a cluster yet.",
+    sortBy: 1,
+    onPick: (node) => picture.focusOn(node.id),
+  });
+
+  repeat(signal, 2000, async () => {
+    /** @type {import("./cluster.js").Cluster} */
+    const cluster = await report("cluster");
+    remember(cluster);
+    for (const [name, figure] of charts) figure.update(past.map((point) => ({ time: point.time, value: point[name] })));
+    picture.update(cluster);
+    nodes.update(cluster.nodes);
+    show(
+      standing,
+      html("span", "muted", `version ${whole(cluster.version)}`),
+      cluster.ready ? badge("taking writes", "good") : badge("no writes here", "bad"),
+    );
+  });
+
+  return html(
+    "div",
+    "page",
+    html("div", "thirds", ...charts.map(([, figure]) => figure.element)),
+    html(
+      "div",
+      "split narrow-first",
+      card("Ring", standing, picture.element, note("Each bar is a node's CPU. Point at it to see its shards.")),
+      card("Nodes", nodes.search, nodes.element),
+    ),
+  );
+}

@@ -1,0 +1,148 @@
+import { quote, repeat, report, run, select } from "./api.js";
+import { badge, card, html, meter, note, refresh } from "./dom.js";
+import { bytes, compact, counted, whole } from "./format.js";
+import { highlight } from "./highlight.js";
+import { listing } from "./listing.js";
+import { openInEditor } from "./sql.js";
+
+/** @typedef {{rowsPerSecond: number | null, bytes: number, lagVersions: number, operators: number[], shared: number}} Cost */
+/** @typedef {{name: string, version: number, state: string, percent: number, reason: string | null, sql: string, cost?: Cost}} Query */
+
+/** Only an administrator is told. @returns {Promise<Map<string, Cost>>} */
+export const costs = () =>
+  report("costs").then(
+    (all) => new Map(Object.entries(all)),
+    () => new Map(),
+  );
+
+/** @param {Query} query */
+function state({ state, percent }) {
+  return state === "building"
+    ? meter(percent / 100, `${percent}% built`, "warn")
+    : badge(state, state === "live" ? "good" : "bad");
+}
+
+/** @param {Query} query */
+async function describe({ name, version, state, reason, sql, cost }) {
+  const [versions, plan] = await Promise.all([
+    select("SELECT * FROM dunlin.query_versions WHERE name = $1 ORDER BY query_version DESC", name),
+    run(`EXPLAIN ${quote(name)}`),
+  ]);
+  const watch = html("button", { type: "button", class: "primary" }, "Watch live");
+  watch.onclick = () => openInEditor(`SUBSCRIBE ${quote(name)}`);
+  /** @param {string} title @param {string} when @param {string | null} text */
+  const entry = (title, when, text) =>
+    html(
+      "div",
+      "entry",
+      html("h3", {}, title, html("span", "aside", when)),
+      html("pre", "code", ...highlight(text ?? "-- no longer kept")),
+    );
+  return card(
+    name,
+    state === "live" && watch,
+    reason !== null && html("p", "failure", reason),
+    state === "building" && entry(`Query version ${version}`, "being built", sql),
+    ...versions.map(({ query_version, first_version, last_version, sql }) =>
+      entry(
+        `Query version ${query_version}`,
+        `from version ${first_version}${last_version ? ` to ${last_version}` : ""}`,
+        sql,
+      ),
+    ),
+    versions.length > 0 &&
+      html(
+        "div",
+        "entry",
+        html(
+          "h3",
+          {},
+          "Plan",
+          cost ? html("span", "aside", `${counted(cost.operators.length, "operator")}, ${cost.shared} shared`) : null,
+        ),
+        html("pre", "code plan", plan.error?.message ?? plan.results?.[0].rows?.join("\n") ?? ""),
+      ),
+  );
+}
+
+/** @param {AbortSignal} signal */
+export function queries(signal) {
+  let costliest = 1;
+  /** @type {Query | undefined} */
+  let chosen;
+  const summary = html("span", "muted grow");
+  const detail = html("div", "detail", card("Query", null, note("Pick a query to see its versions and its plan.")));
+  const list = listing({
+    /** @type {import("./listing.js").Field<Query>[]} */
+    fields: [
+      {
+        title: "Name",
+        kind: "name",
+        value: ({ name }) => name,
+        cell: ({ name, version }) => html("span", {}, html("b", {}, name), html("span", "aside", `v${version}`)),
+      },
+      { title: "State", value: ({ state }) => ["live", "building", "suspended"].indexOf(state), cell: state },
+      {
+        title: "Cost, rows/s",
+        help: "The rows that its operators take and give. Views that share an operator bear equal parts",
+        value: ({ cost }) => cost?.rowsPerSecond ?? -1,
+        cell: ({ cost }) =>
+          typeof cost?.rowsPerSecond === "number"
+            ? meter(cost.rowsPerSecond / costliest, compact(cost.rowsPerSecond))
+            : "–",
+      },
+      {
+        title: "Memory",
+        help: "Its part of its operators' state",
+        kind: "number",
+        value: ({ cost }) => cost?.bytes ?? -1,
+        cell: ({ cost }) => (cost ? bytes(cost.bytes) : "–"),
+      },
+      {
+        title: "Lag",
+        help: "Versions that have begun, and that it has yet to finish",
+        kind: "number",
+        value: ({ cost }) => cost?.lagVersions ?? -1,
+        cell: ({ cost }) => `${cost?.lagVersions ?? "–"}`,
+      },
+    ],
+    key: ({ name, version }) => `${name} ${version}`,
+    text: ({ name, state, sql }) => `${name} ${state} ${sql}`,
+    empty: "No query yet. CREATE MATERIALIZED VIEW makes one.",
+    sortBy: 1,
+    onPick: async (query) => {
+      chosen = query;
+      const described = await describe(query).catch((error) => card(query.name, null, note(error.message)));
+      if (chosen === query) refresh(detail, described);
+    },
+  });
+
+  repeat(signal, 2000, async () => {
+    const [rows, byName] = await Promise.all([select("SELECT * FROM dunlin.queries"), costs()]);
+    const all = rows.map((row) => ({
+      name: `${row.name}`,
+      version: Number(row.query_version),
+      state: `${row.state}`,
+      percent: Number(row.percent_built),
+      reason: row.reason,
+      sql: `${row.sql}`,
+      cost: row.state === "live" ? byName.get(`${row.name}`) : undefined,
+    }));
+    costliest = all.reduce((most, { cost }) => Math.max(most, cost?.rowsPerSecond ?? 0), 1);
+    list.update(all);
+    const counts = ["live", "building", "suspended"].map((word) => ({
+      word,
+      count: all.filter(({ state }) => state === word).length,
+    }));
+    refresh(summary, counts.flatMap(({ word, count }) => (count > 0 ? [`${whole(count)} ${word}`] : [])).join(", "));
+    const now = all.find(({ name, version }) => name === chosen?.name && version === chosen.version);
+    if (now && now.state !== chosen?.state) list.pick(now);
+  });
+
+  return html(
+    "div",
+    "page split",
+    card("Queries", html("span", "standing grow", summary, list.search), list.element),
+    detail,
+  );
+}

@@ -1,0 +1,165 @@
+// Drives the console in headless Chromium. DUNLIN_URL names a node of an empty cluster of three, without credentials.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const node = `${process.env.DUNLIN_URL}`;
+const MARKUP = "<img src=x onerror=alert(1)>";
+const browser = await chromium.launch({
+  executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
+  // No other name resolves, and the second is what a rebinding site would arrange.
+  args: ["--host-resolver-rules=MAP rebound.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+});
+after(() => browser.close());
+
+/** @param {string} body */
+async function sql(body) {
+  const response = await fetch(`${node}/v1/sql`, {
+    method: "POST",
+    headers: { "Content-Type": "application/sql" },
+    body,
+  });
+  const answer = await response.json();
+  assert.equal(response.status, 200, JSON.stringify(answer));
+  return answer.results.at(-1).rows;
+}
+
+/**
+ * Fails if the page throws, logs a broken policy, asks another origin or makes an element of users' text.
+ * @param {string} name
+ * @param {string} hash
+ * @param {(page: import("playwright-core").Page) => Promise<void>} steps
+ */
+function visit(name, hash, steps) {
+  test(name, async () => {
+    const page = await browser.newPage({ viewport: { width: 1400, height: 900 } });
+    /** @type {string[]} */
+    const faults = [];
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on("console", (line) => /Content Security|Trusted/.test(line.text()) && faults.push(line.text()));
+    page.on("request", (request) => request.url().startsWith(node) || faults.push(request.url()));
+    await page.goto(`${node}/#${hash}`);
+    await steps(page);
+    assert.equal(await page.locator("main img").count(), 0);
+    assert.deepEqual(faults, []);
+    await page.close();
+  });
+}
+
+/** @param {import("playwright-core").Page} page @param {string} text */
+async function run(page, text) {
+  await page.getByRole("textbox", { name: "SQL" }).fill(text);
+  await page.keyboard.press("Control+Enter");
+}
+
+await sql(`
+  CREATE TABLE payments (id BIGINT PRIMARY KEY, shop TEXT, amount NUMERIC(30, 2));
+  INSERT INTO payments VALUES (1, '${MARKUP}', 12345678901234567890.10), (2, 'kiosk', 5);
+  CREATE MATERIALIZED VIEW spend AS SELECT shop, sum(amount) AS total FROM payments GROUP BY 1;
+  CREATE MATERIALIZED VIEW "${MARKUP}" AS SELECT count(*) AS n FROM payments;
+  CREATE OR REPLACE MATERIALIZED VIEW "${MARKUP}" AS SELECT count(*) AS n FROM payments WHERE amount > 1`);
+
+visit("the overview has every node's load, and a chart of the writes", "overview", async (page) => {
+  await page.locator(".ring").getByText("3/3").waitFor();
+  await page.locator("tbody tr:nth-child(3) .meter").first().waitFor();
+  await page
+    .locator(".chart.good")
+    .getByText(/^peak (?!0$)/)
+    .waitFor();
+  await page.locator("tbody tr").first().click();
+  await page.locator(".ring").getByText("CPU of node").waitFor();
+  const background = () => page.evaluate(() => getComputedStyle(document.documentElement).backgroundColor);
+  const light = await background();
+  await page.getByRole("button", { name: "light and dark" }).click();
+  assert.notEqual(await background(), light);
+});
+
+visit("one node that is down stands out among 800", "sql", async (page) => {
+  const real = await (await fetch(`${node}/console/cluster`)).json();
+  const nodes = Array.from({ length: 800 }, (_, id) => ({
+    ...real.nodes[0],
+    id,
+    up: id !== 613,
+    owned: 0,
+    load: null,
+  }));
+  await page.route("**/console/cluster", (route) => route.fulfill({ json: { ...real, nodes } }));
+  await page.getByRole("link", { name: "Overview" }).click();
+  await page.locator(".ring").getByText("799/800").waitFor();
+  assert.equal(await page.locator(".ring circle").count(), 1);
+  assert.match(await page.locator("tbody tr").first().innerText(), /^613.*down/s);
+});
+
+visit("queries can be sorted, searched and opened", "queries", async (page) => {
+  await page.getByText("2 live").waitFor();
+  await page.getByRole("button", { name: "Name" }).click();
+  await page.getByRole("button", { name: "Name" }).click();
+  assert.match(await page.locator("tbody tr").first().innerText(), /^spend.*\d k?B/s);
+  await page.getByRole("searchbox").fill("AMOUNT >");
+  assert.deepEqual(await page.locator("tbody b").allInnerTexts(), [MARKUP]);
+  await page.locator("tbody tr").click();
+  await page.getByText("Query version 2").waitFor();
+  await page.getByText("Query version 1").waitFor();
+  await page.getByRole("button", { name: "Watch live" }).click();
+  await page.locator(".result").getByRole("cell", { name: "2" }).waitFor();
+});
+
+for (const [text, from, to] of [
+  ["SUBSCRIBE spend", "5.00", "7.00"],
+  ["SELECT * FROM spend ORDER BY shop", "7.00", "9.00"],
+]) {
+  visit(`a revised row stands out in ${text}`, "sql", async (page) => {
+    await run(page, text);
+    await page.getByRole("cell", { name: "12345678901234567890.10" }).waitFor();
+    await page.getByRole("cell", { name: MARKUP }).first().waitFor();
+    await sql(`UPDATE payments SET amount = ${to} WHERE id = 2`);
+    assert.equal(await page.locator("tr.revised").innerText(), `kiosk\t${from}${to}\trevised`);
+    assert.equal(await page.locator("tr.revised ins").innerText(), to);
+  });
+}
+
+visit("a write runs once, and errors are shown", "sql", async (page) => {
+  await run(page, "UPDATE payments SET amount = amount + 1 WHERE id = 2 RETURNING amount");
+  await page.getByRole("cell", { name: "10.00" }).waitFor();
+  await run(page, "SUBSCRIBE nothing_here");
+  await page.getByText('"nothing_here" does not exist').waitFor();
+  await run(page, `SELECT '${MARKUP}'::int`);
+  await page.locator(".failure").getByText(MARKUP).waitFor();
+  assert.deepEqual(await sql("SELECT amount FROM payments WHERE id = 2"), [[10]]);
+});
+
+visit("a hot key is shown with its tree", "sql", async (page) => {
+  await sql(`INSERT INTO payments SELECT n, '${MARKUP}', 1 FROM generate_series(10, 5000) n`);
+  await page.getByRole("link", { name: "Hot keys" }).click();
+  await page.getByRole("row", { name: "spend" }).filter({ hasText: MARKUP }).first().click();
+  await page.getByRole("heading", { name: MARKUP }).waitFor();
+  assert.equal(await page.locator(".tree .hop").count(), 2);
+});
+
+test("a page of another origin can do nothing", async (context) => {
+  const site = createServer((_, response) => response.end("<!doctype html><body>")).listen(0, "127.0.0.1");
+  context.after(() => site.close());
+  await once(site, "listening");
+  const page = await browser.newPage();
+  await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}/`);
+  const outcomes = await page.evaluate(async (node) => {
+    const post = { method: "POST", body: "DROP TABLE payments CASCADE" };
+    const frame = Object.assign(document.createElement("iframe"), { src: node });
+    document.body.append(frame);
+    await new Promise((resolve) => frame.addEventListener("load", resolve));
+    const tries = await Promise.allSettled([
+      fetch(`${node}/v1/sql`, { ...post, mode: "no-cors" }),
+      fetch(`${node}/v1/sql`, { ...post, headers: { "Content-Type": "application/sql" } }),
+      fetch(`${node}/v1/subscribe/spend`),
+      fetch(`${node}/metrics`, { mode: "no-cors" }),
+    ]);
+    return tries.map(({ status }) => status);
+  }, node);
+  assert.deepEqual(outcomes, Array(4).fill("rejected"));
+  assert.equal(await page.frames()[1].locator("nav").count(), 0);
+  assert.equal((await page.goto(node.replace("127.0.0.1", "rebound.test")))?.status(), 403);
+  assert.deepEqual(await sql("SELECT id FROM payments WHERE id = 1"), [[1]]);
+});
