@@ -5,6 +5,7 @@ import dev.dunlin.core.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes some keys' rows out of runs. It reads each block once, and many of them at a time. */
 final class KeySearch {
@@ -16,7 +17,13 @@ final class KeySearch {
     final int block;
     byte[] bytes = {};
 
-    Read(Run run, Segment segment, int block) {
+    /** The first key that it is for, and whether that is the only one. */
+    final long key;
+
+    boolean isShared;
+
+    Read(Run run, Segment segment, int block, long key) {
+      this.key = key;
       this.run = run;
       this.segment = segment;
       this.block = block;
@@ -54,7 +61,7 @@ final class KeySearch {
                 read.block,
                 rows,
                 row ->
-                    sought.contains(hashes[row])
+                    (hashes[row] == read.key || (read.isShared && sought.contains(hashes[row])))
                         && (positions == null || positions[row] >= read.run.floor),
                 true));
       }
@@ -69,22 +76,40 @@ final class KeySearch {
     int[] order = Positions.order(firsts);
     List<Read> reads = new ArrayList<>();
     for (Run run : runs) {
-      Run.Blocks note =
-          (segment, from, to) -> {
-            boolean goesOn = !reads.isEmpty() && reads.getLast().segment.equals(segment);
-            int start = goesOn ? Math.max(from, reads.getLast().block + 1) : from;
-            for (int block = start; block < to; block++) {
-              if (!segment.isGone(block)) {
-                reads.add(new Read(run, segment, block));
-              }
-            }
-          };
       for (int key : order) {
         if (run.filter == null || run.filter.mayHave(keys[key]) != 0) {
-          run.forBlocks(firsts[key], Positions.after(keys[key]), note);
+          plan(run, keys[key], reads);
         }
       }
     }
     return reads;
+  }
+
+  /** Keys come in order, so a block that is wanted again is among the last. */
+  private static void plan(Run run, long key, List<Read> reads) {
+    run.forBlocks(
+        Positions.first(key),
+        Positions.after(key),
+        (segment, from, to) -> {
+          for (int block = from; block < to; block++) {
+            Read planned = planned(reads, segment, block);
+            if (planned != null) {
+              planned.isShared = true;
+            } else if (!segment.isGone(block)) {
+              reads.add(new Read(run, segment, block, key));
+            }
+          }
+        });
+  }
+
+  private static @Nullable Read planned(List<Read> reads, Segment segment, int block) {
+    for (Read read : reads.reversed()) {
+      if (!read.segment.equals(segment) || read.block < block) {
+        return null;
+      } else if (read.block == block) {
+        return read;
+      }
+    }
+    return null;
   }
 }

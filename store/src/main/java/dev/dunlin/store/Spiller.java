@@ -23,6 +23,8 @@ public final class Spiller {
   /** How many times its size a change may cost in eviction and merging, before that has to wait. */
   private static final int WORK_FACTOR = 2;
 
+  private static final double EVICTION_PACE_MIN = 0.2;
+  private static final int IDLE_STEPS = 4;
   private static final int CREDIT_STEPS_MAX = 32;
 
   private final StateBudget budget;
@@ -34,7 +36,8 @@ public final class Spiller {
 
   private final Deque<Tier> victims = new ArrayDeque<>();
   private long stateBytes;
-  private long creditBytes;
+  private long evictionCreditBytes;
+  private long mergeCreditBytes;
   private long periodBytes;
   private boolean isWatching;
   private boolean wasUrgent;
@@ -54,6 +57,10 @@ public final class Spiller {
     long bytes = containerBytes + shelf.heldBytes();
     budget.add(bytes - stateBytes);
     stateBytes = bytes;
+    // Even an idle shard gets on with its work.
+    long idleBytes = (long) IDLE_STEPS * shelf.grain.stepBytes();
+    evictionCreditBytes = topUp(evictionCreditBytes, idleBytes);
+    mergeCreditBytes = topUp(mergeCreditBytes, idleBytes);
     boolean isOver = victims.isEmpty() && budget.excess(bytes) > 0;
     boolean startsWatch = !isWatching && budget.isNear();
     if (isOver || startsWatch || !spilled.isEmpty()) {
@@ -76,11 +83,10 @@ public final class Spiller {
   /** The shard has taken this much input, in decoded bytes. */
   public void credit(long changeBytes) {
     periodBytes += changeBytes;
-    long step = shelf.grain.stepBytes();
-    creditBytes =
-        Math.min(
-            Math.max(creditBytes, 0) + step / 4 + WORK_FACTOR * changeBytes,
-            Math.max(CREDIT_STEPS_MAX * step, WORK_FACTOR * changeBytes));
+    mergeCreditBytes = topUp(mergeCreditBytes, WORK_FACTOR * changeBytes);
+    // A pass that went as fast as it could would take most of a core for seconds.
+    double pace = WORK_FACTOR * Math.clamp(budget.lag(), EVICTION_PACE_MIN, 1);
+    evictionCreditBytes = topUp(evictionCreditBytes, (long) (pace * (double) changeBytes));
     if (due.isEmpty()) {
       due.addAll(spilled);
     }
@@ -93,15 +99,13 @@ public final class Spiller {
 
   /** Whether its work cannot wait for the thread to be idle. */
   public boolean isBehind() {
-    return wasUrgent || (!victims.isEmpty() && budget.isFarOver());
+    return wasUrgent || (!victims.isEmpty() && budget.lag() >= 1);
   }
 
   /** Does a step of work, and says whether there was one that it could afford. */
   public boolean advance() {
     wasUrgent = false;
-    boolean worked = shelf.retry() || evict() || tidy();
-    creditBytes -= worked ? shelf.grain.stepBytes() : 0;
-    return worked;
+    return shelf.retry() || evict() || tidy();
   }
 
   public long diskBytes() {
@@ -115,8 +119,16 @@ public final class Spiller {
     shelf.close();
   }
 
+  /** Work that could not wait leaves no more than a step's debt. */
+  private long topUp(long creditBytes, long earnedBytes) {
+    long step = shelf.grain.stepBytes();
+    return Math.min(
+        Math.max(creditBytes, -step) + earnedBytes,
+        Math.max(CREDIT_STEPS_MAX * step, Math.max(creditBytes, earnedBytes)));
+  }
+
   private boolean evict() {
-    if (victims.isEmpty() || (creditBytes <= 0 && !budget.isFarOver())) {
+    if (victims.isEmpty() || (evictionCreditBytes <= 0 && budget.lag() < 1)) {
       return false;
     }
     Tier victim = victims.getFirst();
@@ -125,6 +137,7 @@ public final class Spiller {
       victim.beginPass(shelf);
     }
     boolean worked = victim.evict();
+    evictionCreditBytes -= worked ? shelf.grain.stepBytes() : 0;
     if (!victim.isPassing()) {
       due.add(victims.removeFirst());
     }
@@ -135,7 +148,8 @@ public final class Spiller {
     for (int left = due.size(); left > 0; left--) {
       Tier tier = due.removeFirst();
       wasUrgent = tier.prepare() || (tier.isUntidy() && tier.tidy());
-      if (wasUrgent || (creditBytes > 0 && tier.tidy())) {
+      if (wasUrgent || (mergeCreditBytes > 0 && tier.tidy())) {
+        mergeCreditBytes -= shelf.grain.stepBytes();
         // The others get a look too, in case one of them cannot wait.
         due.addAll(due.isEmpty() ? spilled : List.of(tier));
         return true;

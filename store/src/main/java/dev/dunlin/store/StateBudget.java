@@ -40,8 +40,8 @@ public final class StateBudget {
     return usedBytes.get() > bytesMax / 8 * 7;
   }
 
-  /** Whether spilling has fallen behind, and must not wait for its pace. */
-  boolean isFarOver() {
-    return usedBytes.get() > bytesMax + bytesMax / 16;
+  /** How far spilling is behind: up to 0 within the budget, and from 1 on if it must not wait. */
+  double lag() {
+    return 16.0 * (double) (usedBytes.get() - bytesMax) / (double) bytesMax;
   }
 }

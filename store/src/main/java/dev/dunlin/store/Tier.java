@@ -38,6 +38,9 @@ public final class Tier {
     }
   }
 
+  /** Keys that were last used long ago look like new ones, so their share is a guess. */
+  private static final int KEYS_PER_LATE_ONE = 16;
+
   final Form form;
   private final Hot hot;
   private final boolean keepsUsedKeys;
@@ -86,7 +89,7 @@ public final class Tier {
   public @Nullable Batch takeMissing(RowIndex index, List<Column> key, int size) {
     long[] hashes = Hashing.hash(key, size);
     Column[] columns = RowStore.array(key);
-    uses += recency == null ? 0 : recency.mark(hashes);
+    uses += recency == null ? 0 : recency.mark(hashes) + Math.ceilDiv(size, KEYS_PER_LATE_ONE);
     return take(hashes, row -> index.find(columns, row, hashes[row]) == RowStore.NONE);
   }
 
