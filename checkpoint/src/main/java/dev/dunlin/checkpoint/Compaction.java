@@ -29,6 +29,11 @@ final class Compaction {
    */
   private static final int LEISURELY_REST = 7;
 
+  /**
+   * A large chain may only double, since its length is disk on three nodes, and a failover's time.
+   */
+  private static final long SLACK_BYTES = 128L << 20;
+
   private static final double LATE_TIMES_DUE = 1.25;
   private static final int LEISURELY_GROWTH_PART = 16;
 
@@ -112,10 +117,10 @@ final class Compaction {
   private static double timesDue(Chain chain, long cut, CheckpointSettings settings) {
     Chain.Judged last = chain.judged();
     long charge = settings.deltaChargeBytes();
+    long allowedBytes =
+        Math.min(settings.compactionGrowth() * last.liveBytes(), last.liveBytes() + SLACK_BYTES);
     return (double) (chain.weightThrough(cut, charge) - chain.weightThrough(last.cut(), charge))
-        / (double)
-            Math.max(
-                settings.compactionFloorBytes(), settings.compactionGrowth() * last.liveBytes());
+        / (double) Math.max(settings.compactionFloorBytes(), allowedBytes);
   }
 
   void step() {
