@@ -52,3 +52,10 @@ A short queue at all times would refuse writes in every pause of a few hundred m
 
 After a failover, shards send their kept parcels in turns, and now wait between turns while the links are congested. Pacing by the heir's
 progress would bound its memory too. I only argued that: the heir gets no more than its shards' part of what was kept, which is bounded now.
+
+## Overload on nine machines
+
+On nine machines of 2 cores the same command saved 99% to 145% of the sustained rate, but results took 1.7 to 2.9 s at p99 (8196aab). The bound on rows grew on
+any epoch under 0.6 s and shrank only past 1.2 s, so lucky epochs raised it until it overshot, again and again. Now, for 30 s after a halving, it moves by a
+quarter of the step, and also down between those two times. That gave 110% to 133%, and 0.9 to 1.2 s. One run each, and other changes lie between the two builds. I kept the
+quick growth at other times, since a failover needs a high bound to refuse nothing.

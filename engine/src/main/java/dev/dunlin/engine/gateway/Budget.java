@@ -23,6 +23,14 @@ final class Budget {
   private static final long PROMPT_MILLIS = 600;
   private static final long LATE_MILLIS = 1_200;
 
+  /**
+   * In a lasting overload, each lucky epoch would raise the bound until results were late again. So
+   * for this long after a halving it moves in small steps, and in both directions.
+   */
+  private static final long WARY_MILLIS = 30_000;
+
+  private static final long WARY_STEP_DIVISOR = 4;
+
   private record Saved(long rows, long bytes, long admittedAtMillis) {}
 
   private final long bytesMax;
@@ -94,13 +102,17 @@ final class Budget {
     while (!byPosition.isEmpty() && byPosition.firstKey() <= version) {
       Saved done = byPosition.pollFirstEntry().getValue();
       long waitMillis = nowMillis - done.admittedAtMillis() - graceMillis;
+      boolean isWary = cutAtMillis > nowMillis - WARY_MILLIS;
+      long step = isWary ? done.rows() / WARY_STEP_DIVISOR : done.rows();
       if (waitMillis > LATE_MILLIS && done.admittedAtMillis() > cutAtMillis) {
         rowsMax = Math.max(ROWS_MIN, rowsMax / 2);
         cutAtMillis = nowMillis;
       } else if (waitMillis < PROMPT_MILLIS) {
         // At this pace, this many rows would just still be prompt. Grow towards that, step by step.
         long prompt = rows * PROMPT_MILLIS / Math.max(1, waitMillis);
-        rowsMax = Math.clamp(Math.min(prompt, rowsMax + done.rows()), rowsMax, ROWS_MAX);
+        rowsMax = Math.clamp(Math.min(prompt, rowsMax + step), rowsMax, ROWS_MAX);
+      } else if (isWary && done.admittedAtMillis() > cutAtMillis) {
+        rowsMax = Math.max(ROWS_MIN, rowsMax - step);
       }
       rows -= done.rows();
       bytes -= done.bytes();
