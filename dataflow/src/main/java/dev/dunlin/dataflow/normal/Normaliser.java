@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow.normal;
 
-import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.rewrite.JoinConditions;
@@ -9,7 +8,6 @@ import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -18,9 +16,6 @@ public final class Normaliser {
   // Composing copies expressions and arms, which views over views could double at each level.
   private static final int COLUMN_NODES_MAX = 200;
   private static final int ARMS_MAX = 64;
-
-  private static final Set<Type.Kind> TIMES =
-      Set.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ);
 
   /** The operators and views that exist. */
   public interface Operators {
@@ -116,30 +111,16 @@ public final class Normaliser {
 
   private Arm partitioned(Rel.Partitioned step) {
     List<Expr> own = Ops.identity(step.input().types());
-    List<Arm> input = arms(step.input());
-    List<Expr> partition = step.partition();
-    if (hasFewBusyPartitions(step)) {
-      // Or every leaderboard of the present hour would be on one shard.
-      partition =
-          Step.concat(
-              partition, List.of(new Expr.Literal(Type.BIGINT, (long) input.getFirst().source())));
-    }
-    List<Expr> columns = partition.equals(own) ? own : Step.concat(partition, own);
+    List<Expr> columns = step.partition().equals(own) ? own : Step.concat(step.partition(), own);
     int offset = columns.size() - own.size();
     Rel.Partitioned keyed =
         Rels.over(
             step,
             new Rel.Values(Ops.types(columns), List.of()),
             offset,
-            IntStream.range(0, partition.size()).boxed().toList());
-    Arm rows = operators.share(new Step.Partitioned(Arm.project(input, columns), keyed));
+            IntStream.range(0, step.partition().size()).boxed().toList());
+    Arm rows =
+        operators.share(new Step.Partitioned(Arm.project(arms(step.input()), columns), keyed));
     return Arm.of(rows.source(), rows.columns().subList(offset, rows.columns().size()));
-  }
-
-  /** A rank of one place is left alone, since its partition is the key of its rows. */
-  private static boolean hasFewBusyPartitions(Rel.Partitioned step) {
-    return step instanceof Rel.Rank rank
-        && rank.placeMax() > 1
-        && rank.partition().stream().allMatch(key -> TIMES.contains(key.type().kind()));
   }
 }
