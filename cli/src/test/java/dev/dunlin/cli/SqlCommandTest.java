@@ -97,6 +97,27 @@ class SqlCommandTest {
   }
 
   @Test
+  void viewsThatGoLiveWhileAnEarlierOneFailsAreNamed() throws Exception {
+    sql(
+            "-c",
+            "CREATE TABLE crowd (id INT PRIMARY KEY, k INT); CREATE TABLE few (id INT PRIMARY KEY); INSERT INTO crowd SELECT n, 0 FROM generate_series(1, 20000) n")
+        .assertSuccess();
+    Path script =
+        Files.writeString(
+            directory.resolve("overlapped.sql"),
+            """
+            CREATE MATERIALIZED VIEW pairs AS SELECT a.id, b.id AS other FROM crowd a JOIN crowd b USING (k);
+            CREATE MATERIALIZED VIEW quick AS SELECT count(*) FROM few;
+            """);
+    Run run = sql("-f", script);
+    assertThat(run.errors())
+        .contains(
+            script + ":1: ERROR", "54000", "\"quick\" was started before the error, and may exist");
+    assertThat(sql("-c", "COPY (TABLE quick) TO STDOUT").assertSuccess()).isEqualTo("0\n");
+    sql("-c", "DROP TABLE crowd, few CASCADE").assertSuccess();
+  }
+
+  @Test
   void dataFromStandardInputIsLoadedByteForByte() {
     InputStream usual = System.in;
     System.setIn(

@@ -84,9 +84,23 @@ class WideRowsTest {
     sql.execute("CREATE TABLE notes (k INT PRIMARY KEY, n INT, v TEXT)");
     sql.execute("INSERT INTO notes SELECT k, 1000000, 'a' FROM generate_series(1, 9000) k");
     sql.execute("CREATE MATERIALIZED VIEW made AS SELECT k, repeat(v, n) AS v FROM notes");
+    sql.execute("CREATE TABLE sizes (k INT PRIMARY KEY, n INT)");
+    sql.execute("INSERT INTO sizes VALUES (1, 900), (2, 5000)");
+    for (String number : List.of("power(10.0, n)", "('1e' || n)::numeric", "round(k, n)")) {
+      sql.execute("CREATE MATERIALIZED VIEW raised AS SELECT k, %s FROM sizes".formatted(number));
+      sql.execute("SELECT * FROM raised WHERE k = 1");
+      assertThatThrownBy(() -> sql.execute("SELECT * FROM raised WHERE k = 2"), number)
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+      sql.execute("DROP MATERIALIZED VIEW raised");
+    }
+    sql.execute("CREATE TABLE checked (k INT PRIMARY KEY, n INT CHECK (repeat('x', n) <> ''))");
+    sql.execute("INSERT INTO checked VALUES (2, 4096)");
     for (String statement :
         List.of(
             "SELECT v FROM made WHERE k = 7",
+            "CREATE MATERIALIZED VIEW huge AS SELECT coalesce(k, 1e100000) FROM notes",
+            "INSERT INTO checked VALUES (1, 1000000)",
             "UPDATE notes SET v = repeat(v, n)",
             "UPDATE notes SET v = repeat('x', 1000000)",
             "UPDATE notes SET v = k || repeat('x', 100000)",

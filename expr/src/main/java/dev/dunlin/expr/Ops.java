@@ -61,8 +61,9 @@ public final class Ops {
   public static final String KEY_HASH = "key_hash";
 
   /**
-   * Its first argument, which is a call of a function, or an error if that makes a text which is
-   * longer than twice those that it reads from the row by more than the second, a constant.
+   * Its first argument, which is a call of a function, or an error if that makes a text or a number
+   * which is longer than twice those that it reads from the row by more than the second, a
+   * constant.
    */
   public static final String LIMIT_GROWTH = "limit_growth";
 

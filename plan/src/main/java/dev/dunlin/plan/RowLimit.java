@@ -5,8 +5,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
+import dev.dunlin.expr.value.Lengths;
 
 /** How large one row of a table may be, however it is written. */
 public final class RowLimit {
@@ -14,25 +13,12 @@ public final class RowLimit {
 
   private RowLimit() {}
 
-  /**
-   * The length of a text, or about that of a number. Other cells have a fixed size, and count as
-   * none.
-   */
-  public static int characters(@Nullable Object cell) {
-    return switch (cell) {
-      case String text -> text.length();
-      // Ten bits make three digits. Counting the digits themselves is slow.
-      case BigDecimal number -> number.unscaledValue().bitLength() * 3 / 10;
-      case null, default -> 0;
-    };
-  }
-
   static void check(Relation.Table table, Batch rows) {
     long[] lengths = new long[rows.size()];
     for (Column column : rows.columns()) {
       if (column instanceof ObjectColumn objects) {
         for (int row = 0; row < lengths.length; row++) {
-          lengths[row] += characters(objects.values()[row]);
+          lengths[row] += Lengths.of(objects.values()[row]);
           if (lengths[row] > CHARACTERS_MAX) {
             throw new SqlException(
                 SqlState.LIMIT_EXCEEDED,

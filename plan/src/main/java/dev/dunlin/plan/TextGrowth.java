@@ -5,13 +5,14 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.value.Lengths;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps short rows from turning into long texts where the work is logged: in views, checks and
- * updates. A total, as a one-off query has, would fail whichever rows share a batch, and a replay
- * could differ. So each value has a limit, which is written into the expression.
+ * Keeps short rows from turning into long texts or numbers where the work is logged: in views,
+ * checks and updates. A total, as a one-off query has, would fail whichever rows share a batch, and
+ * a replay could differ. So each value has a limit, which is written into the expression.
  */
 public final class TextGrowth {
   /** What a function may always add to twice the text that it reads from its row. */
@@ -22,6 +23,12 @@ public final class TextGrowth {
 
   private static final Set<String> MULTIPLYING =
       Set.of("repeat", "lpad", "rpad", "replace", "regexp_replace");
+
+  /** These can make a long NUMERIC of short arguments. */
+  private static final Set<String> RAISING = Set.of("^", "power", "pow", "exp");
+
+  /** These add as many zeros as their second argument says. */
+  private static final Set<String> PADDING = Set.of("round", "trunc");
 
   /** These give one of their arguments as it is. */
   private static final Set<String> CHOOSING =
@@ -76,15 +83,14 @@ public final class TextGrowth {
     if (!(expression instanceof Expr.Call call)) {
       return expression;
     }
-    boolean givesText = isText(call.type());
-    boolean chooses = givesText && CHOOSING.contains(call.function());
+    boolean mayBeLong = isText(call.type()) || isUnboundedNumber(call.type());
+    boolean chooses = mayBeLong && CHOOSING.contains(call.function());
     List<Expr> arguments =
         call.arguments().stream()
             .map(argument -> isLong(argument) && !chooses ? argument : value(argument))
             .toList();
     Expr limited = new Expr.Call(call.function(), arguments, call.type());
-    return givesText
-            && (MULTIPLYING.contains(call.function()) || arguments.stream().anyMatch(this::isLong))
+    return mayBeLong && (multiplies(call) || arguments.stream().anyMatch(this::isLong))
         ? new Expr.Call(
             Ops.LIMIT_GROWTH,
             List.of(limited, new Expr.Literal(Type.BIGINT, charactersMax)),
@@ -92,8 +98,26 @@ public final class TextGrowth {
         : limited;
   }
 
+  private boolean multiplies(Expr.Call call) {
+    String name = call.function();
+    List<Expr> arguments = call.arguments();
+    if (isText(call.type())) {
+      return MULTIPLYING.contains(name);
+    }
+    return RAISING.contains(name)
+        || (name.equals(Ops.CAST) && isText(arguments.getFirst().type()))
+        || (PADDING.contains(name)
+            && arguments.size() == 2
+            && !(arguments.getLast() instanceof Expr.Literal(Type _, Long places)
+                && places <= charactersMax));
+  }
+
   private boolean isLong(Expr expression) {
-    return expression instanceof Expr.Literal(Type _, String text) && text.length() > charactersMax;
+    return expression instanceof Expr.Literal literal && Lengths.of(literal.cell()) > charactersMax;
+  }
+
+  private static boolean isUnboundedNumber(Type type) {
+    return type.kind() == Type.Kind.NUMERIC && type.precision() == Type.ANY;
   }
 
   private static boolean isText(Type type) {

@@ -13,6 +13,7 @@ import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Integers;
 import dev.dunlin.expr.value.Json;
 import dev.dunlin.expr.value.JsonText;
+import dev.dunlin.expr.value.Lengths;
 import java.math.BigDecimal;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -96,10 +97,11 @@ public final class Boxed implements Kernel {
   }
 
   private void checkGrowth(@Nullable Object made, Column[] columns, int row) {
-    if (made instanceof String text
-        && text.length() > growthMax
-        && text.length() > growthMax + 2 * lengthsRead(columns, row).getSum()) {
-      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a function makes too long a text");
+    int length = Lengths.of(made);
+    if (length > growthMax && length > growthMax + 2 * lengthsRead(columns, row).getSum()) {
+      throw new SqlException(
+          SqlState.LIMIT_EXCEEDED,
+          "a function makes too long a " + (made instanceof String ? "text" : "number"));
     }
   }
 
@@ -108,9 +110,8 @@ public final class Boxed implements Kernel {
     IntSummaryStatistics lengths = new IntSummaryStatistics();
     lengths.accept(0);
     for (int c = 0; c < columns.length; c++) {
-      if (!(sources.get(c) instanceof Expr.Literal)
-          && columns[c].cell(row) instanceof String text) {
-        lengths.accept(text.length());
+      if (!(sources.get(c) instanceof Expr.Literal)) {
+        lengths.accept(Lengths.of(columns[c].cell(row)));
       }
     }
     return lengths;

@@ -163,9 +163,13 @@ public final class CopyLoader {
     }
     if (row.count() == columns.size()) {
       String first = new String(row.bytes(0), StandardCharsets.UTF_8);
-      return line == 1 && first.strip().equalsIgnoreCase(columns.getFirst().name())
-          ? Optional.of("The line looks like a header. Add the option HEADER.")
-          : Optional.empty();
+      if (!first.strip().equalsIgnoreCase(columns.getFirst().name())) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          line == 1
+              ? "The line looks like a header. Add the option HEADER."
+              : "The line looks like a header. Only the first line may be one, so remove any title above it.");
     }
     if (row.count() < columns.size()) {
       for (char other : new char[] {';', '\t', '|', ','}) {

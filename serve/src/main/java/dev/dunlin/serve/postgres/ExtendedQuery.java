@@ -66,12 +66,15 @@ final class ExtendedQuery {
     Portal portal = binding.get();
     prepared.checkStillDescribes(portal);
     portal.fields().ifPresent(fields -> formats.checkCount(fields.size(), "columns"));
+    // A portal with a name may outlive its statement.
     session
         .portals()
         .put(
             portalName,
             portalName.isEmpty() ? portal : portal.boundAgainBy(binding),
-            prepared.heapBytes(values));
+            portalName.isEmpty()
+                ? Prepared.bytesOf(values)
+                : prepared.heapBytes() + Prepared.bytesOf(values));
     backend.signal(Backend.Signal.BIND_COMPLETE);
   }
 

@@ -73,6 +73,12 @@ public final class ClientMemory {
       }
     }
 
+    /** For what is held already. Others are refused in its place. */
+    public synchronized void growAnyway(long bytes) {
+      held += bytes;
+      heldByAll.addAndGet(bytes);
+    }
+
     public synchronized void shrink(long bytes) {
       heldByAll.addAndGet(-bytes);
       held -= bytes;

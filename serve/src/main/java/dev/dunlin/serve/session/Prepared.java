@@ -7,7 +7,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
-import dev.dunlin.plan.RowLimit;
+import dev.dunlin.expr.value.Lengths;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.PgType;
@@ -64,10 +64,9 @@ public record Prepared(
     return command.heapBytes() + PLACE_BYTES * (1 + parameters.size() + columns);
   }
 
-  /** About how much a portal with these values holds, which may outlive this statement. */
-  public long heapBytes(List<Expr.Literal> values) {
-    return heapBytes()
-        + 2 * values.stream().mapToLong(value -> RowLimit.characters(value.cell())).sum();
+  /** About how much memory a portal's values hold. */
+  public static long bytesOf(List<Expr.Literal> values) {
+    return 2 * values.stream().mapToLong(value -> Lengths.of(value.cell())).sum();
   }
 
   /** A client decodes rows by the description that it was given once. */

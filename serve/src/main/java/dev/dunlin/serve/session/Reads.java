@@ -32,11 +32,22 @@ record Reads(Session session) {
   Rows held(Batch all) {
     ClientMemory.Share share = session.memory().open("this result");
     share.take(RowBytes.onHeap(all));
+    return heldIn(share, all, session.waiter()::checkCanceled);
+  }
+
+  /** The same for the rows of a write that is saved, which can be neither refused nor canceled. */
+  Rows heldAnyway(Batch all) {
+    ClientMemory.Share share = session.memory().open("this result");
+    share.growAnyway(RowBytes.onHeap(all));
+    return heldIn(share, all, () -> {});
+  }
+
+  private static Rows heldIn(ClientMemory.Share share, Batch all, Runnable check) {
     Rows rows = Rows.of(all);
     return new Rows() {
       @Override
       public @Nullable Batch next(int countMax) throws IOException {
-        session.waiter().checkCanceled();
+        check.run();
         return rows.next(countMax);
       }
 

@@ -19,6 +19,10 @@ public final class Registry<T> {
   private final String duplicateState;
   private final Consumer<T> release;
   private final ClientMemory.Share share;
+
+  /** The one with no name cannot pile up, so it may be as large as any statement. */
+  private final ClientMemory.Share unnamedShare;
+
   private final Map<String, Entry<T>> byName = new HashMap<>();
 
   private record Entry<T>(T item, long bytes) {}
@@ -30,6 +34,7 @@ public final class Registry<T> {
       String duplicateState,
       Consumer<T> release) {
     share = memory.openLasting("keeping this session's " + kind + "s");
+    unnamedShare = memory.open("this " + kind);
     this.kind = kind;
     this.missingState = missingState;
     this.duplicateState = duplicateState;
@@ -61,16 +66,13 @@ public final class Registry<T> {
     }
   }
 
-  /**
-   * Releases an item for which there is no room. The one with no name is not counted: there is only
-   * one, and it had to fit while it was parsed.
-   */
+  /** Releases an item for which there is no room. */
   public void put(String name, T item, long itemBytes) {
-    long bytes = name.isEmpty() ? 0 : itemBytes + 2L * name.length();
+    long bytes = itemBytes + 2L * name.length();
     try {
       makeRoomFor(name);
       if (bytes > 0) {
-        share.grow(bytes);
+        shareOf(name).grow(bytes);
       }
     } catch (SqlException noRoom) {
       release.accept(item);
@@ -82,9 +84,13 @@ public final class Registry<T> {
   public void remove(String name) {
     Entry<T> entry = byName.remove(name);
     if (entry != null) {
-      share.shrink(entry.bytes());
+      shareOf(name).shrink(entry.bytes());
       release.accept(entry.item());
     }
+  }
+
+  private ClientMemory.Share shareOf(String name) {
+    return name.isEmpty() ? unnamedShare : share;
   }
 
   void removeIf(Predicate<T> condition) {

@@ -125,7 +125,7 @@ record Writes(Session session, Reads reads) {
     String tag = tag(write.verb(), saved.rowCount());
     return write
         .returning()
-        .map(returning -> new Result(Rows.of(returned(returning, saved)), tag, false))
+        .map(returning -> new Result(reads.heldAnyway(returned(returning, saved)), tag, false))
         .orElseGet(() -> Result.done(tag));
   }
 

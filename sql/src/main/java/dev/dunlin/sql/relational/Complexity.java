@@ -4,9 +4,9 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
+import dev.dunlin.expr.value.Lengths;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.RowLimit;
 import dev.dunlin.sql.syntax.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,7 +57,7 @@ public final class Complexity {
   /** A cell that is passed from one expression to another counts once. */
   private void countConstant(Expr expression) {
     if (expression instanceof Expr.Literal(Type _, Object cell)) {
-      int length = RowLimit.characters(cell);
+      int length = Lengths.of(cell);
       if (length > SHORT_CONSTANT_MAX && longConstants.add(cell)) {
         constantCharacters += length;
         Limits.checkSize(
