@@ -62,7 +62,7 @@ final class ColdStore {
 
   /** Starts a pass, which will bring about this many keys. */
   void beginPass(long keyCount) {
-    passing = newRun(keyCount);
+    passing = newRun(keyCount, false);
   }
 
   /** Takes rows whose positions are past all earlier ones of the pass. */
@@ -181,6 +181,10 @@ final class ColdStore {
     return bufferBytes + runs.stream().mapToLong(Run::bytes).sum();
   }
 
+  List<Run> runs() {
+    return runs;
+  }
+
   void close() {
     runs.forEach(run -> run.dropBefore(Positions.END));
     runs.clear();
@@ -219,7 +223,7 @@ final class ColdStore {
     if (!buffer.isEmpty()) {
       buffer.replaceAll(form::widen);
       Batch all = Batch.concat(buffer);
-      Run run = newRun(all.size());
+      Run run = newRun(all.size(), false);
       run.append(net(all));
       size += run.writtenRows - all.size();
       finish(run);
@@ -232,7 +236,8 @@ final class ColdStore {
     boolean isOfAll = inputs.size() == runs.size();
     inputs.forEach(run -> run.isBusy = true);
     long keyCount = inputs.stream().mapToLong(run -> Math.min(run.keyCount, run.liveRows())).sum();
-    merges.add(new Merge(inputs, newRun(keyCount), isOfAll));
+    boolean isHalved = inputs.stream().anyMatch(run -> run.filter != null && run.filter.isHalved);
+    merges.add(new Merge(inputs, newRun(keyCount, isHalved), isOfAll));
   }
 
   /** Moves the rows of some positions, so that each is always in exactly one run. */
@@ -272,8 +277,8 @@ final class ColdStore {
     return end;
   }
 
-  private Run newRun(long keyCount) {
-    runs.add(new Run(shelf, form, wantsFilters() ? new KeyFilter(keyCount) : null));
+  private Run newRun(long keyCount, boolean isHalved) {
+    runs.add(new Run(shelf, form, wantsFilters() ? new KeyFilter(keyCount, isHalved) : null));
     return runs.getLast();
   }
 

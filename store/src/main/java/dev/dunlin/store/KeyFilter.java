@@ -13,25 +13,25 @@ final class KeyFilter {
   private static final int LINE_KEYS = 32;
   private static final int CHUNK_LINES = 512;
 
+  /** Whether it has one byte a key, and is wrong once in thirty. */
+  final boolean isHalved;
+
+  private final long keyCount;
   private final long lineCount;
   private final long[] @Nullable [] chunks;
   private int droppedChunks;
   private long bytes;
 
-  KeyFilter(long keyCount) {
-    lineCount = keyCount / LINE_KEYS + 1;
+  KeyFilter(long keyCount, boolean isHalved) {
+    this.isHalved = isHalved;
+    this.keyCount = keyCount;
+    lineCount = (keyCount / LINE_KEYS / 2 + 1) * (isHalved ? 1 : 2);
     chunks = new long[Math.toIntExact(Math.ceilDiv(lineCount, CHUNK_LINES))][];
   }
 
   void add(long hash) {
     int line = lineOf(hash);
-    long[] chunk = chunks[line / CHUNK_LINES];
-    if (chunk == null) {
-      long linesLeft = lineCount - line / CHUNK_LINES * (long) CHUNK_LINES;
-      chunk = new long[(int) Math.min(CHUNK_LINES, linesLeft) * LINE_WORDS];
-      chunks[line / CHUNK_LINES] = chunk;
-      bytes += (long) Long.BYTES * chunk.length;
-    }
+    long[] chunk = chunkOf(line);
     long bits = bitsOf(hash);
     for (int word = 0; word < LINE_WORDS; word++) {
       chunk[line % CHUNK_LINES * LINE_WORDS + word] |= 1L << (bits >>> (6 * word));
@@ -53,6 +53,19 @@ final class KeyFilter {
     return (int) all;
   }
 
+  /** The same keys in half of the memory. Each two neighbouring lines become one. */
+  KeyFilter halved() {
+    KeyFilter half = new KeyFilter(keyCount, true);
+    for (int line = 0; line < lineCount; line++) {
+      long[] from = chunks[line / CHUNK_LINES];
+      for (int word = 0; from != null && word < LINE_WORDS; word++) {
+        half.chunkOf(line / 2)[line / 2 % CHUNK_LINES * LINE_WORDS + word] |=
+            from[line % CHUNK_LINES * LINE_WORDS + word];
+      }
+    }
+    return half;
+  }
+
   /** May forget the keys before a point. */
   void dropBefore(long point) {
     for (; droppedChunks < ((point * lineCount) >>> Integer.SIZE) / CHUNK_LINES; droppedChunks++) {
@@ -64,6 +77,17 @@ final class KeyFilter {
 
   long bytes() {
     return bytes;
+  }
+
+  private long[] chunkOf(int line) {
+    long[] chunk = chunks[line / CHUNK_LINES];
+    if (chunk == null) {
+      long linesLeft = lineCount - line / CHUNK_LINES * (long) CHUNK_LINES;
+      chunk = new long[(int) Math.min(CHUNK_LINES, linesLeft) * LINE_WORDS];
+      chunks[line / CHUNK_LINES] = chunk;
+      bytes += (long) Long.BYTES * chunk.length;
+    }
+    return chunk;
   }
 
   private int lineOf(long hash) {

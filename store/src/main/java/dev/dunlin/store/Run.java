@@ -1,5 +1,7 @@
 package dev.dunlin.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +18,7 @@ final class Run {
     void accept(Segment segment, int from, int to);
   }
 
-  final @Nullable KeyFilter filter;
+  @Nullable KeyFilter filter;
 
   /** The rows before this have moved to another run. */
   long floor;
@@ -66,6 +68,15 @@ final class Run {
       segmentBytes += segments.getLast().bytes();
     }
     writtenRows += rows.size();
+  }
+
+  /** What halving its filter would save. */
+  long spareBytes() {
+    return isBusy || filter == null || filter.isHalved ? 0 : filter.bytes() / 2;
+  }
+
+  void halveFilter() {
+    filter = requireNonNull(filter).halved();
   }
 
   long liveRows() {

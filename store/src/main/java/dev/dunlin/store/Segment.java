@@ -141,9 +141,9 @@ final class Segment {
     }
   }
 
-  /** The memory that it holds, with every row's mark. */
+  /** The memory that it holds, once its rows have marks. */
   long bytes() {
-    return 256L + 28L * firsts.length + firstRows[firsts.length] / Byte.SIZE;
+    return 256L + 20L * firsts.length + firstRows[firsts.length] / Byte.SIZE;
   }
 
   void free() {

@@ -24,6 +24,8 @@ public final class Spiller {
   private static final int WORK_FACTOR = 2;
 
   private static final double EVICTION_PACE_MIN = 0.2;
+  private static final int COLD_PART_MAX = 2;
+  private static final int SAVED_PART_MIN = 32;
   private static final int IDLE_STEPS = 4;
   private static final int CREDIT_STEPS_MAX = 32;
 
@@ -68,6 +70,7 @@ public final class Spiller {
       containers.accept(tiers::add);
       closeAllBut(tiers);
       if (isOver) {
+        halveAFilter();
         choose(tiers, budget.excess(bytes) + bytes / FREED_PART);
       }
       // While writes are refused, no key may seem to have gone out of use.
@@ -156,6 +159,21 @@ public final class Spiller {
       }
     }
     return false;
+  }
+
+  /**
+   * Once cold rows take much of the memory, more reads for new keys cost less than ever smaller
+   * runs. Each halved filter adds as many, so the largest goes first.
+   */
+  private void halveAFilter() {
+    long coldBytes = spilled.stream().mapToLong(Tier::bytes).sum();
+    if (coldBytes > stateBytes / COLD_PART_MAX) {
+      spilled.stream()
+          .flatMap(tier -> tier.store().runs().stream())
+          .filter(run -> run.spareBytes() > coldBytes / SAVED_PART_MIN)
+          .max(Comparator.comparingLong(Run::spareBytes))
+          .ifPresent(Run::halveFilter);
+    }
   }
 
   /** Those first whose bytes save the fewest reads. */

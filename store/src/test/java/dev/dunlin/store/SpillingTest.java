@@ -159,6 +159,23 @@ class SpillingTest {
   }
 
   @Test
+  void filtersThatCrowdTheMemoryAreHalvedAndLoseNoKey() {
+    KeyedRows table = new KeyedRows(TYPES, KEY);
+    Spiller spiller = spiller(1 << 20, table.tier());
+    for (int step = 0; step < 300; step++) {
+      table.apply(rows(new Random(step), 1_000, Long.MAX_VALUE, step));
+      work(spiller, table::bytes, 1_000);
+    }
+    assertThat(table.tier().store().runs())
+        .anyMatch(run -> run.filter != null && run.filter.isHalved);
+    long size = table.size();
+    for (int step = 0; step < 300; step++) {
+      size -= table.lookup(rows(new Random(step), 1_000, Long.MAX_VALUE, step)).places().length;
+    }
+    assertThat(size).isZero();
+  }
+
+  @Test
   void deletesCancelOnDiskAndADroppedContainerLeavesNoFile() {
     RowBag bag = new RowBag(TYPES);
     Spiller spiller = spiller(100_000, bag.tier());
