@@ -11,6 +11,16 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <!-- The Kafka client's own log is silenced. Sources and sinks report what goes wrong. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-nop</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-engine</artifactId>
     </dependency>

@@ -7,6 +7,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.serve.ClientServer;
+import dev.dunlin.serve.kafka.ConnectorHost;
 import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Monitor;
 import dev.dunlin.store.DamagedStateError;
@@ -210,6 +211,7 @@ public final class RunningNode implements AutoCloseable {
             "When the credentials end",
             own.end()::getEpochSecond));
     doorway.serve(links, new ClientServer(monitor, memory, admin, options.hosts())::serve);
+    keep(new ConnectorHost(monitor.database()));
   }
 
   private Roster newestRoster(Identity identity) {

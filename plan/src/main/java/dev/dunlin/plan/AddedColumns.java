@@ -60,7 +60,8 @@ public final class AddedColumns {
                     ? leaf.shifted(added)
                     : leaf);
     return switch (mutation) {
-      case Mutation.Put _, Mutation.Insert _, Mutation.Delete _ -> mutation.withRows(rows);
+      case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _, Mutation.Delete _ ->
+          mutation.withRows(rows);
       case Mutation.Update update ->
           new Mutation.Update(
               rows,

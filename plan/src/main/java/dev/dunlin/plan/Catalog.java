@@ -3,6 +3,7 @@ package dev.dunlin.plan;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.connect.Connectors;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +19,11 @@ public interface Catalog {
   /** The users and their grants. */
   default Access access() {
     return Access.NONE;
+  }
+
+  /** The sources and sinks. */
+  default Connectors connectors() {
+    return Connectors.NONE;
   }
 
   /** The version of a relation that is live now, unless its columns or key have changed since. */

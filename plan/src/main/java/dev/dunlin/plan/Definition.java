@@ -2,6 +2,7 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.connect.ConnectorChange;
 import java.util.List;
 
 /** A change to the catalog. It is logged like any input, and checked when it is applied. */
@@ -26,6 +27,9 @@ public sealed interface Definition {
 
   /** A statement on users or grants. */
   record ChangeAccess(AccessChange change) implements Definition {}
+
+  /** A statement on a source or sink. */
+  record ChangeConnector(ConnectorChange change) implements Definition {}
 
   /** Drops all of the relations, or none. */
   record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)

@@ -6,6 +6,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.connect.ConnectorChange;
 import java.time.ZoneId;
 import java.util.Optional;
 
@@ -18,6 +19,7 @@ public final class DefinitionCodec {
   private static final byte DROP = 3;
   private static final byte ALTER = 20;
   private static final byte ACCESS = 30;
+  private static final byte CONNECTOR = 40;
   private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
@@ -53,6 +55,8 @@ public final class DefinitionCodec {
               .writeBoolean(alter.ifExists())
               .writeList(alter.actions(), Alteration::write);
       case Definition.ChangeAccess(AccessChange change) -> change.write(out.writeByte(ACCESS));
+      case Definition.ChangeConnector(ConnectorChange change) ->
+          change.write(out.writeByte(CONNECTOR));
       case Definition.Drop drop ->
           out.writeByte(DROP)
               .writeList(drop.names(), (name, to) -> to.writeString(name))
@@ -75,6 +79,7 @@ public final class DefinitionCodec {
       case ALTER ->
           new Definition.Alter(in.readString(), in.readBoolean(), in.readList(Alteration::read));
       case ACCESS -> new Definition.ChangeAccess(AccessChange.read(in));
+      case CONNECTOR -> new Definition.ChangeConnector(ConnectorChange.read(in));
       case DROP ->
           new Definition.Drop(
               in.readList(WireReader::readString),

@@ -2,6 +2,7 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.expr.Expr;
 import java.util.Arrays;
 import java.util.List;
@@ -39,9 +40,34 @@ public sealed interface Mutation {
   /** Deletes each stored row with one of these keys for which {@code condition} is true. */
   record Delete(Batch rows, Expr condition) implements Mutation {}
 
+  /**
+   * A {@link Put} of a source's records. After the table's columns, each row has its partition and
+   * its <em>place</em> there, which rises from row to row. A shard skips each row whose place it
+   * has passed. So a row may be sent any number of times and by any node, but only along with, or
+   * after the saving of, all the partition's rows before it.
+   *
+   * @param passes whether the shards have then passed these places. If not, more rows may follow
+   *     with the same place
+   */
+  record Sourced(Batch rows, int source, boolean passes) implements Mutation {
+    public long[] partitions() {
+      return ((LongColumn) rows.column(width())).values();
+    }
+
+    public long[] places() {
+      return ((LongColumn) rows.column(width() + 1)).values();
+    }
+
+    @Override
+    public int width() {
+      return rows.width() - 2;
+    }
+  }
+
   default boolean onlyDeletes() {
     return this instanceof Delete
-        || (this instanceof Put && Arrays.stream(rows().weights()).allMatch(weight -> weight < 0));
+        || ((this instanceof Put || this instanceof Sourced)
+            && Arrays.stream(rows().weights()).allMatch(weight -> weight < 0));
   }
 
   /** How many columns its table had when it was made. */
@@ -49,7 +75,7 @@ public sealed interface Mutation {
     return this instanceof Update update ? update.newRow().size() : rows().width();
   }
 
-  /** The values that each row of an {@link Update} brings. */
+  /** The values that each row of an {@link Update} or a {@link Sourced} brings. */
   default List<Column> arguments() {
     return rows().columns().subList(width(), rows().width());
   }
@@ -57,6 +83,7 @@ public sealed interface Mutation {
   default Mutation withRows(Batch others) {
     return switch (this) {
       case Put _ -> new Put(others);
+      case Sourced sourced -> new Sourced(others, sourced.source(), sourced.passes());
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());

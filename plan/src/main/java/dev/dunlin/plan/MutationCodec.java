@@ -14,6 +14,7 @@ public final class MutationCodec {
   private static final byte UPSERT = 3;
   private static final byte UPDATE = 4;
   private static final byte DELETE = 5;
+  private static final byte SOURCED = 6;
 
   private MutationCodec() {}
 
@@ -21,6 +22,8 @@ public final class MutationCodec {
     BatchCodec.write(mutation.rows(), out);
     switch (mutation) {
       case Mutation.Put _ -> out.writeByte(PUT);
+      case Mutation.Sourced sourced ->
+          out.writeByte(SOURCED).writeInt(sourced.source()).writeBoolean(sourced.passes());
       case Mutation.Insert insert -> out.writeByte(INSERT).writeBoolean(insert.skipConflicts());
       case Mutation.Upsert upsert -> {
         ExprCodec.write(upsert.condition(), out.writeByte(UPSERT));
@@ -39,6 +42,7 @@ public final class MutationCodec {
     byte tag = in.readByte();
     return switch (tag) {
       case PUT -> new Mutation.Put(rows);
+      case SOURCED -> new Mutation.Sourced(rows, in.readInt(), in.readBoolean());
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case UPDATE -> new Mutation.Update(rows, ExprCodec.read(in), RelCodec.readExpressions(in));

@@ -69,6 +69,7 @@ public final class RowIds {
         }
         yield new Mutation.Put(withIds(mutation.rows(), id));
       }
+      case Mutation.Sourced sourced -> sourced.withRows(withIds(sourced));
       case Mutation.Update update ->
           new Mutation.Update(
               update.rows(),
@@ -84,6 +85,20 @@ public final class RowIds {
   public static SqlException noDeleteByKey() {
     return new SqlException(
         SqlState.INVALID_PARAMETER, "a table with no primary key takes no delete by key");
+  }
+
+  /**
+   * Whoever reads a record must send it to the same shard, so its id comes from the record alone.
+   */
+  private static Batch withIds(Mutation.Sourced sourced) {
+    long[] streams =
+        Arrays.stream(sourced.partitions())
+            .map(partition -> (long) sourced.source() << Integer.SIZE | partition)
+            .toArray();
+    Batch rows = sourced.rows();
+    return rows.withColumns(
+        Lists.concat(
+            List.of(new LongColumn(streams), new LongColumn(sourced.places())), rows.columns()));
   }
 
   /** 96 bits stand for the write, so two of a trillion writes meet with odds of 1 in 100,000. */

@@ -9,6 +9,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.AccessContext;
+import dev.dunlin.sql.grammar.SqlParser.ConnectorContext;
 import dev.dunlin.sql.grammar.SqlParser.CopyContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateViewContext;
@@ -87,6 +88,9 @@ public final class Binder {
       case AccessContext access ->
           new Statement.Define(
               new Definition.ChangeAccess(new AccessBinder(binding.context()).bind(access)));
+      case ConnectorContext connector ->
+          new Statement.Define(
+              new Definition.ChangeConnector(ConnectorBinder.bind(connector, binding.catalog())));
       case WriteContext write -> new WriteBinder(write, binding).bind();
       case CopyContext copy -> Copies.bind(copy, binding);
       case DeclareContext declare -> Sources.declare(declare, binding);

@@ -84,6 +84,11 @@ public interface Database {
 
   CompletableFuture<Workings> workings();
 
+  /** The time by which rows expire, as far as this node knows it, or 0. */
+  default long clockMicros() {
+    return 0;
+  }
+
   /**
    * Asks that a member's shards be moved away, and that it then leave. The roster shows how far
    * that is.

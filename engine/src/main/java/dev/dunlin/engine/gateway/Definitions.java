@@ -27,6 +27,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.connect.ConnectorChange;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,6 +100,7 @@ final class Definitions {
           case Definition.Replace replace -> replace.views().getFirst().name();
           case Definition.ReplacePlain replace -> replace.view().name();
           case Definition.ChangeAccess(AccessChange change) -> change.tag();
+          case Definition.ChangeConnector(ConnectorChange change) -> change.name();
           case Definition.Alter alter -> alter.table();
           case Definition.Drop drop -> drop.names().getFirst();
         };

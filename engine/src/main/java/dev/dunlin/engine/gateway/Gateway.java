@@ -207,6 +207,11 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public long clockMicros() {
+    return desk.clockMicros;
+  }
+
+  @Override
   public void drain(NodeId node) {
     desk.hub.execute(() -> membership.drain(node));
   }

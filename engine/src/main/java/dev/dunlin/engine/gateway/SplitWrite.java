@@ -38,7 +38,9 @@ record SplitWrite(
         write,
         id,
         new LongColumn(Hashing.hash(key, rows.size())),
-        mutation instanceof Mutation.Put ? Optional.empty() : Optional.of(findRepeats(write, key)));
+        mutation instanceof Mutation.Put || mutation instanceof Mutation.Sourced
+            ? Optional.empty()
+            : Optional.of(findRepeats(write, key)));
   }
 
   /**
@@ -115,7 +117,7 @@ record SplitWrite(
   /** Whether a shard could reject some of its rows. */
   boolean mayBeRejected() {
     return switch (request.mutation()) {
-      case Mutation.Put _ -> false;
+      case Mutation.Put _, Mutation.Sourced _ -> false;
       case Mutation.Insert insert -> !insert.skipConflicts();
       case Mutation.Delete delete -> Failures.mayFail(delete.condition());
       case Mutation.Upsert _, Mutation.Update _ -> true;

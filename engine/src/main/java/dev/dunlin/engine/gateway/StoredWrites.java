@@ -40,13 +40,14 @@ final class StoredWrites {
    * of a write that was saved in time.
    */
   static boolean mayBeTooOld(Database.Write write, long clockMicros) {
-    return write
-        .table()
-        .options()
-        .retention()
-        .filter(kept ->
-            kept.firstTooOld(write.mutation().rows(), clockMicros + NEAR_EXPIRY_MICROS) >= 0)
-        .isPresent();
+    return !(write.mutation() instanceof Mutation.Sourced)
+        && write
+            .table()
+            .options()
+            .retention()
+            .filter(kept ->
+                kept.firstTooOld(write.mutation().rows(), clockMicros + NEAR_EXPIRY_MICROS) >= 0)
+            .isPresent();
   }
 
   /** One statement may bring several revisions of a key. */

@@ -64,6 +64,10 @@ public sealed interface Command {
       Mutation mutation)
       implements OfPiece {
     public static final int END = Integer.MAX_VALUE;
+
+    public Write with(Mutation other) {
+      return new Write(gateway, ticket, id, from, to, shard, table, returning, other);
+    }
   }
 
   /** A write has failed its trial. Once this is logged, no copy of it can start on this shard. */

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.AccessChange;
@@ -43,6 +44,7 @@ public final class Authorship {
             });
       }
       case Definition.Alter _ -> throw Permissions.denied("to alter a table");
+      case Definition.ChangeConnector _ -> throw deniedConnectors();
       case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
       case Definition.ChangeAccess(AccessChange change) -> {
         if (!(change instanceof AccessChange.SetUser set
@@ -62,7 +64,11 @@ public final class Authorship {
       case Definition.Create create -> Optional.of(create.relation().name());
       case Definition.Replace replace -> Optional.of(replace.views().getFirst().name());
       case Definition.ReplacePlain replace -> Optional.of(replace.view().name());
-      case Definition.Alter _, Definition.Drop _, Definition.ChangeAccess _ -> Optional.empty();
+      case Definition.Alter _,
+          Definition.Drop _,
+          Definition.ChangeAccess _,
+          Definition.ChangeConnector _ ->
+          Optional.empty();
     };
   }
 
@@ -76,7 +82,16 @@ public final class Authorship {
     List<String> live =
         drop.names().stream().filter(name -> catalog.find(name).isPresent()).toList();
     live.forEach(permissions::checkOwns);
-    Drops.resolve(new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog)
-        .forEach(relation -> permissions.checkOwns(relation.name()));
+    List<Relation> dropped =
+        Drops.resolve(
+            new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog);
+    dropped.forEach(relation -> permissions.checkOwns(relation.name()));
+    if (!Drops.connectorsLeft(dropped, drop.cascade(), catalog).equals(catalog.connectors())) {
+      throw deniedConnectors();
+    }
+  }
+
+  private static SqlException deniedConnectors() {
+    return Permissions.denied("to change a source or sink");
   }
 }

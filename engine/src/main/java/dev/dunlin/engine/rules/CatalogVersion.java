@@ -10,6 +10,8 @@ import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.Connectors;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,13 +20,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog after some number of definitions. */
 public final class CatalogVersion implements Catalog {
   public static final CatalogVersion EMPTY =
-      new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), 0, TableDates.NONE, Access.NONE);
+      new CatalogVersion(
+          new LinkedHashMap<>(), new HashMap<>(), 0, TableDates.NONE, Access.NONE, Connectors.NONE);
 
   private record Entry(Relation relation, QueryVersions versions) {}
+
+  private static final Entry PROGRESS =
+      new Entry(ConnectorTables.PROGRESS, QueryVersions.first(ConnectorTables.PROGRESS, 0));
 
   /** An entry is under its id, and under its origin too if that is another. */
   private final Map<RelationId, Entry> byId;
@@ -33,13 +40,16 @@ public final class CatalogVersion implements Catalog {
   private final int lastNumber;
   private final TableDates tableDates;
   private final Access access;
+  private final Connectors connectors;
 
   private CatalogVersion(
       Map<RelationId, Entry> byId,
       Map<String, Relation> byName,
       int lastNumber,
       TableDates tableDates,
-      Access access) {
+      Access access,
+      Connectors connectors) {
+    this.connectors = connectors;
     this.access = access;
     this.byId = byId;
     this.byName = byName;
@@ -91,6 +101,11 @@ public final class CatalogVersion implements Catalog {
     return access;
   }
 
+  @Override
+  public Connectors connectors() {
+    return connectors;
+  }
+
   /** The relation, or an error for the client if it has been dropped or replaced. */
   public Relation require(RelationId id) {
     return entry(id).relation();
@@ -129,7 +144,8 @@ public final class CatalogVersion implements Catalog {
     PastVersions old =
         PastVersions.beyondLimits(relations().stream().map(this::queryVersions).toList());
     CatalogVersion next =
-        new CatalogVersion(new LinkedHashMap<>(), new HashMap<>(), lastNumber, tableDates, access);
+        new CatalogVersion(
+            new LinkedHashMap<>(), new HashMap<>(), lastNumber, tableDates, access, connectors);
     relations()
         .forEach(relation ->
             next.put(
@@ -148,6 +164,7 @@ public final class CatalogVersion implements Catalog {
             RelationId::write,
             (from, to) -> to.writeLong(from));
     access.write(out);
+    connectors.write(out);
     out.writeList(
         relations(),
         (relation, to) -> {
@@ -163,7 +180,8 @@ public final class CatalogVersion implements Catalog {
             new HashMap<>(),
             in.readInt(),
             new TableDates(in.readLong(), in.readMap(RelationId::read, WireReader::readLong)),
-            Access.read(in));
+            Access.read(in),
+            Connectors.read(in));
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
     return catalog;
@@ -172,7 +190,7 @@ public final class CatalogVersion implements Catalog {
   /** This catalog, in which the numbers up to that of a relation are taken. */
   CatalogVersion reserving(Relation numbered) {
     return new CatalogVersion(
-        byId, byName, Math.max(lastNumber, numbered.id().number()), tableDates, access);
+        byId, byName, Math.max(lastNumber, numbered.id().number()), tableDates, access, connectors);
   }
 
   /** With a relation, which if it is a later query version takes the place of the last. */
@@ -198,17 +216,26 @@ public final class CatalogVersion implements Catalog {
   }
 
   CatalogVersion with(Access other) {
-    return new CatalogVersion(byId, byName, lastNumber, tableDates, other);
+    return new CatalogVersion(byId, byName, lastNumber, tableDates, other, connectors);
+  }
+
+  CatalogVersion with(Connectors others) {
+    return new CatalogVersion(byId, byName, lastNumber, tableDates, access, others);
   }
 
   private CatalogVersion with(TableDates dates) {
-    return new CatalogVersion(byId, byName, lastNumber, dates, access);
+    return new CatalogVersion(byId, byName, lastNumber, dates, access, connectors);
   }
 
   CatalogVersion without(Collection<Relation> dropped) {
     CatalogVersion next =
         new CatalogVersion(
-            new LinkedHashMap<>(byId), new HashMap<>(byName), lastNumber, tableDates, access);
+            new LinkedHashMap<>(byId),
+            new HashMap<>(byName),
+            lastNumber,
+            tableDates,
+            access,
+            connectors);
     TableDates dates = tableDates;
     for (Relation relation : dropped) {
       next.byId.remove(relation.id());
@@ -227,11 +254,15 @@ public final class CatalogVersion implements Catalog {
   }
 
   private Optional<Relation> lookUp(RelationId id) {
-    return Optional.ofNullable(byId.get(id)).map(Entry::relation);
+    return Optional.ofNullable(entryOrNull(id)).map(Entry::relation);
+  }
+
+  private @Nullable Entry entryOrNull(RelationId id) {
+    return id.equals(ConnectorTables.PROGRESS.id()) ? PROGRESS : byId.get(id);
   }
 
   private Entry entry(RelationId id) {
-    Entry entry = byId.get(id);
+    Entry entry = entryOrNull(id);
     if (entry == null || !entry.relation().id().equals(id)) {
       throw whyGone(id);
     }

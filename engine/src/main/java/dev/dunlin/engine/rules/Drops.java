@@ -8,6 +8,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.connect.Connectors;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -44,13 +45,34 @@ final class Drops {
             inputs(relation, catalog).stream().filter(doomed::containsKey).findFirst();
         if (needed.isPresent() && !doomed.containsKey(relation.id())) {
           if (!drop.cascade()) {
-            throw inUse(kind, catalog.require(needed.get()), relation);
+            throw inUse(
+                kind,
+                catalog.require(needed.get()),
+                relation.kind().words() + " " + relation.name());
           }
           doomed.put(relation.id(), relation);
         }
       }
     }
     return List.copyOf(doomed.descendingMap().values());
+  }
+
+  /** The sources and sinks that use none of these relations, or an error for the client. */
+  static Connectors connectorsLeft(
+      List<Relation> dropped, boolean cascade, CatalogVersion catalog) {
+    return catalog
+        .connectors()
+        .without(connector -> {
+          Optional<Relation> needed =
+              dropped.stream().filter(relation -> connector.uses(relation.name())).findFirst();
+          if (needed.isPresent() && !cascade) {
+            throw inUse(
+                needed.get().kind().words(),
+                needed.get(),
+                connector.kind().word() + " " + connector.name());
+          }
+          return needed.isPresent();
+        });
   }
 
   /** The relations that one depends on. */
@@ -65,12 +87,12 @@ final class Drops {
     };
   }
 
-  private static SqlException inUse(String kind, Relation needed, Relation dependent) {
+  private static SqlException inUse(String kind, Relation needed, String dependent) {
     return new SqlException(
             SqlState.DEPENDENTS_EXIST,
             "cannot drop %s %s because other objects depend on it".formatted(kind, needed.name()))
         .withDetail(
-            "%s %s depends on it. Use DROP ... CASCADE to drop the dependent objects too."
-                .formatted(dependent.kind().words(), dependent.name()));
+            "%s depends on it. Use DROP ... CASCADE to drop the dependent objects too."
+                .formatted(dependent));
   }
 }

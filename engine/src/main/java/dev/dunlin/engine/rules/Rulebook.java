@@ -16,6 +16,10 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.AccessChanges;
 import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.Connectors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -183,6 +187,8 @@ public final class Rulebook {
           catalog = catalog.with(AccessChanges.apply(change, catalog));
           listener.defined(ticket, version, true);
         }
+        case Definition.ChangeConnector(ConnectorChange change) ->
+            listener.defined(ticket, version, connect(change, version));
         case Definition.Alter alter -> listener.defined(ticket, version, alter(alter, version));
         case Definition.ReplacePlain replace -> {
           viewChanges.checkNameIsFree(replace.view().name());
@@ -230,6 +236,21 @@ public final class Rulebook {
     view.inputs().forEach(input -> viewChanges.checkNameIsFree(input.name()));
   }
 
+  private boolean connect(ConnectorChange change, long version) {
+    Connectors next = catalog.connectors().after(change, catalog);
+    if (next.equals(catalog.connectors())) {
+      return false;
+    }
+    if (change instanceof ConnectorChange.Create(Connector source, boolean _)
+        && source.kind() == Connector.Kind.SOURCE
+        && catalog.find(source.rejects()).isEmpty()) {
+      viewChanges.checkNameIsFree(source.rejects());
+      catalog = catalog.with(catalog.numbered(ConnectorTables.rejects(source)), version);
+    }
+    catalog = catalog.with(next);
+    return true;
+  }
+
   private boolean alter(Definition.Alter alter, long version) {
     Relation relation = catalog.find(alter.table()).orElse(null);
     if (relation == null && alter.ifExists()) {
@@ -252,6 +273,7 @@ public final class Rulebook {
     List<Relation> dropped =
         Drops.resolve(
             new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog);
+    Connectors left = Drops.connectorsLeft(dropped, drop.cascade(), catalog);
     unbuilt.forEach(viewChanges::cancel);
     dropped.forEach(relation -> viewChanges.cancel(relation.name()));
     dropped.forEach(viewChanges::abandonAllThatNeed);
@@ -260,7 +282,7 @@ public final class Rulebook {
         planner.remove(relation.id());
       }
     }
-    catalog = catalog.without(dropped);
+    catalog = catalog.without(dropped).with(left);
     return !dropped.isEmpty() || !unbuilt.isEmpty();
   }
 }

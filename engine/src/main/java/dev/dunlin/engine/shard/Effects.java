@@ -30,6 +30,8 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
     return new Effects(
         switch (mutation) {
           case Mutation.Put _ -> rows;
+          case Mutation.Sourced _ ->
+              throw new IllegalArgumentException("a source's rows must be sifted first");
           case Mutation.Insert insert -> insert(insert, table, stored.lookup(rows));
           case Mutation.Upsert upsert -> upsert(upsert, table, stored.lookup(rows));
           case Mutation.Update update ->

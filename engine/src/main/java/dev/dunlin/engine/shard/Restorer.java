@@ -70,7 +70,7 @@ final class Restorer {
     switch (Store.of(store)) {
       case OUTCOMES -> tables.producers.loadOutcomes(slice);
       case FORGOTTEN -> tables.producers.loadForgotten(slice);
-      case TABLE, TOMBSTONES, CLOCK -> tables.load(store, slice, rules.catalog());
+      case TABLE, TOMBSTONES, CLOCK, SOURCE_PLACES -> tables.load(store, slice, rules.catalog());
       case OPERATOR -> flow.load(rules.plan(), Store.idOf(store), slice);
       case HISTORY -> throw new IllegalStateException("history is loaded by whole chunks");
     }

@@ -36,7 +36,7 @@ public record ShardSieve(Shard shard, Rules rules, long resumable, long forgotte
       case OPERATOR -> rules.plan().within(Store.idOf(store), rows, shard::holds);
       // Both halves keep all of these. A gateway takes from them only what is the half's own.
       case OUTCOMES -> Producers.after(forgottenThrough, rows);
-      case FORGOTTEN, CLOCK, HISTORY -> rows;
+      case FORGOTTEN, CLOCK, SOURCE_PLACES, HISTORY -> rows;
     };
   }
 

@@ -27,7 +27,9 @@ enum Store {
   /** The shard's clock, as the sum of the weights. */
   CLOCK(6),
   /** What is left of the outcomes that are forgotten. */
-  FORGOTTEN(7);
+  FORGOTTEN(7),
+  /** How far each partition of a source has come. The id is the source's. */
+  SOURCE_PLACES(8);
 
   private static final int ID_BITS = 56;
   private static final List<Store> ALL = List.of(values());
@@ -67,6 +69,7 @@ enum Store {
           case OUTCOMES, FORGOTTEN, CLOCK -> true;
           case TABLE, TOMBSTONES -> !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));
+          case SOURCE_PLACES -> !rules.catalog().connectors().isDropped(idOf(number));
           case HISTORY -> idOf(number) > resumable;
         };
   }

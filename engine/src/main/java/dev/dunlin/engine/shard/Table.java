@@ -229,7 +229,8 @@ final class Table {
         switch (mutation) {
           case Mutation.Update update -> update.newRow();
           case Mutation.Upsert upsert -> upsert.newRow();
-          case Mutation.Put _, Mutation.Insert _, Mutation.Delete _ -> List.of();
+          case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _, Mutation.Delete _ ->
+              List.of();
         };
     return !newRow.isEmpty()
         && timeColumn(definition).stream()

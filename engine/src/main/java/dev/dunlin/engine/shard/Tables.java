@@ -13,6 +13,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -31,8 +32,12 @@ import java.util.function.Consumer;
 final class Tables {
   private static final int SLICE_ROWS = 16_384;
 
+  /** A time at which no row is too old. */
+  private static final long BEFORE_ALL_MICROS = Long.MIN_VALUE / 4 * 3;
+
   private final Map<RelationId, Table> tables = new TreeMap<>();
   final Producers producers = new Producers();
+  private final SourcePlaces sourcePlaces = new SourcePlaces();
   private final Shard shard;
   private CatalogVersion followed = CatalogVersion.EMPTY;
   private long clockMicros;
@@ -64,6 +69,13 @@ final class Tables {
       table = table(write.table(), catalog);
     } catch (RuntimeException failure) {
       return new Outcome.Rejected(SqlException.of(failure));
+    }
+    if (write.mutation() instanceof Mutation.Sourced sourced) {
+      // Its reader has judged the rows' age. One that has aged since is stored, and soon expires.
+      return catalog.connectors().isDropped(sourced.source())
+          ? new Outcome.Rejected(Violations.dropped())
+          : new KeyByKey(table, write.with(sourcePlaces.sift(sourced)), BEFORE_ALL_MICROS)
+              .apply(shard, epoch);
     }
     return new KeyByKey(table, write, clockMicros).apply(shard, epoch);
   }
@@ -121,6 +133,7 @@ final class Tables {
       savedClockMicros = clockMicros;
     }
     producers.moveChangesTo(delta);
+    sourcePlaces.moveChangesTo(delta);
     Map<RelationId, Batch> changed = new TreeMap<>();
     tables.forEach((id, table) -> {
       Batch changes = table.close(epoch, delta);
@@ -137,6 +150,7 @@ final class Tables {
         clockMicros += Arrays.stream(changes.weights()).sum();
         savedClockMicros = clockMicros;
       }
+      case SOURCE_PLACES -> sourcePlaces.load(Store.idOf(store), changes);
       case TOMBSTONES -> table(Store.tableOf(store), catalog).loadTombstones(changes);
       default -> table(Store.tableOf(store), catalog).load(changes);
     }
@@ -207,6 +221,7 @@ final class Tables {
 
   void removeDropped(CatalogVersion catalog) {
     tables.keySet().removeIf(catalog::isDropped);
+    sourcePlaces.removeDropped(catalog.connectors());
   }
 
   void forgetBefore(long version) {

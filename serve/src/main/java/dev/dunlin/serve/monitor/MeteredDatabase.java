@@ -98,6 +98,11 @@ final class MeteredDatabase implements Database {
   }
 
   @Override
+public long clockMicros() {
+return inner.clockMicros();
+}
+
+@Override
   public void drain(NodeId node) {
     inner.drain(node);
   }

@@ -10,7 +10,9 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.serve.kafka.Progress;
 import dev.dunlin.serve.login.Verifier;
+import dev.dunlin.serve.system.ConnectorListings;
 import dev.dunlin.serve.system.PostgresCatalog;
 import dev.dunlin.serve.system.SessionFacts;
 import dev.dunlin.serve.system.SystemTables;
@@ -132,6 +134,10 @@ final class SessionContext implements BindContext, Catalog {
             () -> Waiter.outcome(session.database().hotKeys()),
             session.database().status())
         .find(schema, name)
+        .or(() ->
+            new ConnectorListings(
+                    this::fetched, () -> Waiter.outcome(Progress.readAll(session.database())))
+                .find(schema, name))
         .or(() -> postgresCatalog().virtualRelation(schema, name));
   }
 
@@ -172,14 +178,21 @@ final class SessionContext implements BindContext, Catalog {
       case "current_user", "current_role", "session_user", "user" -> text(session.login().user());
       case "pg_backend_pid" -> new Expr.Literal(Type.INTEGER, (long) session.processId());
       case "pg_is_in_recovery" -> Ops.FALSE;
-      case "now", "current_timestamp", "transaction_timestamp" ->
-          time(session.transaction().start());
-      case "localtimestamp" -> Casts.explicit(time(session.transaction().start()), Type.TIMESTAMP);
+
       case "statement_timestamp" -> {
         statementStart = statementStart == null ? Instant.now() : statementStart;
         yield time(statementStart);
       }
-      case "current_date" -> Casts.explicit(time(session.transaction().start()), Type.DATE);
+      default -> ofTheMoment(name, session.transaction().start());
+    };
+  }
+
+  /** What a function gives at a time, if it is one that tells the time. */
+  static @Nullable Expr ofTheMoment(String name, Instant now) {
+    return switch (name) {
+      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" -> time(now);
+      case "localtimestamp" -> Casts.explicit(time(now), Type.TIMESTAMP);
+      case "current_date" -> Casts.explicit(time(now), Type.DATE);
       default -> null;
     };
   }

@@ -11,6 +11,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
@@ -20,6 +21,8 @@ import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.serve.kafka.Preflight;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -33,7 +36,19 @@ import java.util.concurrent.CompletionException;
 record Writes(Session session, Reads reads) {
   Result define(Definition definition) throws IOException {
     session.transaction().checkWritable(tag(definition));
-    return finish(new PendingDefinition(session, definition));
+    return finish(
+        new PendingDefinition(
+            session,
+            definition instanceof Definition.ChangeConnector(ConnectorChange change)
+                ? tried(change)
+                : definition));
+  }
+
+  /** The engine checks the author too, but only after this node has connected out. */
+  private Definition tried(ConnectorChange change) {
+    Catalog catalog = Catalogs.confirmed(session.database());
+    session.principal().checkAdministers("to change a source or sink");
+    return new Definition.ChangeConnector(Preflight.check(change, catalog));
   }
 
   private static String tag(Definition definition) {
@@ -42,6 +57,7 @@ record Writes(Session session, Reads reads) {
       case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
       case Definition.ReplacePlain _ -> "CREATE VIEW";
       case Definition.ChangeAccess(AccessChange change) -> change.tag();
+      case Definition.ChangeConnector(ConnectorChange change) -> change.tag();
       case Definition.Alter _ -> "ALTER TABLE";
       case Definition.Drop drop -> "DROP " + kind(drop.kind());
     };
@@ -66,6 +82,9 @@ record Writes(Session session, Reads reads) {
     } else if (definition instanceof Definition.Drop drop) {
       session.notice(
           "relation \"" + String.join("\", \"", drop.names()) + "\" does not exist, skipping");
+    } else if (definition instanceof Definition.ChangeConnector(ConnectorChange change)) {
+      session.notice(
+          "nothing to do for %s \"%s\", skipping".formatted(change.kind().word(), change.name()));
     } else if (definition instanceof Definition.Alter alter) {
       session.notice("nothing to alter in relation \"" + alter.table() + "\", skipping");
     }

@@ -119,7 +119,10 @@ final class Definer {
                     case Definition.Create create ->
                         Users.mayBeDropped(create.relation())
                             || catalog.find(step.name()).isPresent();
-                    case Definition.ReplacePlain _, Definition.Alter _, Definition.ChangeAccess _ ->
+                    case Definition.ReplacePlain _,
+                        Definition.Alter _,
+                        Definition.ChangeAccess _,
+                        Definition.ChangeConnector _ ->
                         throw new IllegalArgumentException("no step is such: " + definition);
                     case Definition.Replace _ ->
                         catalog

@@ -12,7 +12,7 @@ tokens { QUERY_OPEN }
 
 terminated : statement (';' | EOF) ;
 
-statement : query | subscribe | definition | write | copy | session | declare | explain | prepare | execute | access ;
+statement : query | subscribe | definition | write | copy | session | declare | explain | prepare | execute | access | connector ;
 
 prepare : PREPARE identifier ('(' type (',' type)* ')')? AS statement ;
 
@@ -103,6 +103,17 @@ users : user (',' user)* ;
 user : identifier | CURRENT_USER | CURRENT_ROLE | SESSION_USER ;
 
 privilege : (ALL PRIVILEGES? | SELECT | CREATE | REFERENCES | identifier) names? ;
+
+// Sources and sinks
+
+connector
+  : CREATE (SOURCE ifNotExists? name INTO | SINK ifNotExists? name FROM) name WITH connectorOptions
+  | ALTER (SOURCE | SINK) name SET connectorOptions
+  | DROP (SOURCE | SINK) (IF EXISTS)? name
+  ;
+
+// Any token is taken, so that a misplaced secret is not repeated in a syntax error.
+connectorOptions : (string | ~';')* ;
 
 // Writes
 
@@ -353,7 +364,7 @@ identifier
   | MATERIALIZED | MINUTE | MONTH | MOVE | NAMES | NEXT | NO | NOTHING | NULLS | OPERATOR | OVER
   | PARTITION | POSITION | PRECISION | PREPARE | PROGRAM | QUOTE | RANGE | READ | RECURSIVE
   | RELEASE | REPEATABLE | REPLACE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
-  | SERIALIZABLE | SESSION | SET | SETS | SHOW | SNAPSHOT | START | STDIN | STDOUT | SUBSCRIBE
+  | SERIALIZABLE | SESSION | SET | SETS | SHOW | SINK | SNAPSHOT | SOURCE | START | STDIN | STDOUT | SUBSCRIBE
   | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
   | UNKNOWN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
   | DATABASE | GRANT | OWNED | PASSWORD | PRIVILEGES | REASSIGN | REVOKE | ROLE
@@ -424,7 +435,7 @@ REASSIGN : 'reassign' ;  REVOKE : 'revoke' ;  ROLE : 'role' ;
 SAVEPOINT : 'savepoint' ;  SCHEMA : 'schema' ;  SECOND : 'second' ;  SELECT : 'select' ;
 SERIALIZABLE : 'serializable' ;  SESSION : 'session' ;  SESSION_USER : 'session_user' ;
 SET : 'set' ;  SETS : 'sets' ;  SHOW : 'show' ;  SIMILAR : 'similar' ;  SNAPSHOT : 'snapshot' ;
-SOME : 'some' ;  START : 'start' ;  STDIN : 'stdin' ;  STDOUT : 'stdout' ;
+SINK : 'sink' ;  SOME : 'some' ;  SOURCE : 'source' ;  START : 'start' ;  STDIN : 'stdin' ;  STDOUT : 'stdout' ;
 SUBSCRIBE : 'subscribe' ;  SUBSTRING : 'substring' ;  SYMMETRIC : 'symmetric' ;
 TABLE : 'table' ;  TABLESAMPLE : 'tablesample' ;  TABLESPACE : 'tablespace' ;  THEN : 'then' ;
 TIES : 'ties' ;  TIME : 'time' ;  TIMESTAMP : 'timestamp' ;  TO : 'to' ;  TRAILING : 'trailing' ;

@@ -1,0 +1,72 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Type;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.connect.Connectors;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * For each partition of each source, the place of the last row that this shard has taken. It is
+ * saved with the rows, and kept for as long as the source exists.
+ *
+ * <p>It follows from the log's records alone. So each half of a shard has that of the whole, and
+ * rightly: all the whole's rows up to it were taken.
+ */
+final class SourcePlaces {
+  /** A partition. Its weights add up to the place after the last. */
+  private static final List<Type> TYPES = List.of(Type.BIGINT);
+
+  private final Map<Long, Map<Long, Long>> nextBySource = new TreeMap<>();
+  private final Map<Long, BatchBuilder> changes = new TreeMap<>();
+
+  /** Takes a piece, and gives those of its rows that are new. */
+  Mutation.Put sift(Mutation.Sourced piece) {
+    Map<Long, Long> next =
+        nextBySource.computeIfAbsent((long) piece.source(), _ -> new HashMap<>());
+    long[] partitions = piece.partitions();
+    long[] places = piece.places();
+    int[] fresh = new int[places.length];
+    int count = 0;
+    for (int row = 0; row < places.length; ) {
+      long partition = partitions[row];
+      long first = next.getOrDefault(partition, 0L);
+      for (; row < places.length && partitions[row] == partition; row++) {
+        fresh[count] = row;
+        count += places[row] >= first ? 1 : 0;
+      }
+      long after = places[row - 1] + 1;
+      if (piece.passes() && after > first) {
+        next.put(partition, after);
+        changes
+            .computeIfAbsent((long) piece.source(), _ -> new BatchBuilder(TYPES, 1))
+            .add(after - first, partition);
+      }
+    }
+    Batch rows = AddedColumns.first(piece.rows(), piece.width());
+    return new Mutation.Put(count == places.length ? rows : rows.gather(fresh, 0, count));
+  }
+
+  void moveChangesTo(Delta delta) {
+    changes.forEach((source, rows) -> delta.add(Store.SOURCE_PLACES.number(source), rows.build()));
+    changes.clear();
+  }
+
+  void load(long source, Batch rows) {
+    Map<Long, Long> next = nextBySource.computeIfAbsent(source, _ -> new HashMap<>());
+    long[] partitions = ((LongColumn) rows.column(0)).values();
+    for (int row = 0; row < partitions.length; row++) {
+      next.merge(partitions[row], rows.weights()[row], Long::sum);
+    }
+  }
+
+  void removeDropped(Connectors connectors) {
+    nextBySource.keySet().removeIf(connectors::isDropped);
+  }
+}

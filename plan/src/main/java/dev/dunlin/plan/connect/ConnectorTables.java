@@ -1,0 +1,126 @@
+package dev.dunlin.plan.connect;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.plan.Violations;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The tables that sources and sinks keep, and what they ask of users' relations. */
+public final class ConnectorTables {
+  /**
+   * How far each part of each connector has come. Every catalog has it by id, and none by name. The
+   * position is its revision column, so a reader that was left behind cannot move it back.
+   */
+  public static final Relation.Table PROGRESS =
+      table(
+              "progress",
+              2,
+              new Field("connector", Type.INTEGER, false),
+              new Field("part", Type.INTEGER, false),
+              new Field("position", Type.BIGINT, false),
+              new Field("lag", Type.BIGINT, true),
+              new Field("node", Type.INTEGER, true),
+              new Field("stalled", Type.BOOLEAN, true),
+              new Field("error", Type.TEXT, true),
+              new Field("error_at", Type.TIMESTAMPTZ, true),
+              new Field("reported_at", Type.TIMESTAMPTZ, true))
+          .with(new TableOptions(OptionalInt.of(2), Optional.empty(), List.of(), List.of()))
+          .withId(new RelationId(Integer.MAX_VALUE));
+
+  private ConnectorTables() {}
+
+  /** Its key names a record, so saving one twice changes nothing. */
+  public static Relation.Table rejects(Connector source) {
+    return table(
+        source.rejects(),
+        3,
+        new Field("topic_id", Type.TEXT, false),
+        new Field("kafka_partition", Type.INTEGER, false),
+        new Field("kafka_offset", Type.BIGINT, false),
+        new Field("rejected_at", Type.TIMESTAMPTZ, false),
+        new Field("sqlstate", Type.TEXT, false),
+        new Field("reason", Type.TEXT, false),
+        new Field("key", Type.TEXT, true),
+        new Field("value", Type.TEXT, true));
+  }
+
+  /** Throws an error for the client unless the connector can work with this catalog's relations. */
+  public static void check(Connector connector, Catalog catalog) {
+    Relation relation =
+        catalog
+            .find(connector.relation())
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE,
+                    "relation \"%s\" does not exist".formatted(connector.relation())));
+    Violations.checkStored(relation);
+    if (relation.key().isEmpty() && connector.kind() == Connector.Kind.SINK) {
+      throw SqlException.notSupported("a sink of a relation with no key")
+          .withDetail(
+              "Give \"%s\" a key, or use a view that groups by all its columns and counts."
+                  .formatted(relation.name()));
+    }
+    if (connector.kind() == Connector.Kind.SOURCE) {
+      if (!(relation instanceof Relation.Table table)) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table".formatted(relation.name()));
+      }
+      checkTarget(connector, table);
+      catalog.find(connector.rejects()).ifPresent(found -> checkRejects(connector, found));
+    }
+  }
+
+  /** The place of the column that takes each record's timestamp. */
+  public static OptionalInt timestampColumn(Connector source, Relation.Table table) {
+    Optional<String> name = source.option(Option.TIMESTAMP_COLUMN);
+    return IntStream.range(0, table.fields().size())
+        .filter(c -> name.equals(Optional.of(table.fields().get(c).name())))
+        .filter(c ->
+            List.of(Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ)
+                .contains(table.fields().get(c).type().kind()))
+        .findFirst();
+  }
+
+  private static void checkTarget(Connector source, Relation.Table table) {
+    if (table.key().isEmpty() && !source.format().equals("json")) {
+      throw Option.FORMAT.invalid("This format needs a table with a primary key.");
+    }
+    if (source.option(Option.TIMESTAMP_COLUMN).isPresent()
+        && timestampColumn(source, table).isEmpty()) {
+      throw Option.TIMESTAMP_COLUMN.invalid("It must name a timestamp column of the table.");
+    }
+  }
+
+  /** An earlier source of this name may have left its table. */
+  private static void checkRejects(Connector source, Relation found) {
+    Relation.Table wanted = rejects(source);
+    if (!(found instanceof Relation.Table table
+        && !table.name().equals(source.relation())
+        && table.fields().equals(wanted.fields())
+        && table.primaryKey().equals(wanted.primaryKey()))) {
+      throw new SqlException(
+              SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(found.name()))
+          .withDetail("The source needs that name for its table of bad records.");
+    }
+  }
+
+  private static Relation.Table table(String name, int keyWidth, Field... fields) {
+    return new Relation.Table(
+        Relation.UNASSIGNED,
+        name,
+        List.of(fields),
+        IntStream.range(0, keyWidth).boxed().toList(),
+        Stream.of(fields).<Expr>map(field -> new Expr.Literal(field.type(), null)).toList());
+  }
+}

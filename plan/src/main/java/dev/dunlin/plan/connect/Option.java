@@ -1,0 +1,105 @@
+package dev.dunlin.plan.connect;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Every option of a source or sink. No other setting ever reaches a Kafka client. */
+public enum Option {
+  BROKERS(Use.CONNECTION),
+  SECURITY_PROTOCOL(Use.CONNECTION, "plaintext", "ssl", "sasl_ssl", "sasl_plaintext"),
+  SASL_MECHANISM(Use.CONNECTION, "plain", "scram-sha-256", "scram-sha-512"),
+  SASL_USERNAME(Use.CONNECTION),
+  SASL_PASSWORD(Use.CONNECTION),
+  SSL_CA(Use.CONNECTION),
+  SSL_CERTIFICATE(Use.CONNECTION),
+  SSL_KEY(Use.CONNECTION),
+  TOPIC(Use.FIXED),
+  FORMAT(Use.FIXED_SOURCE, "json", "upsert", "debezium"),
+  START(Use.FIXED_SOURCE, "earliest", "latest"),
+  TIMESTAMP_COLUMN(Use.FIXED_SOURCE),
+  START_OFFSETS(Use.SOURCE),
+  DECIMALS(Use.SOURCE, "base64", "text"),
+  TIMESTAMPS(Use.SOURCE, "millis", "micros", "nanos"),
+  TOPIC_ID(Use.LEARNED),
+  PARTITIONS(Use.LEARNED);
+
+  /** Who may give an option, and when. */
+  private enum Use {
+    CONNECTION,
+    FIXED,
+    SOURCE,
+    FIXED_SOURCE,
+    /** The brokers tell it, and no user does. */
+    LEARNED
+  }
+
+  private static final int CHARACTERS_MAX = 1 << 16;
+
+  private final Use use;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<String> choices;
+
+  Option(Use use, String... choices) {
+    this.use = use;
+    this.choices = List.of(choices);
+  }
+
+  /** Those that a CREATE may give, or an ALTER. */
+  public static List<Option> offered(Connector.Kind kind, boolean creates) {
+    return Stream.of(values())
+        .filter(option ->
+            switch (option.use) {
+              case CONNECTION -> true;
+              case FIXED -> creates;
+              case SOURCE -> kind == Connector.Kind.SOURCE;
+              case FIXED_SOURCE -> creates && kind == Connector.Kind.SOURCE;
+              case LEARNED -> false;
+            })
+        .toList();
+  }
+
+  public String sqlName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** The value in its usual spelling. */
+  public String checked(String value) {
+    if (value.length() > CHARACTERS_MAX) {
+      throw invalid("It may have at most %d characters.".formatted(CHARACTERS_MAX));
+    }
+    if (choices.isEmpty()) {
+      return value;
+    }
+    String choice = value.toLowerCase(Locale.ROOT);
+    if (!choices.contains(choice)) {
+      throw invalid("It is one of: " + String.join(", ", choices) + ".");
+    }
+    return choice;
+  }
+
+  /** It does not repeat the value, which may be a secret. */
+  public SqlException invalid(String advice) {
+    return new SqlException(
+            SqlState.INVALID_PARAMETER, "invalid value for option \"%s\"".formatted(sqlName()))
+        .withDetail(advice);
+  }
+
+  static void write(Map<Option, String> options, WireWriter out) {
+    out.writeMap(
+        new TreeMap<>(options),
+        (option, to) -> to.writeString(option.name()),
+        (value, to) -> to.writeString(value));
+  }
+
+  static Map<Option, String> read(WireReader in) {
+    return in.readMap(from -> valueOf(from.readString()), WireReader::readString);
+  }
+}

@@ -1,0 +1,2 @@
+/** Sources and sinks, as the catalog has them. */
+package dev.dunlin.plan.connect;

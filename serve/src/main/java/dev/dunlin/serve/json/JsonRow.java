@@ -1,0 +1,191 @@
+package dev.dunlin.serve.json;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.PlainText;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * The fields of one JSON object, by the columns of a table. A field goes to the column with its
+ * name, or else with that name in lower case. One thread reads many objects with one of these.
+ */
+public final class JsonRow {
+  /** Its defaults bound the depth of a document, and the length of a number. */
+  public static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
+
+  /** For a sender that writes some values in a way of its own. */
+  public interface Spelling {
+    Spelling PLAIN = (_, _, _) -> null;
+
+    /** The value as SQL would have it in quotes, or null if it is plain JSON. */
+    @Nullable String text(Field column, JsonToken token, String given);
+  }
+
+  private final List<Field> fields;
+  private final ZoneId zone;
+  private final Map<String, Integer> places = new HashMap<>();
+  private final @Nullable JsonToken[] tokens;
+  private final String[] texts;
+  private @Nullable String stranger;
+
+  public JsonRow(List<Field> fields, ZoneId zone) {
+    this.fields = fields;
+    this.zone = zone;
+    tokens = new JsonToken[fields.size()];
+    texts = new String[fields.size()];
+    fields.forEach(field -> places.put(field.name(), places.size()));
+  }
+
+  /**
+   * Gives one whole document to a reader, at its first token. Bad JSON is an error for the client.
+   */
+  public static void parse(byte[] bytes, int from, int to, Consumer<JsonParser> reader) {
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
+      parser.nextToken();
+      reader.accept(parser);
+      if (parser.nextToken() != null) {
+        throw invalid("there is more after the first value");
+      }
+    } catch (JacksonException failure) {
+      throw invalid(String.valueOf(failure.getOriginalMessage()));
+    }
+  }
+
+  public static SqlException invalid(String why) {
+    return new SqlException(SqlState.INVALID_TEXT, "invalid JSON: " + why);
+  }
+
+  /** The value that the parser is at, as JSON. */
+  public static String copy(JsonParser parser) {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
+      out.copyCurrentStructureExact(parser);
+    }
+    return text.toString();
+  }
+
+  public void clear() {
+    Arrays.fill(tokens, null);
+    stranger = null;
+  }
+
+  /** Takes the object that the parser is at, in place of the last. */
+  public void read(JsonParser parser) {
+    clear();
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      throw invalid("expected an object");
+    }
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parser.nextToken();
+      Integer exact = places.get(name);
+      Integer place = exact != null ? exact : places.get(name.toLowerCase(Locale.ROOT));
+      if (place == null || (exact == null && has(place))) {
+        stranger = name;
+        parser.skipChildren();
+      } else {
+        set(place, parser);
+      }
+    }
+  }
+
+  /** Takes the value that the parser is at. */
+  public void set(int column, JsonParser parser) {
+    JsonToken token = parser.currentToken();
+    set(column, token, token.isStructStart() ? copy(parser) : parser.getString());
+  }
+
+  public void set(int column, JsonToken token, String text) {
+    tokens[column] = token;
+    texts[column] = text;
+  }
+
+  public boolean has(int column) {
+    return tokens[column] != null;
+  }
+
+  /** Whether no field was of a column. */
+  public boolean isEmpty() {
+    return Arrays.stream(tokens).allMatch(Objects::isNull);
+  }
+
+  /** The name of a field that is of no column, if there was one. */
+  public Optional<String> stranger() {
+    return Optional.ofNullable(stranger);
+  }
+
+  /**
+   * A column's boxed cell: null if it has none. A value that does not fit is an error for the
+   * client.
+   */
+  public @Nullable Object cell(int column, Spelling spelling) {
+    JsonToken token = tokens[column];
+    if (token == null || token == JsonToken.VALUE_NULL) {
+      return null;
+    }
+    Field field = fields.get(column);
+    try {
+      String spelled = spelling.text(field, token, texts[column]);
+      boolean needsQuotes =
+          spelled == null
+              && token == JsonToken.VALUE_STRING
+              && field.type().kind() == Type.Kind.JSONB;
+      return parse(
+          field.type(),
+          spelled != null ? spelled : needsQuotes ? quoted(texts[column]) : texts[column]);
+    } catch (SqlException error) {
+      throw error.withContext("column " + field.name());
+    }
+  }
+
+  private Object parse(Type type, String text) {
+    if (type.heldAsLong()) {
+      byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+      long plain = PlainText.parse(type, bytes, 0, bytes.length, zone);
+      if (plain != PlainText.NOT_PLAIN) {
+        return plain;
+      }
+    }
+    checkCharacters(text);
+    return TextFormat.parse(type, text, zone);
+  }
+
+  /** An escape can give what no text may hold. */
+  private static void checkCharacters(String text) {
+    for (int at = 0; at < text.length(); ) {
+      int point = text.codePointAt(at);
+      if (point == 0 || (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE)) {
+        throw new SqlException(
+            SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
+      }
+      at += Character.charCount(point);
+    }
+  }
+
+  private static String quoted(String text) {
+    StringBuilder out = new StringBuilder("\"");
+    JsonStringEncoder.getInstance().quoteAsString(text, out);
+    return out.append('"').toString();
+  }
+}

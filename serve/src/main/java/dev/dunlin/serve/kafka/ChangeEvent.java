@@ -1,0 +1,47 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.serve.json.JsonRow;
+import java.time.ZoneOffset;
+import java.util.List;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * The parts of a Debezium change event that matter. One thread reads many events with one of these.
+ */
+final class ChangeEvent {
+  final JsonRow before;
+  final JsonRow after;
+  private String op = "";
+
+  ChangeEvent(List<Field> fields) {
+    before = new JsonRow(fields, ZoneOffset.UTC);
+    after = new JsonRow(fields, ZoneOffset.UTC);
+  }
+
+  String op() {
+    return op;
+  }
+
+  /** Takes the event that the parser is at, in place of the last. */
+  void read(JsonParser parser) {
+    before.clear();
+    after.clear();
+    op = "";
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      throw JsonRow.invalid("expected an object");
+    }
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      if (parser.nextToken() == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      switch (name) {
+        case "before" -> before.read(parser);
+        case "after" -> after.read(parser);
+        case "op" -> op = parser.skipChildren().getString();
+        default -> parser.skipChildren();
+      }
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Interval;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.JsonRow;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Reads decimals, dates and times as Kafka Connect and Debezium write them. Where a value could
+ * mean two things, and neither a schema nor an option says which, the record is bad: no guess is
+ * made.
+ */
+final class ConnectValues {
+  /** Stands for a large value that an update left alone, and that the database did not send. */
+  private static final String UNAVAILABLE = "__debezium_unavailable_value";
+
+  private static final int DIGITS_MAX = 20_000;
+
+  private ConnectValues() {}
+
+  /** Only a number in a timestamp column is special, and only if the source has named its unit. */
+  static JsonRow.Spelling ofPlainJson(Connector source) {
+    Optional<String> unit = source.option(Option.TIMESTAMPS);
+    return (column, token, given) ->
+        token == JsonToken.VALUE_NUMBER_INT && isTimestamp(column)
+            ? timestamp(given, unit.orElseThrow(ConnectValues::unknownUnit))
+            : null;
+  }
+
+  /** By the column's type, and the source's options. */
+  static JsonRow.Spelling withoutSchema(Connector source) {
+    JsonRow.Spelling times = ofPlainJson(source);
+    Optional<String> decimals = source.option(Option.DECIMALS);
+    return checked((column, token, given) ->
+        switch (column.type().kind()) {
+          case NUMERIC ->
+              switch (token) {
+                case START_OBJECT -> variableDecimal(given);
+                case VALUE_STRING -> decimalWithoutSchema(column, given, decimals);
+                default -> null;
+              };
+          case DATE -> token == JsonToken.VALUE_NUMBER_INT ? date(given) : null;
+          case INTERVAL -> token.isNumeric() ? given + " microseconds" : null;
+          case JSONB -> given;
+          default -> times.text(column, token, given);
+        });
+  }
+
+  /** By the schema of a change event, or of a key. */
+  static JsonRow.Spelling withSchema(JsonNode schema) {
+    JsonNode row = schema;
+    for (JsonNode field : schema.path("fields")) {
+      if (field.path("field").asString("").equals("after") && field.has("fields")) {
+        row = field;
+      }
+    }
+    Map<String, JsonRow.Spelling> byName = new HashMap<>();
+    for (JsonNode field : row.path("fields")) {
+      String name = field.path("field").asString("");
+      byName.put(name, of(field));
+      byName.putIfAbsent(name.toLowerCase(Locale.ROOT), of(field));
+    }
+    return checked((column, token, given) ->
+        byName.getOrDefault(column.name(), JsonRow.Spelling.PLAIN).text(column, token, given));
+  }
+
+  static long micros(long count, String unit) {
+    return Timestamps.checked(
+        switch (unit) {
+          case "millis" -> Math.clamp(count, Long.MIN_VALUE / 1000, Long.MAX_VALUE / 1000) * 1000;
+          case "nanos" -> Math.floorDiv(count, 1000);
+          default -> count;
+        });
+  }
+
+  private static JsonRow.Spelling of(JsonNode field) {
+    String name =
+        field
+            .path("name")
+            .asString("")
+            .replaceFirst(
+                "^(org\\.apache\\.kafka\\.connect\\.data|io\\.debezium\\.(time|data))\\.", "");
+    String scale = field.path("parameters").path("scale").asString("");
+    return switch (name) {
+      case "Decimal" ->
+          (_, token, given) -> token.isNumeric() ? null : decimal(given, whole(scale));
+      case "VariableScaleDecimal" -> (_, _, given) -> variableDecimal(given);
+      case "Date" -> (_, _, given) -> date(given);
+      case "Timestamp" -> (_, _, given) -> timestamp(given, "millis");
+      case "MicroTimestamp" -> (_, _, given) -> timestamp(given, "micros");
+      case "NanoTimestamp" -> (_, _, given) -> timestamp(given, "nanos");
+      case "Time" -> (_, _, given) -> span(micros(whole(given), "millis"));
+      case "MicroTime", "MicroDuration" -> (_, _, given) -> span(whole(given));
+      case "NanoTime", "NanoDuration" -> (_, _, given) -> span(micros(whole(given), "nanos"));
+      case "Json" -> (_, _, given) -> given;
+      default -> JsonRow.Spelling.PLAIN;
+    };
+  }
+
+  private static JsonRow.Spelling checked(JsonRow.Spelling spelling) {
+    return (column, token, given) -> {
+      if (given.equals(UNAVAILABLE)) {
+        throw new SqlException(SqlState.INVALID_TEXT, "the database did not send this value")
+            .withDetail("Give its table REPLICA IDENTITY FULL.");
+      }
+      return spelling.text(column, token, given);
+    };
+  }
+
+  /** 1234 is good base64 too, and base64 does not say its scale. A point settles it. */
+  private static String decimalWithoutSchema(
+      Field column, String given, Optional<String> decimals) {
+    if (given.contains(".") || decimals.equals(Optional.of("text"))) {
+      return given;
+    }
+    if (decimals.isEmpty() || column.type().scale() == Type.ANY) {
+      throw new SqlException(
+              SqlState.INVALID_TEXT, "the record has no schema to say how this decimal is written")
+          .withDetail(
+              "Set the source's option decimals: to 'base64' if the column has the scale that it has in the database, or to 'text'.");
+    }
+    return decimal(given, column.type().scale());
+  }
+
+  private static String variableDecimal(String given) {
+    try {
+      JsonNode parts = JsonMapper.shared().readTree(given);
+      return decimal(parts.path("value").asString(""), whole(parts.path("scale").asString("")));
+    } catch (JacksonException _) {
+      throw bad("a decimal", given);
+    }
+  }
+
+  private static String decimal(String base64, long scale) {
+    if (base64.length() > DIGITS_MAX || scale > DIGITS_MAX || scale < -DIGITS_MAX) {
+      throw bad("a decimal", base64);
+    }
+    try {
+      return new BigDecimal(new BigInteger(Base64.getDecoder().decode(base64)), (int) scale)
+          .toPlainString();
+    } catch (IllegalArgumentException _) {
+      throw bad("a decimal in base64", base64);
+    }
+  }
+
+  private static String date(String days) {
+    return TextFormat.format(Type.DATE, Timestamps.checkedDate(whole(days)));
+  }
+
+  private static String timestamp(String count, String unit) {
+    return TextFormat.format(Type.TIMESTAMP, micros(whole(count), unit));
+  }
+
+  private static String span(long micros) {
+    return TextFormat.format(Type.INTERVAL, new Interval(0, 0, micros));
+  }
+
+  private static long whole(String given) {
+    return (Long) TextFormat.parse(Type.BIGINT, given);
+  }
+
+  private static boolean isTimestamp(Field column) {
+    return column.type().kind() == Type.Kind.TIMESTAMP
+        || column.type().kind() == Type.Kind.TIMESTAMPTZ;
+  }
+
+  private static SqlException unknownUnit() {
+    return new SqlException(
+            SqlState.INVALID_DATETIME, "nothing says in which unit this number counts time")
+        .withDetail("Set the source's option timestamps to 'millis', 'micros' or 'nanos'.");
+  }
+
+  private static SqlException bad(String what, String given) {
+    return new SqlException(
+        SqlState.INVALID_TEXT, "invalid input syntax for %s: \"%s\"".formatted(what, given));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.dunlin.serve.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Connectors;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Runs the parts of sources and sinks whose points of the ring this node owns. Nobody hands them
+ * out: each node looks at its own roster and catalog. Two nodes may run one part for a while, which
+ * does no harm.
+ */
+public final class ConnectorHost implements AutoCloseable {
+  static final long LOOK_MILLIS = 100;
+
+  private record Duty(Connector connector, List<Integer> parts) {}
+
+  private final Database database;
+  private final Map<Duty, Shift> shifts = new HashMap<>();
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+  private Connectors placed = Connectors.NONE;
+  private long placedRoster;
+
+  public ConnectorHost(Database database) {
+    this.database = database;
+    Thread.ofVirtual().name("connectors").start(this::run);
+  }
+
+  @Override
+  public void close() {
+    closed.complete(true);
+  }
+
+  private void run() {
+    try {
+      while (!Outcomes.await(closed, LOOK_MILLIS)) {
+        NodeStatus status = database.status();
+        if (status.ready()) {
+          follow(database.catalog().connectors(), status);
+        }
+      }
+    } finally {
+      shifts.values().forEach(Shift::stop);
+    }
+  }
+
+  private void follow(Connectors connectors, NodeStatus status) {
+    if (connectors.equals(placed)
+        && (connectors.all().isEmpty() || status.roster().number() == placedRoster)) {
+      return;
+    }
+    Ring ring = new Ring(status.roster());
+    Set<Duty> duties = new HashSet<>();
+    for (Connector connector : connectors.all()) {
+      List<Integer> parts =
+          IntStream.range(0, connector.parts())
+              .filter(part ->
+                  status
+                      .roster()
+                      .shards()
+                      .get(ring.indexOf(connector.point(part)))
+                      .owner()
+                      .equals(status.node()))
+              .boxed()
+              .toList();
+      if (!parts.isEmpty()) {
+        duties.add(new Duty(connector, parts));
+      }
+    }
+    for (Duty over : List.copyOf(shifts.keySet())) {
+      if (!duties.contains(over)) {
+        requireNonNull(shifts.remove(over)).stop();
+      }
+    }
+    duties.forEach(duty ->
+        shifts.computeIfAbsent(duty, _ -> Shift.start(database, duty.connector(), duty.parts())));
+    placed = connectors;
+    placedRoster = status.roster().number();
+  }
+}

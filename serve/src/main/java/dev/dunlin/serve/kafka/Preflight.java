@@ -1,0 +1,82 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.Option;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Tries a statement's options on the brokers, and adds what they tell, before it is logged. */
+public final class Preflight {
+  private Preflight() {}
+
+  /** Blocks. The caller has checked that the user may make this node connect out. */
+  public static ConnectorChange check(ConnectorChange change, Catalog catalog) {
+    Connectors after = catalog.connectors().after(change, catalog);
+    return switch (change) {
+      case ConnectorChange.Create create ->
+          new ConnectorChange.Create(
+              create.connector().with(learn(create.connector(), Optional.empty())),
+              create.ifNotExists());
+      case ConnectorChange.Alter alter -> {
+        Map<Option, String> options = new TreeMap<>(alter.options());
+        options.putAll(
+            learn(
+                after.require(alter.kind(), alter.name()),
+                catalog.connectors().find(alter.name())));
+        yield new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);
+      }
+
+      case ConnectorChange.Drop _ -> change;
+    };
+  }
+
+  private static Map<Option, String> learn(Connector connector, Optional<Connector> before) {
+    try (Topic topic = new Topic(connector)) {
+      Topic.Shape shape = topic.shape();
+      Map<Option, String> learned = new TreeMap<>();
+      if (before.isEmpty()) {
+        learned.put(Option.PARTITIONS, Integer.toString(shape.partitions()));
+      }
+      if (connector.kind() == Connector.Kind.SOURCE) {
+        learned.put(Option.TOPIC_ID, shape.id());
+        learned.put(
+            Option.START_OFFSETS,
+            Offsets.text(starts(connector, before, topic, shape.partitions())));
+      }
+      return learned;
+    } catch (SqlException error) {
+      throw error;
+    } catch (RuntimeException failure) {
+      throw new SqlException(
+              SqlState.CONNECTION_FAILURE,
+              "could not use topic \"%s\"".formatted(connector.topic()))
+          .withDetail(Outcomes.describe(failure, connector));
+    }
+  }
+
+  private static Map<Integer, Long> starts(
+      Connector source, Optional<Connector> before, Topic topic, int count) {
+    Map<Integer, Long> ends = topic.ends(count);
+    Map<Integer, Long> starts =
+        before
+            .map(Offsets::startsOf)
+            .orElseGet(() ->
+                source.option(Option.START).equals(Optional.of("latest"))
+                    ? new TreeMap<>(ends)
+                    : topic.starts(count));
+    Offsets.startsOf(source)
+        .forEach((partition, offset) -> {
+          if (offset > ends.getOrDefault(partition, -1L)) {
+            throw Option.START_OFFSETS.invalid("The topic ends at " + Offsets.text(ends) + ".");
+          }
+          starts.put(partition, offset);
+        });
+    return starts;
+  }
+}

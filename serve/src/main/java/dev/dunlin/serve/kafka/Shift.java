@@ -1,0 +1,188 @@
+package dev.dunlin.serve.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.connect.Connector;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * One thread's work on some parts of a connector. After any failure it says why, waits, and starts
+ * again from what is saved.
+ */
+final class Shift {
+  private static final System.Logger LOG = System.getLogger(Shift.class.getName());
+
+  private static final long PAUSE_MILLIS_MIN = 250;
+  private static final long PAUSE_MILLIS_MAX = 5_000;
+  private static final long REPORT_MILLIS = 200;
+
+  /** It puts right what a node that was left behind may have reported. */
+  private static final long HEARTBEAT_MILLIS = 30_000;
+
+  final Database database;
+  final Connector connector;
+  final List<Integer> parts;
+
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private final Map<Integer, Progress> progress = new TreeMap<>();
+  private Map<Integer, Progress> reported = Map.of();
+  private Future<?> reporting = CompletableFuture.completedFuture(true);
+  private long reportedAtMillis;
+  private long pauseMillis;
+  private String trouble = "";
+
+  private Shift(Database database, Connector connector, List<Integer> parts) {
+    this.database = database;
+    this.connector = connector;
+    this.parts = parts;
+  }
+
+  static Shift start(Database database, Connector connector, List<Integer> parts) {
+    Shift shift = new Shift(database, connector, parts);
+    Thread.ofPlatform()
+        .daemon()
+        .name(connector.kind().word() + "-" + connector.id())
+        .start(shift::run);
+    return shift;
+  }
+
+  static long nowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  /** Any thread may call. The work ends at its next {@link #checkRunning}. */
+  void stop() {
+    stopped.complete(true);
+  }
+
+  void checkRunning() {
+    if (stopped.isDone()) {
+      throw new CancellationException();
+    }
+  }
+
+  void pause(long millis) {
+    Outcomes.await(stopped, millis);
+    checkRunning();
+  }
+
+  /** A node that is closed answers nothing, so no wait may outlast the shift. */
+  <T> T await(Future<T> future) {
+    while (!Outcomes.await(future, REPORT_MILLIS)) {
+      checkRunning();
+    }
+    return Outcomes.of(future);
+  }
+
+  /** What is saved for each of the connector's parts, whoever runs it. */
+  Map<Integer, Progress> saved() {
+    return await(Progress.readAll(database)).stream()
+        .filter(row -> row.connector() == connector.id())
+        .collect(Collectors.toMap(Progress::part, row -> row));
+  }
+
+  long position(int part) {
+    return requireNonNull(progress.get(part)).position();
+  }
+
+  /** A part is working, and has come this far. */
+  void reached(int part, long position, long lag) {
+    progress.put(part, requireNonNull(progress.get(part)).at(position, lag));
+    pauseMillis = 0;
+    if (!trouble.isEmpty()) {
+      LOG.log(Level.INFO, connector + " is running again");
+      trouble = "";
+    }
+  }
+
+  /** The cluster refuses input for now. It may refuse this news too. */
+  void heldUp(String cause) {
+    progress.replaceAll((_, row) -> row.stalledBy(cause, row.lag()));
+    report();
+  }
+
+  /**
+   * Saves the progress now and then, and does not wait: all that an old one costs is reading again.
+   */
+  void report() {
+    long sinceMillis = nowMillis() - reportedAtMillis;
+    boolean isNews = !progress.equals(reported) || reporting.state() == Future.State.FAILED;
+    if (reporting.isDone() && sinceMillis >= (isNews ? REPORT_MILLIS : HEARTBEAT_MILLIS)) {
+      reporting = send();
+    }
+  }
+
+  void reportNow() {
+    await(send());
+  }
+
+  private Future<?> send() {
+    long node = database.status().node().number();
+    reported = Map.copyOf(progress);
+    reportedAtMillis = nowMillis();
+    return Progress.write(
+        database, progress.values().stream().map(row -> row.reportedBy(node)).toList(), 1);
+  }
+
+  private void run() {
+    while (!Outcomes.await(stopped, pauseMillis)) {
+      try {
+        work();
+      } catch (RuntimeException failure) {
+        if (!stopped.isDone()) {
+          stall(Outcomes.describe(failure, connector));
+        }
+      }
+    }
+    if (!progress.isEmpty()) {
+      // Whoever is next then has less to read again.
+      var _ =
+          database.catalog().connectors().isDropped(connector.id())
+              ? Progress.write(database, progress.values(), -1)
+              : send();
+    }
+  }
+
+  private void work() {
+    Map<Integer, Progress> saved = saved();
+    for (int part : parts) {
+      progress.merge(
+          part,
+          saved.getOrDefault(part, Progress.none(connector.id(), part)),
+          (own, read) -> own.position() > read.position() ? own : read);
+    }
+    // That read has brought this node's roster and catalog up to date. The host may have to see
+    // them yet.
+    pause(ConnectorHost.LOOK_MILLIS);
+    switch (connector.kind()) {
+      case SOURCE -> SourceReader.run(this);
+      case SINK -> SinkWriter.run(this);
+    }
+  }
+
+  private void stall(String cause) {
+    if (!cause.equals(trouble)) {
+      LOG.log(Level.WARNING, "%s has stalled, and will try again: %s".formatted(connector, cause));
+    }
+    trouble = cause;
+    pauseMillis = Math.clamp(2 * pauseMillis, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
+    long version = database.status().version();
+    // How far a topic has gone on is not known.
+    progress.replaceAll((_, row) ->
+        row.stalledBy(
+            cause,
+            connector.kind() == Connector.Kind.SINK
+                ? Long.valueOf(Math.max(0, version - row.position()))
+                : null));
+    reporting = send();
+  }
+}

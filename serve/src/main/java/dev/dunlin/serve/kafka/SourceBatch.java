@@ -1,0 +1,143 @@
+package dev.dunlin.serve.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.BadRows;
+import dev.dunlin.serve.session.RowDefaults;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some records on their way to a table: the rows that they come to, and the bad ones with their
+ * reasons.
+ */
+final class SourceBatch {
+  private static final int RECORDS_MAX = 32_768;
+  private static final long BYTES_MAX = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+  private static final int QUOTED_BYTES_MAX = 1 << 16;
+
+  /** {@code rows} are as {@link Mutation.Sourced} has them. */
+  record Sorted(Batch rows, Batch rejects) {}
+
+  private final Connector source;
+  private final Relation.Table table;
+  private final Decoder decoder;
+  private final BatchBuilder rows;
+  private final BatchBuilder rejects;
+  private final List<ConsumerRecord<byte[], byte[]>> recordOfRow = new ArrayList<>();
+  private long bytes;
+
+  SourceBatch(Connector source, Relation.Table table, Decoder decoder) {
+    this.source = source;
+    this.table = table;
+    this.decoder = decoder;
+    rows = new BatchBuilder(Lists.concat(table.types(), List.of(Type.BIGINT, Type.BIGINT)), 0);
+    rejects = new BatchBuilder(ConnectorTables.rejects(source).types(), 0);
+  }
+
+  /** A record has two places, for a row that it deletes and a row that it stores. */
+  static long place(long offset) {
+    return 2 * offset;
+  }
+
+  boolean isFull() {
+    return rows.size() + rejects.size() >= RECORDS_MAX || bytes >= BYTES_MAX;
+  }
+
+  /** A truncate is left to the caller. */
+  Decoder.Effect add(ConsumerRecord<byte[], byte[]> record, int partitionCount) {
+    if (bytes == 0) {
+      decoder.renewDefaults();
+    }
+    bytes +=
+        1L + Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+    try {
+      Decoder.Effect effect = decoder.decode(record);
+      if (effect.truncates()) {
+        checkTruncate(partitionCount);
+      }
+      addRow(effect.deleted(), -1, record);
+      addRow(effect.stored(), 1, record);
+      return effect;
+    } catch (SqlException error) {
+      reject(record, error);
+      return Decoder.Effect.NONE;
+    }
+  }
+
+  /** Judges the rows by the table's constraints. */
+  Sorted sort(long clockMicros) {
+    Batch all = RowDefaults.withNewUuids(rows.build(), table);
+    Set<ConsumerRecord<byte[], byte[]>> bad = new HashSet<>();
+    BadRows.find(table, all, clockMicros)
+        .forEach((row, error) -> {
+          if (bad.add(recordOfRow.get(row))) {
+            reject(recordOfRow.get(row), error);
+          }
+        });
+    if (bad.isEmpty()) {
+      return new Sorted(all, rejects.build());
+    }
+    int[] good =
+        IntStream.range(0, all.size()).filter(row -> !bad.contains(recordOfRow.get(row))).toArray();
+    return new Sorted(all.gather(good, 0, good.length), rejects.build());
+  }
+
+  private void checkTruncate(int partitionCount) {
+    if (partitionCount > 1) {
+      throw SqlException.notSupported("a truncate in a topic with several partitions")
+          .withDetail("Nothing says which records of the other partitions came before it.");
+    }
+    if (table.options().revision().isPresent()) {
+      throw SqlException.notSupported("a truncate of a table with a revision column");
+    }
+  }
+
+  private void addRow(
+      @Nullable Object @Nullable [] cells, long weight, ConsumerRecord<byte[], byte[]> record) {
+    if (cells == null) {
+      return;
+    }
+    for (int c = 0; c < cells.length; c++) {
+      rows.column(c).add(cells[c]);
+    }
+    rows.column(cells.length).addLong(record.partition());
+    rows.column(cells.length + 1).addLong(place(record.offset()) + (weight > 0 ? 1 : 0));
+    rows.endRow(weight);
+    recordOfRow.add(record);
+  }
+
+  private void reject(ConsumerRecord<byte[], byte[]> record, SqlException error) {
+    rejects.add(
+        1,
+        source.option(Option.TOPIC_ID).orElse(""),
+        (long) record.partition(),
+        record.offset(),
+        Progress.nowMicros(),
+        error.state(),
+        Outcomes.describe(error),
+        quote(record.key()),
+        quote(record.value()));
+  }
+
+  private static @Nullable String quote(byte @Nullable [] data) {
+    return data == null
+        ? null
+        : Outcomes.storable(
+            new String(data, 0, Math.min(data.length, QUOTED_BYTES_MAX), UTF_8), QUOTED_BYTES_MAX);
+  }
+}

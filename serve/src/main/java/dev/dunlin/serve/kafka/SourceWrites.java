@@ -1,0 +1,143 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.connect.ConnectorTables;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/**
+ * Saves a reader's batches, one at a time. What the cluster refuses is sent again, and holds the
+ * reader up.
+ */
+final class SourceWrites {
+  private static final long PAUSE_MILLIS_MIN = 20;
+  private static final long PAUSE_MILLIS_MAX = 1_000;
+  private static final int TRUNCATE_ROWS = 65_536;
+
+  private record Sent(Database.Write write, CompletableFuture<Database.Saved> result) {}
+
+  private final Shift shift;
+  private final Relation.Table table;
+  private Optional<Sent> sent = Optional.empty();
+
+  SourceWrites(Shift shift) {
+    this.shift = shift;
+    table = find(shift.connector.relation());
+  }
+
+  Relation.Table table() {
+    return table;
+  }
+
+  boolean isTableAltered() {
+    return !find(table.name()).equals(table);
+  }
+
+  boolean isSettled() {
+    return sent.isEmpty();
+  }
+
+  boolean isBusy() {
+    return sent.isPresent() && !sent.get().result().isDone();
+  }
+
+  /**
+   * Bad records go first. Another reader may judge one in another way, and must not find that the
+   * shards have passed it while it is in neither table.
+   */
+  void start(SourceBatch batch) {
+    SourceBatch.Sorted sorted = batch.sort(shift.database.clockMicros());
+    if (!sorted.rejects().isEmpty()) {
+      Relation.Table made = ConnectorTables.rejects(shift.connector);
+      Relation.Table rejects = find(made.name());
+      send(rejects, new Mutation.Insert(AddedColumns.fit(sorted.rejects(), rejects), true));
+      finish();
+    }
+    if (!sorted.rows().isEmpty()) {
+      send(table, new Mutation.Sourced(sorted.rows(), shift.connector.id(), true));
+    }
+  }
+
+  /** Returns once all that was started is saved. */
+  void finish() {
+    for (long pauseMillis = PAUSE_MILLIS_MIN;
+        sent.isPresent();
+        pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX)) {
+      Database.Write write = sent.get().write();
+      try {
+        shift.await(sent.get().result());
+        sent = Optional.empty();
+      } catch (SqlException error) {
+        if (!mayPass(error)) {
+          throw error;
+        }
+        shift.heldUp(Outcomes.describe(error));
+        shift.pause(pauseMillis);
+        send(write.table(), write.mutation());
+      }
+    }
+  }
+
+  /**
+   * Deletes every row, at one place. A shard that has taken a later row ignores that, so a reader
+   * that was left behind deletes nothing new. It would find those rows for ever, but for its look
+   * at the progress.
+   */
+  void truncate(int partition, long offset) {
+    Query some = new Query(table.scan(), table.fields(), List.of(), 0, TRUNCATE_ROWS);
+    while (shift.saved().getOrDefault(partition, Progress.none(0, 0)).position() <= offset) {
+      shift.checkRunning();
+      Database.Answer answer = shift.await(shift.database.read(some, 0, false));
+      Batch rows = answer.rows();
+      if (rows.isEmpty() && !answer.stale()) {
+        return;
+      }
+      List<Column> places =
+          List.of(
+              repeated(partition, rows.size()), repeated(SourceBatch.place(offset), rows.size()));
+      send(
+          table,
+          new Mutation.Sourced(
+              rows.withColumns(Lists.concat(rows.columns(), places)).negate(),
+              shift.connector.id(),
+              false));
+      finish();
+    }
+  }
+
+  private void send(Relation.Table to, Mutation mutation) {
+    Database.Write write = new Database.Write(Optional.empty(), to, mutation, false);
+    sent = Optional.of(new Sent(write, shift.database.write(write)));
+  }
+
+  private Relation.Table find(String name) {
+    Catalog catalog = shift.database.catalog();
+    if (catalog.connectors().isDropped(shift.connector.id())) {
+      throw Violations.dropped();
+    }
+    return (Relation.Table) catalog.find(name).orElseThrow();
+  }
+
+  private static boolean mayPass(SqlException error) {
+    return error.state().startsWith("53")
+        || List.of(SqlState.UNAVAILABLE, SqlState.OUTCOME_UNKNOWN).contains(error.state());
+  }
+
+  private static Column repeated(long value, int count) {
+    return new LongColumn(LongStream.generate(() -> value).limit(count).toArray());
+  }
+}

@@ -1,0 +1,100 @@
+package dev.dunlin.serve.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** What the brokers say of a connector's topic. Each call asks them, and fails if they are down. */
+final class Topic implements AutoCloseable {
+  private final Connector connector;
+  private final Admin admin;
+
+  record Shape(String id, int partitions) {}
+
+  Topic(Connector connector) {
+    this.connector = connector;
+    Knock.check(connector);
+    Map<String, Object> settings = ClientSettings.of(connector);
+    settings.put("default.api.timeout.ms", ClientSettings.PATIENCE_MILLIS);
+    admin = Admin.create(settings);
+  }
+
+  /** Throws if the topic is gone, or is another than the one whose offsets the connector has. */
+  Shape shape() {
+    TopicDescription found;
+    try {
+      found =
+          Outcomes.of(
+              requireNonNull(
+                  admin
+                      .describeTopics(List.of(connector.topic()))
+                      .topicNameValues()
+                      .get(connector.topic())));
+    } catch (UnknownTopicOrPartitionException _) {
+      throw new SqlException(
+          SqlState.CONNECTION_FAILURE, "topic \"%s\" does not exist".formatted(connector.topic()));
+    }
+    String id = found.topicId().toString();
+    if (!connector.option(Option.TOPIC_ID).orElse(id).equals(id)) {
+      throw new SqlException(
+              SqlState.CONNECTION_FAILURE,
+              "topic \"%s\" was made anew, so the saved offsets are not its own"
+                  .formatted(connector.topic()))
+          .withDetail("To read the new topic, drop the source and create it again.");
+    }
+    return new Shape(id, found.partitions().size());
+  }
+
+  TopicPartition partition(int number) {
+    return new TopicPartition(connector.topic(), number);
+  }
+
+  /** The first offset that Kafka still has, for each of the first partitions. */
+  Map<Integer, Long> starts(int count) {
+    return offsets(
+        IntStream.range(0, count).boxed().toList(),
+        OffsetSpec.earliest(),
+        IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** The offset after the last record, whether or not its transaction has ended. */
+  Map<Integer, Long> ends(int count) {
+    return offsets(
+        IntStream.range(0, count).boxed().toList(),
+        OffsetSpec.latest(),
+        IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  Map<Integer, Long> offsets(List<Integer> partitions, OffsetSpec which, IsolationLevel isolation) {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    Outcomes.of(
+            admin
+                .listOffsets(
+                    partitions.stream().collect(Collectors.toMap(this::partition, _ -> which)),
+                    new ListOffsetsOptions(isolation))
+                .all())
+        .forEach((partition, found) -> offsets.put(partition.partition(), found.offset()));
+    return offsets;
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+}

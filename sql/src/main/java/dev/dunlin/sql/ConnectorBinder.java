@@ -1,0 +1,92 @@
+package dev.dunlin.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.sql.grammar.SqlParser.ConnectorContext;
+import dev.dunlin.sql.grammar.SqlParser.ConnectorOptionsContext;
+import dev.dunlin.sql.grammar.SqlParser.StringContext;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Literals;
+import dev.dunlin.sql.syntax.Names;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.tree.TerminalNode;
+
+/** Binds the statements on sources and sinks. */
+final class ConnectorBinder {
+  private static final int NAME_BYTES_MAX = 63 - "_rejects".length();
+
+  private ConnectorBinder() {}
+
+  static ConnectorChange bind(ConnectorContext node, Catalog catalog) {
+    Connector.Kind kind = node.SOURCE() != null ? Connector.Kind.SOURCE : Connector.Kind.SINK;
+    String name = Names.inPublicSchema(node.name(0));
+    if (node.DROP() != null) {
+      return new ConnectorChange.Drop(kind, name, node.EXISTS() != null);
+    }
+    Map<Option, String> options =
+        options(node.connectorOptions(), Option.offered(kind, node.CREATE() != null));
+    if (node.ALTER() != null) {
+      return new ConnectorChange.Alter(
+          kind, name, catalog.connectors().require(kind, name).id(), options);
+    }
+    if (name.getBytes(UTF_8).length > NAME_BYTES_MAX) {
+      throw new SqlException(
+          Errors.NAME_TOO_LONG,
+          "the name of a %s may have at most %d bytes".formatted(kind.word(), NAME_BYTES_MAX));
+    }
+    Connector connector = new Connector(0, kind, name, Names.inPublicSchema(node.name(1)), options);
+    for (Option needed : List.of(Option.BROKERS, Option.TOPIC)) {
+      connector.option(needed).orElseThrow(() -> needed.invalid("It is required."));
+    }
+    return new ConnectorChange.Create(connector, node.ifNotExists() != null);
+  }
+
+  /** Its errors have no position, since a client would then print a line with a secret. */
+  private static Map<Option, String> options(ConnectorOptionsContext node, List<Option> offered) {
+    // A parenthesis, and then for each option its name, =, its value, and a comma or parenthesis.
+    int count = node.getChildCount();
+    if (count < 5 || count % 4 != 1 || !node.getChild(0).getText().equals("(")) {
+      throw malformed();
+    }
+    Map<Option, String> options = new TreeMap<>();
+    for (int at = 1; at < count; at += 4) {
+      if (!(node.getChild(at) instanceof TerminalNode name
+          && node.getChild(at + 1).getText().equals("=")
+          && node.getChild(at + 2) instanceof StringContext value
+          && node.getChild(at + 3).getText().equals(at + 4 == count ? ")" : ","))) {
+        throw malformed();
+      }
+      Option option = find(Names.of(name.getSymbol()), offered);
+      if (options.put(option, option.checked(Literals.string(value))) != null) {
+        throw option.invalid("It is given more than once.");
+      }
+    }
+    return options;
+  }
+
+  private static Option find(String name, List<Option> offered) {
+    return offered.stream()
+        .filter(option -> option.sqlName().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            SqlException.notSupported("in this statement, the option " + Errors.quote(name))
+                .withDetail(
+                    offered.stream()
+                        .map(Option::sqlName)
+                        .collect(Collectors.joining(", ", "The options are: ", "."))));
+  }
+
+  private static SqlException malformed() {
+    return new SqlException(SqlState.SYNTAX_ERROR, "syntax error in the options")
+        .withDetail("Write them as (name = 'value', ...), with each value in single quotes.");
+  }
+}
