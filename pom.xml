@@ -29,6 +29,7 @@
     <module>bench</module>
     <module>chaos</module>
     <module>cli</module>
+    <module>brokers</module>
     <module>examples</module>
     <module>dist</module>
   </modules>
@@ -309,7 +310,7 @@
   </build>
 
   <profiles>
-    <!-- Flink and Kafka are large, and only `./dunlin peers` needs them. -->
+    <!-- Flink is large, and only `./dunlin peers` needs it. -->
     <profile>
       <id>peers</id>
       <modules>

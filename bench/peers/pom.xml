@@ -12,7 +12,6 @@
 
   <properties>
     <flink.version>2.3.0</flink.version>
-    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencyManagement>
@@ -43,9 +42,9 @@
       <version>1.7.36</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka_2.13</artifactId>
-      <version>${kafka.version}</version>
+      <groupId>dev.dunlin</groupId>
+      <artifactId>dunlin-brokers</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

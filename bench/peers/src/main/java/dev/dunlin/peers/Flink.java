@@ -1,5 +1,6 @@
 package dev.dunlin.peers;
 
+import dev.dunlin.brokers.Jvm;
 import dev.dunlin.core.Lists;
 import dev.dunlin.peers.flink.FlinkHost;
 import dev.dunlin.peers.flink.Plan;

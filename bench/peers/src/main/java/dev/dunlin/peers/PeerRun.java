@@ -1,5 +1,6 @@
 package dev.dunlin.peers;
 
+import dev.dunlin.brokers.Brokers;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.bench.load.Waits;

@@ -1,5 +1,6 @@
 package dev.dunlin.peers;
 
+import dev.dunlin.brokers.Brokers;
 import dev.dunlin.bench.nexmark.Auctions;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
@@ -34,6 +35,9 @@ import picocli.CommandLine.Parameters;
       "Exits with 0 only if the answers of both were right."
     })
 public final class PeersCommand implements Callable<Integer> {
+  /** As many brokers as nodes, and each holds every input. */
+  private static final int COPIES = 3;
+
   private enum Suite {
     CORE,
     FULL,
@@ -155,7 +159,7 @@ public final class PeersCommand implements Callable<Integer> {
     List<String> java = new ArrayList<>(List.of("-Xms" + heapGib + "g", "-Xmx" + heapGib + "g"));
     java.addAll(flinkJava);
     List<PeerRun.Outcome> outcomes = new ArrayList<>();
-    try (Brokers brokers = new Brokers(folder, port);
+    try (Brokers brokers = new Brokers(folder, COPIES, port, 1024, "");
         Flink flink = new Flink(folder, java)) {
       PeerRun peer = new PeerRun(brokers, flink, flinkSettings, folder, System.err::println);
       for (Job job : jobs) {
@@ -203,8 +207,8 @@ public final class PeersCommand implements Callable<Integer> {
                 warmUpSeconds,
                 seconds,
                 seed,
-                Brokers.COUNT,
-                (heapGib << 10) / Brokers.COUNT,
+                COPIES,
+                (heapGib << 10) / COPIES,
                 port);
     List<String> arguments = new ArrayList<>(List.of((workload + options).split(" +", -1)));
     arguments.add(directory.toString());

@@ -1,5 +1,6 @@
 package dev.dunlin.peers;
 
+import dev.dunlin.brokers.Brokers;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.TableRows;
 import dev.dunlin.peers.flink.PlainRows;

@@ -1,4 +1,4 @@
-package dev.dunlin.peers;
+package dev.dunlin.brokers;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A child process on this one's JDK and class path. It ends with this one. */
-record Jvm(Process process, Path log) implements AutoCloseable {
+public record Jvm(Process process, Path log) implements AutoCloseable {
   private static final int LOG_TAIL_CHARS = 8000;
 
   /** {@code arguments} are the JVM's options, the main class and its own arguments. */
-  static Jvm start(Path folder, String name, List<String> arguments) throws IOException {
+  public static Jvm start(Path folder, String name, List<String> arguments) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -32,14 +32,14 @@ record Jvm(Process process, Path log) implements AutoCloseable {
   }
 
   /** Of all its threads, in user and kernel mode. */
-  double cpuSeconds() throws IOException {
+  public double cpuSeconds() throws IOException {
     if (!process.isAlive()) {
       throw failure();
     }
     return (double) process.info().totalCpuDuration().orElseThrow().toMillis() / 1000;
   }
 
-  IOException failure() throws IOException {
+  public IOException failure() throws IOException {
     String text = Files.readString(log);
     return new IOException(
         "a process failed. The end of %s:%n%s"

@@ -1,0 +1,2 @@
+/** Kafka brokers as child processes. */
+package dev.dunlin.brokers;

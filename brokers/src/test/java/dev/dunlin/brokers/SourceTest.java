@@ -1,0 +1,168 @@
+package dev.dunlin.brokers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.kafka.clients.admin.NewPartitions;
+import java.time.Duration;
+import org.junit.jupiter.api.Timeout;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import java.util.Arrays;
+import java.util.Map;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.junit.jupiter.api.Test;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import java.util.List;
+import org.junit.jupiter.api.extension.ExtendWith;
+/** What a source makes of a real topic. */
+@ExtendWith(SharedRig.class)
+@Timeout(300)
+class SourceTest {
+  @Test
+  void goodRecordsAreSavedAndEachBadOneIsRejectedWithItsReason(Rig rig) throws Exception {
+    rig.createTopic("pay", 1);
+    rig.sql("""
+        CREATE TABLE pay (id BIGINT PRIMARY KEY, amount NUMERIC(20, 2) NOT NULL CHECK (amount > 0), note TEXT DEFAULT 'none',
+          extra JSONB, at TIMESTAMPTZ DEFAULT now(), tag UUID DEFAULT gen_random_uuid()) WITH (event_time = 'at', retention = '1 day')""");
+    rig.createSource("pay", "");
+    for (String value : Arrays.asList(
+        "{'id': 1, 'amount': 123456789012345678.91, 'extra': {'a': [1.10]}, 'unknown': {}}",
+        "\uFEFF{'ID': '2', 'Amount': '2.5', 'note': null, 'extra': 'é'}\r\n",
+        "{'id': 3, 'amount': 1",
+        "{'id': 4, 'amount': 'much'}",
+        "{'id': 5}",
+        "{'id': 1, 'amount': -1}",
+        "{'id': 7, 'amount': 1, 'at': '2001-01-01T00:00:00Z'}",
+        "{'id': 8, 'amount': 1, 'note': '\\ud800'}",
+        null, "", "[1]", "\0\0\0\0\1avro", "{'other': 1}", "[".repeat(5000),
+        "{'id': 9, 'amount': 9}", "{'id': 9, 'amount': 10}")) {
+      rig.send("pay", 0, null, value);
+    }
+    rig.awaitRead("pay");
+    assertThat(rig.sql("SELECT id, amount, note, extra FROM pay ORDER BY id"))
+        .containsExactly("1|123456789012345678.91|none|{\"a\": [1.10]}", "2|2.50|null|\"é\"", "9|10.00|none|null");
+    assertThat(rig.sql("SELECT count(DISTINCT tag), count(at) FROM pay")).containsExactly("3|3");
+    assertThat(rig.sql("SELECT kafka_offset, sqlstate FROM pay_rejects ORDER BY 1"))
+        .containsExactly("2|22P02", "3|22P02", "4|23502", "5|23514", "6|23514", "7|22P05", "8|22P02", "9|22P02", "10|22P02", "11|22P02", "12|42703", "13|22P02");
+    assertThat(rig.sql("SELECT reason, value FROM pay_rejects WHERE kafka_offset = 3"))
+        .containsExactly(Rig.json("column amount: invalid input syntax for type numeric: 'much'|{'id': 4, 'amount': 'much'}"));
+
+    rig.sql("ALTER TABLE pay ADD COLUMN later INT");
+    rig.send("pay", 0, null, "{'id': 9, 'amount': 1, 'later': 5}");
+    rig.awaitRows("SELECT later FROM pay WHERE id = 9", "5");
+    rig.awaitRows("SELECT state, next_offset, lag, last_error FROM dunlin.sources WHERE name = 'pay'", "running|17|0|null");
+  }
+
+  @Test
+  void upsertsAndTombstonesOfACompactedTopic(Rig rig) throws Exception {
+    rig.createTopic("cards", 1, Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    rig.sql("CREATE TABLE cards (id TEXT PRIMARY KEY, n INT)");
+    for (int n = 0; n < 10; n++) {
+      rig.send("cards", 0, "a", "{'n': " + n + "}");
+    }
+    rig.send("cards", 0, "'b'", "{'id': 'b', 'n': 1}");
+    rig.send("cards", 0, "{'id': 'c'}", "{'n': 2}");
+    rig.send("cards", 0, "d", "{'id': 'e', 'n': 3}");
+    try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(Map.of("bootstrap.servers", rig.brokers.addresses()), new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition("cards", 0)));
+      Rig.await(() -> {
+        consumer.seekToBeginning(List.of());
+        int count = consumer.poll(Duration.ofSeconds(1)).count();
+        return count > 0 && count < 13;
+      }, true);
+    }
+    rig.createSource("cards", ", format = 'upsert'");
+    rig.awaitRows("SELECT * FROM cards ORDER BY id", "a|9", "b|1", "c|2");
+    rig.send("cards", 0, "b", null);
+    rig.send("cards", 0, "{'id': 'c'}", null);
+    rig.awaitRead("cards");
+    assertThat(rig.sql("SELECT * FROM cards")).containsExactly("a|9");
+    assertThat(rig.sql("SELECT key FROM cards_rejects")).containsExactly("d");
+  }
+
+  @Test
+  void anAbortedTransactionLeavesNothing(Rig rig) throws Exception {
+    rig.createTopic("txn", 1);
+    rig.sql("CREATE TABLE txn (n INT)");
+    rig.createSource("txn", "");
+    try (KafkaProducer<String, String> producer = rig.producer(Map.of("transactional.id", "txn"))) {
+      producer.initTransactions();
+      for (int n = 0; n < 4; n++) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("txn", "{\"n\": " + n + "}")).get();
+        if (n % 2 == 0) {
+          producer.commitTransaction();
+        } else {
+          producer.abortTransaction();
+        }
+      }
+    }
+    rig.awaitRows("SELECT next_offset, lag FROM dunlin.sources WHERE name = 'txn'", "8|0");
+    assertThat(rig.sql("SELECT n FROM txn ORDER BY n")).containsExactly("0", "2");
+  }
+
+  @Test
+  void aKeyThatMovesToANewPartitionKeepsItsOrder(Rig rig) throws Exception {
+    rig.createTopic("grown", 1);
+    rig.sql("CREATE TABLE grown (id INT PRIMARY KEY, n INT)");
+    rig.createSource("grown", "");
+    // An open transaction keeps the old partition's reader from the key's earlier record.
+    try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", "grown"))) {
+      slow.initTransactions();
+      slow.beginTransaction();
+      slow.send(new ProducerRecord<>("grown", 0, null, Rig.json("{'id': 1, 'n': 1}"))).get();
+      rig.admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2))).all().get();
+      rig.send("grown", 1, null, "{'id': 1, 'n': 2}");
+      rig.awaitRows("SELECT next_offset, lag FROM dunlin.sources WHERE name = 'grown' AND kafka_partition = 1", "0|1");
+      slow.commitTransaction();
+    }
+    rig.awaitRead("grown");
+    assertThat(rig.sql("SELECT * FROM grown")).containsExactly("1|2");
+  }
+
+  @Test
+  void theLatestTimestampOfAKeyWinsAcrossPartitions(Rig rig) throws Exception {
+    rig.createTopic("timed", 2);
+    rig.sql("CREATE TABLE timed (id INT PRIMARY KEY, n INT, at TIMESTAMP) WITH (revision = 'at')");
+    rig.send("timed", 0, "9", "{'n': 9}");
+    rig.createSource("timed", ", format = 'upsert', timestamp_column = 'at', start = 'latest'");
+    long now = System.currentTimeMillis();
+    rig.producer.send(new ProducerRecord<>("timed", 1, now, "1", "{\"n\": 2}")).get();
+    rig.producer.send(new ProducerRecord<>("timed", 1, now, "2", (String) null)).get();
+    rig.awaitRead("timed");
+    rig.producer.send(new ProducerRecord<>("timed", 0, now - 1, "1", "{\"n\": 1}")).get();
+    rig.producer.send(new ProducerRecord<>("timed", 0, now - 1, "2", "{\"n\": 1}")).get();
+    rig.awaitRead("timed");
+    assertThat(rig.sql("SELECT id, n FROM timed")).containsExactly("1|2");
+  }
+
+  @Test
+  void deletedOffsetsAndANewTopicStallTheSourceUntilItIsToldWhatToDo(Rig rig) throws Exception {
+    rig.createTopic("lost", 1);
+    rig.sql("CREATE TABLE lost (n INT)");
+    for (int n = 0; n < 4; n++) {
+      rig.send("lost", 0, null, "{'n': " + n + "}");
+    }
+    rig.admin.deleteRecords(Map.of(new TopicPartition("lost", 0), RecordsToDelete.beforeOffset(2))).all().get();
+    rig.createSource("lost", ", start_offsets = '0:1'");
+    String state = "SELECT state, last_error LIKE '%%%s%%' FROM dunlin.sources WHERE name = 'lost'";
+    rig.awaitRows(state.formatted("It now starts at 0:2"), "stalled|t");
+    assertThat(rig.sql("SELECT * FROM lost")).isEmpty();
+    rig.sql("ALTER SOURCE lost SET (start_offsets = '0:2')");
+    rig.awaitRows("SELECT n FROM lost ORDER BY n", "2", "3");
+
+    rig.admin.deleteTopics(List.of("lost")).all().get();
+    rig.createTopic("lost", 1);
+    try (KafkaProducer<String, String> producer = rig.producer(Map.of())) {
+      for (int n = 10; n < 16; n++) {
+        producer.send(new ProducerRecord<>("lost", "{\"n\": " + n + "}")).get();
+      }
+    }
+    rig.awaitRows(state.formatted("made anew"), "stalled|t");
+    assertThat(rig.sql("SELECT count(*) FROM lost")).containsExactly("2");
+    rig.sql("DROP SOURCE lost");
+    rig.createSource("lost", "");
+    rig.awaitRows("SELECT count(*), sum(n) FROM lost", "8|80");
+  }
+}
