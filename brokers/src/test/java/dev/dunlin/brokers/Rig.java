@@ -140,7 +140,7 @@ final class Rig implements AutoCloseable {
     admin.describeTopics(List.of(source)).allTopicNames().get().get(source).partitions()
         .forEach(partition -> all.put(new TopicPartition(source, partition.partition()), OffsetSpec.latest()));
     long total = admin.listOffsets(all).all().get().values().stream().mapToLong(end -> end.offset()).sum();
-    awaitRows("SELECT sum(next_offset) >= %d FROM dunlin.sources WHERE name = '%s'".formatted(total, source), "t");
+    awaitRows("SELECT CASE WHEN sum(next_offset) >= %d THEN 'read' ELSE max(last_error) END FROM dunlin.sources WHERE name = '%s'".formatted(total, source), "read");
   }
 
   static <T> void await(Callable<T> look, T expected) throws Exception {

@@ -20,18 +20,18 @@ class SinkTest {
     rig.sql("CREATE MATERIALIZED VIEW totals AS SELECT shop, 100 / sum(n) AS n FROM sales GROUP BY shop");
     rig.sql("CREATE SINK totals FROM totals WITH (" + rig.options("totals") + ")");
     try (SinkReader reader = new SinkReader(rig, "totals", "read_committed")) {
-      Rig.await(reader::rows, List.of("1|10.0", "2|5.0"));
+      Rig.await(reader::rows, List.of("1|10", "2|5"));
       String version = rig.sql("UPDATE sales SET n = 0 WHERE id = 1 RETURNING _version").getFirst();
       rig.sql("UPDATE sales SET n = 50 WHERE id = 1");
       rig.sql("DELETE FROM sales WHERE id = 2");
-      Rig.await(reader::rows, List.of("1|2.0"));
+      Rig.await(reader::rows, List.of("1|2"));
       assertThat(reader.changes).filteredOn(change -> change.op().equals("error")).singleElement().satisfies(change -> {
         assertThat(change.key()).isEqualTo(Rig.json("{'shop':1}"));
         assertThat(change.value()).isEqualTo(Rig.json("{'_version':%s,'_query_version':1,'_op':'error','shop':1,'n':null}".formatted(version)));
       });
 
       rig.sql("CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT shop, 200 / sum(n) AS n FROM sales GROUP BY shop");
-      Rig.await(reader::rows, List.of("1|4.0"));
+      Rig.await(reader::rows, List.of("1|4"));
       assertThat(reader.changes.getLast()).extracting("op", "queryVersion").containsExactly("replace", 2);
       rig.sql("CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT n, count(*) AS sales, max(id) FROM sales GROUP BY n");
       Rig.await(reader::rows, List.of("50|1|1"));

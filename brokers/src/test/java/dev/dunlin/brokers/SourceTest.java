@@ -44,7 +44,7 @@ class SourceTest {
         .containsExactly("1|123456789012345678.91|none|{\"a\": [1.10]}", "2|2.50|null|\"é\"", "9|10.00|none|null");
     assertThat(rig.sql("SELECT count(DISTINCT tag), count(at) FROM pay")).containsExactly("3|3");
     assertThat(rig.sql("SELECT kafka_offset, sqlstate FROM pay_rejects ORDER BY 1"))
-        .containsExactly("2|22P02", "3|22P02", "4|23502", "5|23514", "6|23514", "7|22P05", "8|22P02", "9|22P02", "10|22P02", "11|22P02", "12|42703", "13|22P02");
+        .containsExactly("2|22P04", "3|22P02", "4|23502", "5|23514", "6|23514", "7|22P05", "8|22P02", "9|22P04", "10|22P04", "11|22P04", "12|42703", "13|22P04");
     assertThat(rig.sql("SELECT reason, value FROM pay_rejects WHERE kafka_offset = 3"))
         .containsExactly(Rig.json("column amount: invalid input syntax for type numeric: 'much'|{'id': 4, 'amount': 'much'}"));
 

@@ -27,7 +27,10 @@ public record TableOptions(
 
   /** Rows leave once the time in {@code column} is more than {@code micros} ago. */
   public record Retention(int column, long micros) {
-    /** The earliest time that is kept. */
+    /** A time at which no row is too old. */
+public static final long BEFORE_ALL_MICROS = Long.MIN_VALUE / 4 * 3;
+
+/** The earliest time that is kept. */
     public long horizon(long clockMicros) {
       return clockMicros - micros;
     }

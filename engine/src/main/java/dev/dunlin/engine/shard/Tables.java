@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.plan.TableOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -32,8 +33,7 @@ import java.util.function.Consumer;
 final class Tables {
   private static final int SLICE_ROWS = 16_384;
 
-  /** A time at which no row is too old. */
-  private static final long BEFORE_ALL_MICROS = Long.MIN_VALUE / 4 * 3;
+  
 
   private final Map<RelationId, Table> tables = new TreeMap<>();
   final Producers producers = new Producers();
@@ -74,7 +74,7 @@ final class Tables {
       // Its reader has judged the rows' age. One that has aged since is stored, and soon expires.
       return catalog.connectors().isDropped(sourced.source())
           ? new Outcome.Rejected(Violations.dropped())
-          : new KeyByKey(table, write.with(sourcePlaces.sift(sourced)), BEFORE_ALL_MICROS)
+          : new KeyByKey(table, write.with(sourcePlaces.sift(sourced)), TableOptions.Retention.BEFORE_ALL_MICROS)
               .apply(shard, epoch);
     }
     return new KeyByKey(table, write, clockMicros).apply(shard, epoch);

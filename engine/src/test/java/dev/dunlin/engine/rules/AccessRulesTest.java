@@ -1,5 +1,10 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.expr.Expr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Bytes;
@@ -65,6 +70,26 @@ class AccessRulesTest implements Rulebook.Listener {
     assertThat(define(ANN, new Definition.ReplacePlain(view())))
         .isEqualTo(SqlState.PERMISSION_DENIED);
     assertThat(access().rights("v").owner()).isEqualTo(ANN);
+  }
+
+  @Test
+  void onlyAnAdministratorChangesASourceAndItOutlivesARecap() {
+    createUser("ann");
+    List<Field> fields = List.of(new Field("n", Type.INTEGER, true));
+    define(User.ADMIN.id(), new Definition.Create(new Relation.Table(Relation.UNASSIGNED, "t", fields, List.of(), List.of(new Expr.Literal(Type.INTEGER, null))), false));
+    Connector source = new Connector(0, Connector.Kind.SOURCE, "s", "t", Map.of(Option.SASL_PASSWORD, "hunter2"));
+    Definition create = new Definition.ChangeConnector(new ConnectorChange.Create(source, false));
+    assertThat(create.toString()).doesNotContain("hunter2");
+    assertThat(define(ANN, create)).isEqualTo(SqlState.PERMISSION_DENIED);
+    assertThat(define(User.ADMIN.id(), create)).isEqualTo("done");
+    assertThat(define(ANN, new Definition.ChangeConnector(new ConnectorChange.Drop(source.kind(), "s", false)))).isEqualTo(SqlState.PERMISSION_DENIED);
+    Connectors before = rulebook.rules().catalog().connectors();
+
+    Bytes recap = rulebook.recap();
+    rulebook = new Rulebook(this);
+    rulebook.resume(recap, ++version);
+    assertThat(rulebook.rules().catalog().connectors()).isEqualTo(before);
+    assertThat(before.all()).hasSize(1);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.dunlin.serve.copy;
 
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.Field;
+import dev.dunlin.serve.json.JsonRow;
+import java.util.List;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
 import dev.dunlin.core.Type;
@@ -13,13 +17,13 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
-/** JSON Lines: an object on each line. Values are kept as text, so no number is rounded. */
+/** JSON Lines: an object on each line. */
 final class JsonRows extends NamedRows {
   private static final boolean[] LINE_END = LineReader.marking('\n');
 
   private final CopyInput input;
   private final RawRow text = new RawRow();
-  private final BitSet jsonColumns = new BitSet();
+  private JsonRow object = new JsonRow(List.of());
   private long line;
 
   JsonRows(CopyInput input) {
@@ -29,9 +33,7 @@ final class JsonRows extends NamedRows {
   @Override
   void begin(Relation.Table table) throws IOException {
     super.begin(table);
-    for (int c = 0; c < table.fields().size(); c++) {
-      jsonColumns.set(c, table.fields().get(c).type().kind() == Type.Kind.JSONB);
-    }
+object = new JsonRow(Lists.concat(table.fields(), List.of(new Field(OP, Type.TEXT, true))));
     input.skipByteOrderMark(Encoding.UTF8);
     if (skipBlanks() == '[') {
       throw badFormat("the data is a JSON array, not JSON Lines")
@@ -52,30 +54,19 @@ final class JsonRows extends NamedRows {
 
   @Override
   void split() {
-    String json = text.text(0, Encoding.UTF8);
+    byte[] json = text.bytes(0);
     row.clear();
     Arrays.fill(fields, ABSENT);
-    try (JsonParser parser = JsonMapper.shared().createParser(json)) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw badFormat("the line is not a JSON object");
-      }
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        boolean isJson = jsonColumns.get(assign(name, row.count()));
-        boolean isNull = parser.nextToken() == JsonToken.VALUE_NULL;
-        if (!isNull) {
-          add(
-              isJson || parser.currentToken().isStructStart()
-                  ? source(parser, json)
-                  : parser.getString());
+    JsonRow.parse(json, 0, json.length, parser -> object.read(parser, name -> assign(name, 0)));
+    for (int c = 0; c < fields.length; c++) {
+      if (object.has(c)) {
+        fields[c] = row.count();
+        String value = object.text(c, JsonRow.Spelling.PLAIN);
+        if (value != null) {
+          add(value);
         }
-        row.endField(isNull);
+        row.endField(value == null);
       }
-      if (parser.nextToken() != null) {
-        throw badFormat("more follows the line's JSON object");
-      }
-    } catch (JacksonException malformed) {
-      throw badFormat("the line is not one whole JSON object")
-          .withDetail(Cells.shorten(malformed.getOriginalMessage()));
     }
   }
 
@@ -92,16 +83,6 @@ final class JsonRows extends NamedRows {
   private void add(String value) {
     byte[] bytes = Utf8.encode(value);
     row.add(bytes, 0, bytes.length);
-  }
-
-  /** The value that the parser is at, as it was written. */
-  private static String source(JsonParser parser, String json) {
-    int from = (int) parser.currentTokenLocation().getCharOffset();
-    if (parser.currentToken().isNumeric() || parser.currentToken().isBoolean()) {
-      return parser.getString();
-    }
-    parser.skipChildren().finishToken();
-    return json.substring(from, (int) parser.currentLocation().getCharOffset());
   }
 
   /** Returns the byte that follows them. */

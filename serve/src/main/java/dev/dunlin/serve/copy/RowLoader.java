@@ -1,5 +1,7 @@
 package dev.dunlin.serve.copy;
 
+import dev.dunlin.serve.json.BadRows;
+import dev.dunlin.plan.TableOptions;
 import static dev.dunlin.serve.copy.NamedRows.ABSENT;
 
 import dev.dunlin.core.Batch;
@@ -75,7 +77,7 @@ public final class RowLoader {
         cells.pay(rows, memory);
         int[] isRefused =
             Arrays.stream(rows.weights()).mapToInt(weight -> weight == 0 ? 1 : 0).toArray();
-        keepAllowed(new Buckets(isRefused, 2).take(rows, 0), chunks, memory);
+        chunks.add(allowed(new Buckets(isRefused, 2).take(rows, 0), memory));
       }
     } catch (SqlException error) {
       throw error.context().isEmpty() ? error.withContext("line " + source.line()) : error;
@@ -127,22 +129,15 @@ public final class RowLoader {
     return -1;
   }
 
-  /** The checks are of whole batches, so it finds the rows that fail them by halving. */
-  private void keepAllowed(Batch rows, List<Batch> kept, ClientMemory.Share memory) {
-    try {
-      Batch cells = AddedColumns.first(rows, width);
-      Violations.checkCells(table, cells, false);
-      now.ifPresent(time ->
-          Violations.checkAge(table, cells, ChronoUnit.MICROS.between(Instant.EPOCH, time)));
-      kept.add(rows);
-    } catch (SqlException error) {
-      if (rows.size() == 1) {
-        refuse(((LongColumn) rows.column(width)).values()[0], error, memory);
-      } else {
-        keepAllowed(rows.slice(0, rows.size() / 2), kept, memory);
-        keepAllowed(rows.slice(rows.size() / 2, rows.size()), kept, memory);
-      }
-    }
+  private Batch allowed(Batch rows, ClientMemory.Share memory) {
+    long[] lines = ((LongColumn) rows.column(width)).values();
+    int[] isBad = new int[rows.size()];
+    long clockMicros = now.map(time -> ChronoUnit.MICROS.between(Instant.EPOCH, time)).orElse(TableOptions.Retention.BEFORE_ALL_MICROS);
+    BadRows.find(table, AddedColumns.first(rows, width), clockMicros, (row, error) -> {
+      refuse(lines[row], error, memory);
+      isBad[row] = 1;
+    });
+    return new Buckets(isBad, 2).take(rows, 0);
   }
 
   private void refuse(long line, SqlException error, ClientMemory.Share memory) {

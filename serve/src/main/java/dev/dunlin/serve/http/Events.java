@@ -1,5 +1,6 @@
 package dev.dunlin.serve.http;
 
+import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
@@ -101,7 +102,7 @@ final class Events implements Replies {
     out.writeRaw("data: ").writeStartObject();
     for (int c = 0; c < (isProgress ? LABEL_COLUMNS : fields.size()); c++) {
       out.writeName(fields.get(c).name());
-      json.writeCell(fields.get(c).type(), rows.column(c).cell(row), zone);
+      JsonCells.write(fields.get(c).type(), rows.column(c).cell(row), zone, json.out);
     }
     out.writeEndObject().writeRaw(isProgress ? "\nid: " + rows.column(0).cell(row) + "\n\n" : "\n");
     hasRows = true;

@@ -72,41 +72,4 @@ final class Json {
     }
     out.writeEndArray();
   }
-
-  /** As PostgreSQL's to_json does: numbers with all their digits, and times as in ISO 8601. */
-  void writeCell(Type type, @Nullable Object cell, ZoneId zone) {
-    if (cell == null) {
-      out.writeNull();
-      return;
-    }
-    switch (type.kind()) {
-      case BOOLEAN -> out.writeBoolean((Long) cell != 0);
-      case SMALLINT, INTEGER, BIGINT -> out.writeNumber((long) (Long) cell);
-      case NUMERIC, REAL, DOUBLE -> writeNumber(TextFormat.format(type, cell, zone));
-      case JSONB -> out.writeRawValue((String) cell);
-      case TIMESTAMP, TIMESTAMPTZ -> out.writeString(iso(TextFormat.format(type, cell, zone)));
-      default -> out.writeString(TextFormat.format(type, cell, zone));
-    }
-  }
-
-  /** JSON has no number for NaN or Infinity. */
-  private void writeNumber(String text) {
-    if (Character.isDigit(text.charAt(text.length() - 1))) {
-      out.writeNumber(text);
-    } else {
-      out.writeString(text);
-    }
-  }
-
-  private static String iso(String timestamp) {
-    int space = timestamp.indexOf(' ');
-    if (space < 0) {
-      return timestamp;
-    }
-    boolean endsInHours = "+-".indexOf(timestamp.charAt(timestamp.length() - 3)) >= 0;
-    return timestamp.substring(0, space)
-        + 'T'
-        + timestamp.substring(space + 1)
-        + (endsInHours ? ":00" : "");
-  }
 }

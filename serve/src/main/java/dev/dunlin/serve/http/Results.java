@@ -1,5 +1,6 @@
 package dev.dunlin.serve.http;
 
+import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
@@ -42,7 +43,7 @@ final class Results implements Replies {
   public void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
     out.writeStartArray();
     for (int c = 0; c < fields.size(); c++) {
-      json.writeCell(fields.get(c).type(), rows.column(c).cell(row), zone);
+      JsonCells.write(fields.get(c).type(), rows.column(c).cell(row), zone, json.out);
     }
     out.writeEndArray();
   }

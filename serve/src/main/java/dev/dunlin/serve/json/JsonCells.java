@@ -1,17 +1,16 @@
 package dev.dunlin.serve.json;
 
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-
 /** Writes cells as JSON, so that {@link JsonRow} reads them back. */
 public final class JsonCells {
-  private JsonCells() {}
+private JsonCells() {}
 
-  /** Numbers keep all their digits. Times are in ISO 8601, and in UTC. */
-  public static void write(Type type, @Nullable Object cell, JsonGenerator out) {
+  /** As PostgreSQL's to_json does: numbers with all their digits, and times as in ISO 8601. */
+  public static void write(Type type, @Nullable Object cell, ZoneId zone, JsonGenerator out) {
     if (cell == null) {
       out.writeNull();
       return;
@@ -19,27 +18,31 @@ public final class JsonCells {
     switch (type.kind()) {
       case BOOLEAN -> out.writeBoolean((Long) cell != 0);
       case SMALLINT, INTEGER, BIGINT -> out.writeNumber((long) (Long) cell);
-      case NUMERIC, REAL, DOUBLE -> {
-        String text = TextFormat.format(type, cell);
-        // JSON has no NaN or Infinity.
-        if (Character.isDigit(text.charAt(text.length() - 1))) {
-          out.writeNumber(text);
-        } else {
-          out.writeString(text);
-        }
-      }
-      case JSONB -> out.writeRawValue(TextFormat.format(type, cell));
-      case TIMESTAMP, TIMESTAMPTZ -> {
-        StringBuilder text = new StringBuilder(TextFormat.format(Type.TIMESTAMP, cell));
-        text.setCharAt(text.indexOf(" "), 'T');
-        int era = text.indexOf(" ");
-        out.writeString(
-            text.insert(
-                    era < 0 ? text.length() : era, type.kind() == Type.Kind.TIMESTAMPTZ ? "Z" : "")
-                .toString());
-      }
-      case TEXT, VARCHAR, UUID, DATE, INTERVAL, UNKNOWN ->
-          out.writeString(TextFormat.format(type, cell));
+      case NUMERIC, REAL, DOUBLE -> writeNumber(TextFormat.format(type, cell, zone), out);
+      case JSONB -> out.writeRawValue((String) cell);
+      case TIMESTAMP, TIMESTAMPTZ -> out.writeString(iso(TextFormat.format(type, cell, zone)));
+      default -> out.writeString(TextFormat.format(type, cell, zone));
     }
+  }
+
+  /** JSON has no number for NaN or Infinity. */
+  private static void writeNumber(String text, JsonGenerator out) {
+    if (Character.isDigit(text.charAt(text.length() - 1))) {
+      out.writeNumber(text);
+    } else {
+      out.writeString(text);
+    }
+  }
+
+  private static String iso(String timestamp) {
+    int space = timestamp.indexOf(' ');
+    if (space < 0) {
+      return timestamp;
+    }
+    boolean endsInHours = "+-".indexOf(timestamp.charAt(timestamp.length() - 3)) >= 0;
+    return timestamp.substring(0, space)
+        + 'T'
+        + timestamp.substring(space + 1)
+        + (endsInHours ? ":00" : "");
   }
 }

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.json;
 
+import java.time.ZoneOffset;
+import java.util.function.ToIntFunction;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -27,15 +29,14 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.json.JsonFactory;
 
-/**
- * The fields of one JSON object, by the columns of a table. A field goes to the column with its
- * name, or else with that name in lower case. One thread reads many objects with one of these.
- */
+/** The fields of one JSON object, by the columns of a table. Values are kept as text, so no number is rounded. One thread reads many objects with one of these. */
 public final class JsonRow {
   /** Its defaults bound the depth of a document, and the length of a number. */
   public static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
 
-  /** For a sender that writes some values in a way of its own. */
+  private static final String BAD_FORMAT = "22P04";
+
+/** For a sender that writes some values in a way of its own. */
   public interface Spelling {
     Spelling PLAIN = (_, _, _) -> null;
 
@@ -44,18 +45,16 @@ public final class JsonRow {
   }
 
   private final List<Field> fields;
-  private final ZoneId zone;
   private final Map<String, Integer> places = new HashMap<>();
   private final @Nullable JsonToken[] tokens;
   private final String[] texts;
-  private @Nullable String stranger;
+  
 
-  public JsonRow(List<Field> fields, ZoneId zone) {
+  public JsonRow(List<Field> fields) {
     this.fields = fields;
-    this.zone = zone;
     tokens = new JsonToken[fields.size()];
     texts = new String[fields.size()];
-    fields.forEach(field -> places.put(field.name(), places.size()));
+    fields.forEach(field -> places.putIfAbsent(field.name(), places.size()));
   }
 
   /**
@@ -74,7 +73,7 @@ public final class JsonRow {
   }
 
   public static SqlException invalid(String why) {
-    return new SqlException(SqlState.INVALID_TEXT, "invalid JSON: " + why);
+    return new SqlException(BAD_FORMAT, "invalid JSON: " + why);
   }
 
   /** The value that the parser is at, as JSON. */
@@ -88,21 +87,24 @@ public final class JsonRow {
 
   public void clear() {
     Arrays.fill(tokens, null);
-    stranger = null;
+    
   }
 
-  /** Takes the object that the parser is at, in place of the last. */
-  public void read(JsonParser parser) {
-    clear();
+  /** Takes the object that the parser is at, in place of the last. A field goes to the column with its name, or else with that name in lower case. Any other is left out. */
+ public void read(JsonParser parser) {
+   read(parser, this::placeOf);
+ }
+
+ /** The same, with each field's column given by its name: -1 leaves it out. */
+ public void read(JsonParser parser, ToIntFunction<String> columnOf) {
+ clear();
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw invalid("expected an object");
     }
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
-      Integer exact = places.get(name);
-      Integer place = exact != null ? exact : places.get(name.toLowerCase(Locale.ROOT));
-      if (place == null || (exact == null && has(place))) {
-        stranger = name;
+      int place = columnOf.applyAsInt(name);
+if (place < 0) {
         parser.skipChildren();
       } else {
         set(place, parser);
@@ -130,45 +132,49 @@ public final class JsonRow {
     return Arrays.stream(tokens).allMatch(Objects::isNull);
   }
 
-  /** The name of a field that is of no column, if there was one. */
-  public Optional<String> stranger() {
-    return Optional.ofNullable(stranger);
-  }
-
-  /**
-   * A column's boxed cell: null if it has none. A value that does not fit is an error for the
-   * client.
-   */
-  public @Nullable Object cell(int column, Spelling spelling) {
+  /** A column's value as SQL would have it in quotes: null if it has none. */
+  public @Nullable String text(int column, Spelling spelling) {
     JsonToken token = tokens[column];
     if (token == null || token == JsonToken.VALUE_NULL) {
       return null;
     }
     Field field = fields.get(column);
+    String spelled = spelling.text(field, token, texts[column]);
+    if (spelled != null) {
+      return spelled;
+    }
+    return token == JsonToken.VALUE_STRING && field.type().kind() == Type.Kind.JSONB ? quoted(texts[column]) : texts[column];
+  }
+
+  /** The same as a boxed cell, with times in UTC. A value that does not fit is an error for the client. */
+  public @Nullable Object cell(int column, Spelling spelling) {
     try {
-      String spelled = spelling.text(field, token, texts[column]);
-      boolean needsQuotes =
-          spelled == null
-              && token == JsonToken.VALUE_STRING
-              && field.type().kind() == Type.Kind.JSONB;
-      return parse(
-          field.type(),
-          spelled != null ? spelled : needsQuotes ? quoted(texts[column]) : texts[column]);
+      String text = text(column, spelling);
+      return text == null ? null : parse(fields.get(column).type(), text);
     } catch (SqlException error) {
-      throw error.withContext("column " + field.name());
+      throw error.withContext("column " + fields.get(column).name());
     }
   }
 
-  private Object parse(Type type, String text) {
+  private int placeOf(String name) {
+    Integer exact = places.get(name);
+    if (exact != null) {
+      return exact;
+    }
+    int place = places.getOrDefault(name.toLowerCase(Locale.ROOT), -1);
+    return place < 0 || has(place) ? -1 : place;
+  }
+
+  private static Object parse(Type type, String text) {
     if (type.heldAsLong()) {
       byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
-      long plain = PlainText.parse(type, bytes, 0, bytes.length, zone);
+      long plain = PlainText.parse(type, bytes, 0, bytes.length, ZoneOffset.UTC);
       if (plain != PlainText.NOT_PLAIN) {
         return plain;
       }
     }
     checkCharacters(text);
-    return TextFormat.parse(type, text, zone);
+    return TextFormat.parse(type, text, ZoneOffset.UTC);
   }
 
   /** An escape can give what no text may hold. */

@@ -16,8 +16,8 @@ final class ChangeEvent {
   private String op = "";
 
   ChangeEvent(List<Field> fields) {
-    before = new JsonRow(fields, ZoneOffset.UTC);
-    after = new JsonRow(fields, ZoneOffset.UTC);
+    before = new JsonRow(fields);
+    after = new JsonRow(fields);
   }
 
   String op() {

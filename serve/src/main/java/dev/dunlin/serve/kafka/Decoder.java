@@ -44,8 +44,8 @@ final class Decoder {
     this.table = table;
     format = source.format();
     timestampColumn = ConnectorTables.timestampColumn(source, table);
-    value = new JsonRow(table.fields(), ZoneOffset.UTC);
-    key = new JsonRow(table.fields(), ZoneOffset.UTC);
+    value = new JsonRow(table.fields());
+    key = new JsonRow(table.fields());
     event = new ChangeEvent(table.fields());
     valueEnvelope = new Envelope(source);
     keyEnvelope = new Envelope(source);

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import java.time.ZoneOffset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dunlin.core.Batch;
@@ -107,7 +108,7 @@ final class SinkRecords {
   private void writeCells(Batch rows, int row, List<Integer> columns, JsonGenerator json) {
     for (int c : columns) {
       JsonCells.write(
-          fields.get(c).type(), rows.column(c).cell(row), json.writeName(fields.get(c).name()));
+          fields.get(c).type(), rows.column(c).cell(row), ZoneOffset.UTC, json.writeName(fields.get(c).name()));
     }
   }
 

@@ -83,8 +83,7 @@ final class SourceBatch {
   Sorted sort(long clockMicros) {
     Batch all = RowDefaults.withNewUuids(rows.build(), table);
     Set<ConsumerRecord<byte[], byte[]>> bad = new HashSet<>();
-    BadRows.find(table, all, clockMicros)
-        .forEach((row, error) -> {
+    BadRows.find(table, all, clockMicros, (row, error) -> {
           if (bad.add(recordOfRow.get(row))) {
             reject(recordOfRow.get(row), error);
           }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
@@ -67,6 +68,11 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
+public Connectors connectors() {
+return fetched().connectors();
+}
+
+@Override
   public QueryVersions queryVersions(Relation relation) {
     return fetched().queryVersions(relation);
   }
