@@ -1,9 +1,9 @@
 package dev.dunlin.brokers;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,8 @@ public final class Brokers implements AutoCloseable {
   private final String cluster = Uuid.randomUuid().toString();
 
   /** Takes two ports for each. {@code moreSettings} are lines that override the usual ones. */
-  public Brokers(Path folder, int count, int firstPort, int heapMegabytes, String moreSettings) throws IOException {
+  public Brokers(Path folder, int count, int firstPort, int heapMegabytes, String moreSettings)
+      throws IOException {
     this.folder = folder;
     this.count = count;
     this.firstPort = firstPort;
@@ -43,11 +44,18 @@ public final class Brokers implements AutoCloseable {
   /** Starts them again from their folders, after {@link #close} has killed them. */
   public void start() throws IOException {
     for (int id = 0; id < count; id++) {
-      processes.add(Jvm.start(folder, name(id), List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m", Broker.class.getName(), cluster, settingsFile(id).toString())));
+      processes.add(
+          Jvm.start(
+              folder,
+              name(id),
+              List.of(
+                  "-Xms" + heapMegabytes + "m",
+                  "-Xmx" + heapMegabytes + "m",
+                  Broker.class.getName(),
+                  cluster,
+                  settingsFile(id).toString())));
     }
   }
-
-  
 
   public String addresses() {
     return each(id -> "127.0.0.1:" + (firstPort + id));
@@ -58,14 +66,14 @@ public final class Brokers implements AutoCloseable {
     Admin admin = admin();
     try {
       int up = 0;
- while (up < count) {
-   var nodes = admin.describeCluster().nodes();
-   do {
-     cpuSeconds();
-     Thread.sleep(100);
-   } while (!nodes.isDone());
-   up = nodes.get().size();
- }
+      while (up < count) {
+        var nodes = admin.describeCluster().nodes();
+        do {
+          cpuSeconds();
+          Thread.sleep(100);
+        } while (!nodes.isDone());
+        up = nodes.get().size();
+      }
     } finally {
       admin.close(Duration.ZERO);
     }
@@ -75,7 +83,7 @@ public final class Brokers implements AutoCloseable {
   public void createTopics(List<String> names)
       throws IOException, ExecutionException, InterruptedException {
     awaitStarted();
-try (Admin admin = admin()) {
+    try (Admin admin = admin()) {
       admin
           .createTopics(
               names.stream().map(name -> new NewTopic(name, count, (short) count)).toList())
@@ -102,7 +110,7 @@ try (Admin admin = admin()) {
   @Override
   public void close() {
     processes.forEach(Jvm::close);
- processes.clear();
+    processes.clear();
   }
 
   public Admin admin() {

@@ -1,15 +1,21 @@
 package dev.dunlin.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-/** Change events in the form that Debezium's PostgreSQL connector and Kafka Connect's JSON converter give them. */
+
+/**
+ * Change events in the form that Debezium's PostgreSQL connector and Kafka Connect's JSON converter
+ * give them.
+ */
 @ExtendWith(SharedRig.class)
 @Timeout(300)
 class DebeziumTest {
-  private static final String ROW_SCHEMA = """
+  private static final String ROW_SCHEMA =
+      """
       {'type':'struct','fields':[{'type':'int32','optional':false,'default':0,'field':'id'},
       {'type':'bytes','optional':true,'name':'org.apache.kafka.connect.data.Decimal','version':1,'parameters':{'scale':'2','connect.decimal.precision':'12'},'field':'amount'},
       {'type':'struct','fields':[{'type':'int32','optional':false,'field':'scale'},{'type':'bytes','optional':false,'field':'value'}],'optional':true,'name':'io.debezium.data.VariableScaleDecimal','version':1,'field':'rate'},
@@ -19,19 +25,27 @@ class DebeziumTest {
       {'type':'string','optional':true,'name':'io.debezium.time.ZonedTimestamp','version':1,'field':'paid'},
       {'type':'int64','optional':true,'name':'io.debezium.time.MicroDuration','version':1,'field':'took'},
       {'type':'string','optional':true,'name':'io.debezium.data.Json','version':1,'field':'extra'},
-      {'type':'string','optional':true,'field':'note'}],'optional':true,'name':'shop.public.orders.Value','field':'%s'}""";
-  private static final String SCHEMA = "{'type':'struct','fields':[%s,%s,{'type':'string','optional':false,'field':'op'}],'optional':false,'name':'shop.public.orders.Envelope','version':2}".formatted(ROW_SCHEMA.formatted("before"), ROW_SCHEMA.formatted("after"));
-  private static final String KEY_SCHEMA = "{'type':'struct','fields':[{'type':'int32','optional':false,'field':'id'}],'optional':false,'name':'shop.public.orders.Key'}";
-  private static final String COLUMNS = "(id INT PRIMARY KEY, amount NUMERIC(12, %d), rate NUMERIC, day DATE, made TIMESTAMP, seen TIMESTAMP, paid TIMESTAMPTZ, took INTERVAL, extra JSONB, note TEXT)";
+      {'type':'string','optional':true,'field':'note'}],'optional':true,'name':'shop.public.orders.Value','field':'%s'}\
+      """;
+  private static final String SCHEMA =
+      "{'type':'struct','fields':[%s,%s,{'type':'string','optional':false,'field':'op'}],'optional':false,'name':'shop.public.orders.Envelope','version':2}"
+          .formatted(ROW_SCHEMA.formatted("before"), ROW_SCHEMA.formatted("after"));
+  private static final String KEY_SCHEMA =
+      "{'type':'struct','fields':[{'type':'int32','optional':false,'field':'id'}],'optional':false,'name':'shop.public.orders.Key'}";
+  private static final String COLUMNS =
+      "(id INT PRIMARY KEY, amount NUMERIC(12, %d), rate NUMERIC, day DATE, made TIMESTAMP, seen TIMESTAMP, paid TIMESTAMPTZ, took INTERVAL, extra JSONB, note TEXT)";
 
   /** B88= is 1999, and +DE= is -1999. */
-  private static final String FULL_ROW = "{'id':1,'amount':'B88=','rate':{'scale':3,'value':'+DE='},'day':-1,'made':1529507596945104,'seen':%s,'paid':'2018-06-20T13:13:16.945104Z','took':90000000,'extra':'[1,2]','note':'x'}";
+  private static final String FULL_ROW =
+      "{'id':1,'amount':'B88=','rate':{'scale':3,'value':'+DE='},'day':-1,'made':1529507596945104,'seen':%s,'paid':'2018-06-20T13:13:16.945104Z','took':90000000,'extra':'[1,2]','note':'x'}";
 
   @Test
   void withSchemas(Rig rig) throws Exception {
     Feed feed = new Feed(rig, "enveloped", true, 1, 4, "");
     feed.event(1, "r", null, FULL_ROW.formatted("1529507596945"));
-    rig.awaitRows("SELECT * FROM enveloped", "1|19.9900|-1.999|1969-12-31|2018-06-20 15:13:16.945104|2018-06-20 15:13:16.945|2018-06-20 13:13:16.945104+00|00:01:30|[1, 2]|x");
+    rig.awaitRows(
+        "SELECT * FROM enveloped",
+        "1|19.9900|-1.999|1969-12-31|2018-06-20 15:13:16.945104|2018-06-20 15:13:16.945|2018-06-20 13:13:16.945104+00|00:01:30|[1, 2]|x");
     feed.checkEachKindOfEvent();
   }
 
@@ -39,7 +53,9 @@ class DebeziumTest {
   void withoutSchemas(Rig rig) throws Exception {
     Feed feed = new Feed(rig, "bare", false, 1, 2, ", decimals = 'base64', timestamps = 'micros'");
     feed.event(1, "r", null, FULL_ROW.formatted("null"));
-    rig.awaitRows("SELECT * FROM bare", "1|19.99|-1.999|1969-12-31|2018-06-20 15:13:16.945104|null|2018-06-20 13:13:16.945104+00|00:01:30|[1, 2]|x");
+    rig.awaitRows(
+        "SELECT * FROM bare",
+        "1|19.99|-1.999|1969-12-31|2018-06-20 15:13:16.945104|null|2018-06-20 13:13:16.945104+00|00:01:30|[1, 2]|x");
     feed.checkEachKindOfEvent();
   }
 
@@ -54,11 +70,18 @@ class DebeziumTest {
     rig.awaitRead("vague");
     assertThat(rig.sql("SELECT id, amount FROM vague")).containsExactly("1|19.99");
     assertThat(rig.sql("SELECT reason FROM vague_rejects ORDER BY kafka_offset"))
-        .zipSatisfy(List.of("option decimals", "option timestamps", "REPLICA IDENTITY FULL", "several partitions"), (reason, advice) -> assertThat(reason).contains(advice));
+        .zipSatisfy(
+            List.of(
+                "option decimals",
+                "option timestamps",
+                "REPLICA IDENTITY FULL",
+                "several partitions"),
+            (reason, advice) -> assertThat(reason).contains(advice));
   }
 
   private record Feed(Rig rig, String name, boolean hasSchemas) {
-    Feed(Rig rig, String name, boolean hasSchemas, int partitions, int scale, String options) throws Exception {
+    Feed(Rig rig, String name, boolean hasSchemas, int partitions, int scale, String options)
+        throws Exception {
       this(rig, name, hasSchemas);
       rig.createTopic(name, partitions);
       rig.sql("CREATE TABLE " + name + COLUMNS.formatted(scale));
@@ -79,7 +102,8 @@ class DebeziumTest {
       rig.send(name, 0, key(4), null);
       event(5, "d", null, null);
       rig.awaitRead(name);
-      assertThat(rig.sql("SELECT id, note FROM " + name + " ORDER BY id")).containsExactly("1|changed", "6|new", "20|moved", "30|moved");
+      assertThat(rig.sql("SELECT id, note FROM " + name + " ORDER BY id"))
+          .containsExactly("1|changed", "6|new", "20|moved", "30|moved");
 
       event(7, "c", null, "{'id':7}");
       event(null, "t", null, null);
@@ -90,7 +114,9 @@ class DebeziumTest {
     }
 
     void event(Integer id, String op, String before, String after) throws Exception {
-      String payload = "{'before':%s,'after':%s,'source':{'version':'3.0.0.Final','connector':'postgresql','snapshot':'%b','schema':'public','table':'orders','lsn':24023128},'transaction':null,'op':'%s','ts_ms':1559033904863}".formatted(before, after, op.equals("r"), op);
+      String payload =
+          "{'before':%s,'after':%s,'source':{'version':'3.0.0.Final','connector':'postgresql','snapshot':'%b','schema':'public','table':'orders','lsn':24023128},'transaction':null,'op':'%s','ts_ms':1559033904863}"
+              .formatted(before, after, op.equals("r"), op);
       rig.send(name, 0, id == null ? null : key(id), wrapped(SCHEMA, payload));
     }
 

@@ -1,20 +1,25 @@
 package dev.dunlin.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Set;
+
+import dev.dunlin.cli.Main;
+import dev.dunlin.cli.NodeProcess;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
-import org.junit.jupiter.api.AfterEach;
-import java.util.List;
-import java.util.HashSet;
-import dev.dunlin.cli.NodeProcess;
-import dev.dunlin.cli.Main;
-/** Node processes are killed, paused, added and all restarted, and the broker is killed, while records flow in and out. */
+
+/**
+ * Node processes are killed, paused, added and all restarted, and the broker is killed, while
+ * records flow in and out.
+ */
 @Timeout(600)
 class FaultsTest {
   @TempDir Path folder;
@@ -29,12 +34,15 @@ class FaultsTest {
   void eachRecordCountsOnceAndInItsKeysOrderAndTheSinkHasNoGap() throws Exception {
     long seed = Long.getLong("seed", System.nanoTime());
     System.out.println("seed " + seed);
-    rig = new Rig(folder, 4, 384, "--cores-per-node=1", "--checkpoint-millis=300", "--shards-per-node=2");
+    rig =
+        new Rig(
+            folder, 4, 384, "--cores-per-node=1", "--checkpoint-millis=300", "--shards-per-node=2");
     rig.createTopic("events", 8);
     rig.createTopic("accounts", 8);
     rig.createTopic("copy", 3);
     rig.sql("CREATE TABLE events (n BIGINT); CREATE TABLE accounts (id INT PRIMARY KEY, n BIGINT)");
-    rig.sql("CREATE MATERIALIZED VIEW balances AS SELECT id, max(n) AS n FROM accounts GROUP BY id");
+    rig.sql(
+        "CREATE MATERIALIZED VIEW balances AS SELECT id, max(n) AS n FROM accounts GROUP BY id");
     rig.createSource("events", "");
     rig.createSource("accounts", ", format = 'upsert'");
     rig.sql("CREATE SINK copy FROM balances WITH (" + rig.options("copy") + ")");
@@ -52,7 +60,10 @@ class FaultsTest {
     leaveWriter().kill();
     awaitFlow();
     int shards = rig.sql("SELECT * FROM dunlin.shards").size();
-    assertThat(Main.commandLine().execute("cluster", "start", "--dir=" + rig.cluster.directory(), "--nodes=6")).isZero();
+    assertThat(
+            Main.commandLine()
+                .execute("cluster", "start", "--dir=" + rig.cluster.directory(), "--nodes=6"))
+        .isZero();
     rig.awaitRows("SELECT count(*) > " + shards + " FROM dunlin.shards", "t");
     awaitFlow();
 
@@ -71,9 +82,12 @@ class FaultsTest {
   private void check(Load load) throws Exception {
     rig.awaitRead("events");
     rig.awaitRead("accounts");
-    assertThat(rig.sql("SELECT count(*), count(DISTINCT n) FROM events")).containsExactly(load.goodEvents() + "|" + load.goodEvents());
-    assertThat(rig.sql("SELECT count(*) FROM events_rejects")).containsExactly("" + load.badEvents());
-    assertThat(rig.sql("SELECT * FROM accounts")).containsExactlyInAnyOrderElementsOf(load.accounts());
+    assertThat(rig.sql("SELECT count(*), count(DISTINCT n) FROM events"))
+        .containsExactly(load.goodEvents() + "|" + load.goodEvents());
+    assertThat(rig.sql("SELECT count(*) FROM events_rejects"))
+        .containsExactly("" + load.badEvents());
+    assertThat(rig.sql("SELECT * FROM accounts"))
+        .containsExactlyInAnyOrderElementsOf(load.accounts());
     for (String isolation : List.of("read_committed", "read_uncommitted")) {
       try (SinkReader reader = new SinkReader(rig, "copy", isolation)) {
         Rig.await(reader::rows, load.accounts());
@@ -85,7 +99,10 @@ class FaultsTest {
     }
   }
 
-  /** A key's values were sent rising, so one that falls was applied again or out of order. A gap shows in the ops. */
+  /**
+   * A key's values were sent rising, so one that falls was applied again or out of order. A gap
+   * shows in the ops.
+   */
   private static void checkHistory(List<SinkReader.Change> changes) {
     Map<String, Long> highest = new HashMap<>();
     Set<String> present = new HashSet<>();
@@ -95,7 +112,9 @@ class FaultsTest {
       } else {
         long n = JsonMapper.shared().readTree(change.value()).get("n").asLong();
         assertThat(n).as("%s", change).isGreaterThan(highest.getOrDefault(change.key(), 0L));
-        assertThat(present.add(change.key()) ? "insert" : "replace").as("%s", change).isEqualTo(change.op());
+        assertThat(present.add(change.key()) ? "insert" : "replace")
+            .as("%s", change)
+            .isEqualTo(change.op());
         highest.put(change.key(), n);
       }
     }
@@ -103,7 +122,8 @@ class FaultsTest {
 
   /** The node that runs the sink, and some readers. Statements then go to another. */
   private NodeProcess leaveWriter() throws Exception {
-    String address = rig.sql("SELECT address FROM dunlin.sinks JOIN dunlin.nodes USING (node_id)").getFirst();
+    String address =
+        rig.sql("SELECT address FROM dunlin.sinks JOIN dunlin.nodes USING (node_id)").getFirst();
     int index = rig.cluster.addresses().indexOf(address);
     rig.gateway = (index + 1) % 4;
     return rig.cluster.nodes().get(index);
@@ -113,11 +133,17 @@ class FaultsTest {
   private void awaitFlow() throws Exception {
     rig.awaitRead("events");
     rig.awaitRead("accounts");
-    String version = rig.sql("SELECT _version FROM accounts LIMIT 1").stream().findFirst().orElse("0");
+    String version =
+        rig.sql("SELECT _version FROM accounts LIMIT 1").stream().findFirst().orElse("0");
     rig.awaitRows("SELECT last_version > " + version + " FROM dunlin.sinks", "t");
   }
 
   private static void signal(String name, NodeProcess node) throws Exception {
-    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.process().orElseThrow().pid()).start().waitFor()).isZero();
+    assertThat(
+            new ProcessBuilder(
+                    "sh", "-c", "kill -" + name + " " + node.process().orElseThrow().pid())
+                .start()
+                .waitFor())
+        .isZero();
   }
 }

@@ -1,30 +1,32 @@
 package dev.dunlin.brokers;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.common.serialization.StringSerializer;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.sql.ResultSet;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.sql.SQLException;
-import java.util.Map;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
+
+import dev.dunlin.cli.LocalCluster;
+import dev.dunlin.cli.Main;
+import dev.dunlin.cli.NodeProcess;
+import dev.dunlin.node.Address;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
-import java.util.List;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.admin.NewTopic;
-import java.sql.DriverManager;
-import java.sql.Statement;
-import java.sql.Connection;
-import dev.dunlin.node.Address;
-import dev.dunlin.cli.NodeProcess;
-import dev.dunlin.cli.Main;
-import dev.dunlin.cli.LocalCluster;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+
 /** A broker and a cluster of node processes, with short ways to use both. */
 final class Rig implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(Long.getLong("patience", 120));
@@ -46,35 +48,51 @@ final class Rig implements AutoCloseable {
     int port = Address.freeLoopbackRange(3).getFirst().port();
     secureAddress = "localhost:" + (port + 2);
     certificate = TestCertificate.make(folder);
-    brokers = new Brokers(folder, 1, port, heapMegabytes, """
-        listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,SASL_SSL://%s
-        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
-        min.insync.replicas=1
-        auto.create.topics.enable=false
-        offsets.topic.replication.factor=1
-        offsets.topic.num.partitions=1
-        transaction.state.log.replication.factor=1
-        transaction.state.log.min.isr=1
-        transaction.state.log.num.partitions=1
-        log.cleaner.backoff.ms=200
-        log.cleaner.dedupe.buffer.size=4000000
-        broker.session.timeout.ms=2000
-        broker.heartbeat.interval.ms=300
-        sasl.enabled.mechanisms=SCRAM-SHA-512
-        listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
-        listener.name.sasl_ssl.ssl.client.auth=required
-        """.formatted(port, port + 1, secureAddress) + certificate.brokerSettings());
+    brokers =
+        new Brokers(
+            folder,
+            1,
+            port,
+            heapMegabytes,
+            """
+            listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,SASL_SSL://%s
+            listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
+            min.insync.replicas=1
+            auto.create.topics.enable=false
+            offsets.topic.replication.factor=1
+            offsets.topic.num.partitions=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
+            log.cleaner.backoff.ms=200
+            log.cleaner.dedupe.buffer.size=4000000
+            broker.session.timeout.ms=2000
+            broker.heartbeat.interval.ms=300
+            sasl.enabled.mechanisms=SCRAM-SHA-512
+            listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
+            listener.name.sasl_ssl.ssl.client.auth=required
+            """
+                    .formatted(port, port + 1, secureAddress)
+                + certificate.brokerSettings());
     Path directory = folder.resolve("cluster");
-    List<String> start = new ArrayList<>(List.of("cluster", "start", "--dir=" + directory, "--port=0", "--nodes=" + nodes, "--memory-per-node=" + heapMegabytes + "m"));
+    List<String> start =
+        new ArrayList<>(
+            List.of(
+                "cluster",
+                "start",
+                "--dir=" + directory,
+                "--port=0",
+                "--nodes=" + nodes,
+                "--memory-per-node=" + heapMegabytes + "m"));
     start.addAll(List.of(options));
     assertThat(Main.commandLine().execute(start.toArray(String[]::new))).isZero();
     cluster = LocalCluster.open(directory);
     try {
- brokers.awaitStarted();
- } catch (IOException failure) {
- cluster.nodes().forEach(NodeProcess::kill);
- throw failure;
- }
+      brokers.awaitStarted();
+    } catch (IOException failure) {
+      cluster.nodes().forEach(NodeProcess::kill);
+      throw failure;
+    }
     admin = brokers.admin();
     producer = producer(Map.of());
   }
@@ -90,7 +108,10 @@ final class Rig implements AutoCloseable {
   }
 
   void createTopic(String name, int partitions, Map<String, String> settings) throws Exception {
-    admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings))).all().get();
+    admin
+        .createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings)))
+        .all()
+        .get();
     await(() -> !producer.partitionsFor(name).isEmpty(), true);
   }
 
@@ -115,7 +136,11 @@ final class Rig implements AutoCloseable {
 
   /** Each row's cells, joined by bars. */
   List<String> sql(String text) throws SQLException {
-    try (Connection connection = DriverManager.getConnection("jdbc:postgresql://" + cluster.addresses().get(gateway) + "/dunlin?user=test&socketTimeout=90");
+    try (Connection connection =
+            DriverManager.getConnection(
+                "jdbc:postgresql://"
+                    + cluster.addresses().get(gateway)
+                    + "/dunlin?user=test&socketTimeout=90");
         Statement statement = connection.createStatement()) {
       List<String> rows = new ArrayList<>();
       ResultSet results = statement.execute(text) ? statement.getResultSet() : null;
@@ -137,10 +162,20 @@ final class Rig implements AutoCloseable {
   /** Waits until all that the topic has now is saved, by the source's own word. */
   void awaitRead(String source) throws Exception {
     Map<TopicPartition, OffsetSpec> all = new HashMap<>();
-    admin.describeTopics(List.of(source)).allTopicNames().get().get(source).partitions()
-        .forEach(partition -> all.put(new TopicPartition(source, partition.partition()), OffsetSpec.latest()));
-    long total = admin.listOffsets(all).all().get().values().stream().mapToLong(end -> end.offset()).sum();
-    awaitRows("SELECT CASE WHEN sum(next_offset) >= %d THEN 'read' ELSE max(last_error) END FROM dunlin.sources WHERE name = '%s'".formatted(total, source), "read");
+    admin
+        .describeTopics(List.of(source))
+        .allTopicNames()
+        .get()
+        .get(source)
+        .partitions()
+        .forEach(partition ->
+            all.put(new TopicPartition(source, partition.partition()), OffsetSpec.latest()));
+    long total =
+        admin.listOffsets(all).all().get().values().stream().mapToLong(end -> end.offset()).sum();
+    awaitRows(
+        "SELECT CASE WHEN sum(next_offset) >= %d THEN 'read' ELSE max(last_error) END FROM dunlin.sources WHERE name = '%s'"
+            .formatted(total, source),
+        "read");
   }
 
   static <T> void await(Callable<T> look, T expected) throws Exception {

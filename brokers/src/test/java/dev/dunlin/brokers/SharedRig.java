@@ -1,11 +1,15 @@
 package dev.dunlin.brokers;
 
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
-/** One rig for all the tests that break nothing. Each has topics and tables of its own, so they run at once. */
+
+/**
+ * One rig for all the tests that break nothing. Each has topics and tables of its own, so they run
+ * at once.
+ */
 final class SharedRig implements ParameterResolver {
   private record Held(Path folder, Rig rig) implements AutoCloseable {
     @Override
@@ -22,7 +26,11 @@ final class SharedRig implements ParameterResolver {
 
   @Override
   public Rig resolveParameter(ParameterContext parameter, ExtensionContext context) {
-    return context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(Held.class, _ -> start(), Held.class).rig();
+    return context
+        .getRoot()
+        .getStore(ExtensionContext.Namespace.GLOBAL)
+        .computeIfAbsent(Held.class, _ -> start(), Held.class)
+        .rig();
   }
 
   private static Held start() {

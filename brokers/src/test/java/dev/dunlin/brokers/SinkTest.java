@@ -1,14 +1,19 @@
 package dev.dunlin.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.tuple;
+
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.tuple;
 import org.junit.jupiter.api.extension.ExtendWith;
+
 /** What a sink writes to a real topic. */
 @ExtendWith(SharedRig.class)
 @Timeout(300)
@@ -16,8 +21,10 @@ class SinkTest {
   @Test
   void aSnapshotAndThenEachChangeAcrossReplacesOfTheView(Rig rig) throws Exception {
     rig.createTopic("totals", 3);
-    rig.sql("CREATE TABLE sales (id INT PRIMARY KEY, shop INT, n INT); INSERT INTO sales VALUES (1, 1, 10), (2, 2, 20)");
-    rig.sql("CREATE MATERIALIZED VIEW totals AS SELECT shop, 100 / sum(n) AS n FROM sales GROUP BY shop");
+    rig.sql(
+        "CREATE TABLE sales (id INT PRIMARY KEY, shop INT, n INT); INSERT INTO sales VALUES (1, 1, 10), (2, 2, 20)");
+    rig.sql(
+        "CREATE MATERIALIZED VIEW totals AS SELECT shop, 100 / sum(n) AS n FROM sales GROUP BY shop");
     rig.sql("CREATE SINK totals FROM totals WITH (" + rig.options("totals") + ")");
     try (SinkReader reader = new SinkReader(rig, "totals", "read_committed")) {
       Rig.await(reader::rows, List.of("1|10", "2|5"));
@@ -25,15 +32,26 @@ class SinkTest {
       rig.sql("UPDATE sales SET n = 50 WHERE id = 1");
       rig.sql("DELETE FROM sales WHERE id = 2");
       Rig.await(reader::rows, List.of("1|2"));
-      assertThat(reader.changes).filteredOn(change -> change.op().equals("error")).singleElement().satisfies(change -> {
-        assertThat(change.key()).isEqualTo(Rig.json("{'shop':1}"));
-        assertThat(change.value()).isEqualTo(Rig.json("{'_version':%s,'_query_version':1,'_op':'error','shop':1,'n':null}".formatted(version)));
-      });
+      assertThat(reader.changes)
+          .filteredOn(change -> change.op().equals("error"))
+          .singleElement()
+          .satisfies(change -> {
+            assertThat(change.key()).isEqualTo(Rig.json("{'shop':1}"));
+            assertThat(change.value())
+                .isEqualTo(
+                    Rig.json(
+                        "{'_version':%s,'_query_version':1,'_op':'error','shop':1,'n':null}"
+                            .formatted(version)));
+          });
 
-      rig.sql("CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT shop, 200 / sum(n) AS n FROM sales GROUP BY shop");
+      rig.sql(
+          "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT shop, 200 / sum(n) AS n FROM sales GROUP BY shop");
       Rig.await(reader::rows, List.of("1|4"));
-      assertThat(reader.changes.getLast()).extracting("op", "queryVersion").containsExactly("replace", 2);
-      rig.sql("CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT n, count(*) AS sales, max(id) FROM sales GROUP BY n");
+      assertThat(reader.changes.getLast())
+          .extracting("op", "queryVersion")
+          .containsExactly("replace", 2);
+      rig.sql(
+          "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT n, count(*) AS sales, max(id) FROM sales GROUP BY n");
       Rig.await(reader::rows, List.of("50|1|1"));
       assertThat(reader.changes.getLast().queryVersion()).isEqualTo(3);
       assertThat(reader.repeats).isZero();
@@ -41,43 +59,77 @@ class SinkTest {
   }
 
   @Test
-  void aSinkThatLacksTheChangesPutsItsTopicRight(Rig rig) throws Exception {
+  void aSinkThatWasAwayTooLongPutsItsTopicRight(Rig rig) throws Exception {
     rig.createTopic("stock", 1);
-    rig.sql("CREATE TABLE stock (id INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 1)");
-    String create = "CREATE SINK stock FROM stock WITH (" + rig.options("stock") + ")";
-    rig.sql(create);
+    rig.sql(
+        "CREATE TABLE stock (id INT PRIMARY KEY, n INT, note TEXT); INSERT INTO stock VALUES (1, 1)");
+    rig.sql("CREATE SINK stock FROM stock WITH (" + rig.options("stock") + ")");
     try (SinkReader reader = new SinkReader(rig, "stock", "read_committed")) {
-      Rig.await(reader::rows, List.of("1|1"));
+      Rig.await(reader::rows, List.of("1|1|null"));
       rig.sql("INSERT INTO stock VALUES (2, 2), (3, 3)");
-      Rig.await(reader::rows, List.of("1|1", "2|2", "3|3"));
+      Rig.await(reader::rows, List.of("1|1|null", "2|2|null", "3|3|null"));
       // Kafka forgets key 1, and the consumer does not.
-      rig.admin.deleteRecords(Map.of(new TopicPartition("stock", 0), RecordsToDelete.beforeOffset(1))).all().get();
-      
-      String name = rig.admin.listTransactions().all().get().stream().map(each -> each.transactionalId()).filter(id -> id.endsWith("-stock")).findFirst().orElseThrow();
-      
-      rig.sql("DROP SINK stock");
-      // Its writer may run a moment longer.
-      rig.admin.fenceProducers(List.of(name)).all().get();
+      rig.admin
+          .deleteRecords(Map.of(new TopicPartition("stock", 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+
+      limitMessages(rig, 1);
       rig.sql("DELETE FROM stock WHERE id < 3; INSERT INTO stock VALUES (4, 4)");
-      rig.sql(create);
-      Rig.await(reader::rows, List.of("3|3", "4|4"));
-      assertThat(reader.changes).filteredOn(change -> change.value() == null).extracting("op", "key").containsExactly(tuple("reset", "\"reset\""), tuple("delete", "{\"id\":2}"));
+      rig.awaitRows(
+          "SELECT state, last_error LIKE '%RecordTooLarge%' FROM dunlin.sinks WHERE name = 'stock'",
+          "stalled|t");
+      // More changes than the shards keep.
+      for (int round = 0; round < 12; round++) {
+        rig.sql(
+            "INSERT INTO stock SELECT g, 0, repeat(g::text, 10000) FROM generate_series(100, 199) g");
+        rig.sql("DELETE FROM stock WHERE id >= 100");
+      }
+      limitMessages(rig, 1 << 20);
+      Rig.await(reader::rows, List.of("3|3|null", "4|4|null"));
+      assertThat(reader.changes)
+          .filteredOn(change -> change.value() == null)
+          .extracting("op", "key")
+          .containsExactly(tuple("reset", "\"reset\""), tuple("delete", "{\"id\":2}"));
     }
   }
 
   @Test
   void everyTypeComesBackThroughASource(Rig rig) throws Exception {
     rig.createTopic("echo", 2);
-    String columns = "(id UUID, at TIMESTAMPTZ, b BOOLEAN, n NUMERIC, f FLOAT8, t TEXT, d DATE, s TIMESTAMP, i INTERVAL, j JSONB, PRIMARY KEY (id, at))";
+    String columns =
+        "(id UUID, at TIMESTAMPTZ, b BOOLEAN, n NUMERIC, f FLOAT8, t TEXT, d DATE, s TIMESTAMP, i INTERVAL, j JSONB, PRIMARY KEY (id, at))";
     rig.sql("CREATE TABLE voice " + columns + "; CREATE TABLE echo " + columns);
     rig.sql("CREATE SINK voice FROM voice WITH (" + rig.options("echo") + ")");
     rig.createSource("echo", ", format = 'upsert'");
-    rig.sql("""
+    rig.sql(
+        """
         INSERT INTO voice VALUES (gen_random_uuid(), now(), true, 1e-30, 'NaN', E'"\\n😀', '2027-01-04', '0044-03-15 12:00 BC', '1 mon -2 days', '{"a": "b"}'),
-          (gen_random_uuid(), now(), false, -1.50, 1e300, '', NULL, NULL, NULL, '"text"'), (gen_random_uuid(), now(), NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)""");
+          (gen_random_uuid(), now(), false, -1.50, 1e300, '', NULL, NULL, NULL, '"text"'), (gen_random_uuid(), now(), NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)\
+        """);
     for (String change : List.of("SELECT 1", "DELETE FROM voice WHERE b")) {
       rig.sql(change);
-      Rig.await(() -> rig.sql("SELECT * FROM echo ORDER BY id"), rig.sql("SELECT * FROM voice ORDER BY id"));
+      Rig.await(
+          () -> rig.sql("SELECT * FROM echo ORDER BY id"),
+          rig.sql("SELECT * FROM voice ORDER BY id"));
     }
+  }
+
+  private static void limitMessages(Rig rig, int bytes) throws Exception {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "stock");
+    AlterConfigOp change =
+        new AlterConfigOp(
+            new ConfigEntry("max.message.bytes", "" + bytes), AlterConfigOp.OpType.SET);
+    rig.admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
+    Rig.await(
+        () ->
+            rig.admin
+                .describeConfigs(List.of(topic))
+                .all()
+                .get()
+                .get(topic)
+                .get("max.message.bytes")
+                .value(),
+        "" + bytes);
   }
 }

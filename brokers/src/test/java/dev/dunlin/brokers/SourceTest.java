@@ -1,20 +1,22 @@
 package dev.dunlin.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.clients.admin.NewPartitions;
+
 import java.time.Duration;
-import org.junit.jupiter.api.Timeout;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.junit.jupiter.api.Test;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+
 /** What a source makes of a real topic. */
 @ExtendWith(SharedRig.class)
 @Timeout(300)
@@ -22,41 +24,72 @@ class SourceTest {
   @Test
   void goodRecordsAreSavedAndEachBadOneIsRejectedWithItsReason(Rig rig) throws Exception {
     rig.createTopic("pay", 1);
-    rig.sql("""
+    rig.sql(
+        """
         CREATE TABLE pay (id BIGINT PRIMARY KEY, amount NUMERIC(20, 2) NOT NULL CHECK (amount > 0), note TEXT DEFAULT 'none',
-          extra JSONB, at TIMESTAMPTZ DEFAULT now(), tag UUID DEFAULT gen_random_uuid()) WITH (event_time = 'at', retention = '1 day')""");
+          extra JSONB, at TIMESTAMPTZ DEFAULT now(), tag UUID DEFAULT gen_random_uuid()) WITH (event_time = 'at', retention = '1 day')\
+        """);
     rig.createSource("pay", "");
-    for (String value : Arrays.asList(
-        "{'id': 1, 'amount': 123456789012345678.91, 'extra': {'a': [1.10]}, 'unknown': {}}",
-        "\uFEFF{'ID': '2', 'Amount': '2.5', 'note': null, 'extra': 'é'}\r\n",
-        "{'id': 3, 'amount': 1",
-        "{'id': 4, 'amount': 'much'}",
-        "{'id': 5}",
-        "{'id': 1, 'amount': -1}",
-        "{'id': 7, 'amount': 1, 'at': '2001-01-01T00:00:00Z'}",
-        "{'id': 8, 'amount': 1, 'note': '\\ud800'}",
-        null, "", "[1]", "\0\0\0\0\1avro", "{'other': 1}", "[".repeat(5000),
-        "{'id': 9, 'amount': 9}", "{'id': 9, 'amount': 10}")) {
+    for (String value :
+        Arrays.asList(
+            "{'id': 1, 'amount': 123456789012345678.91, 'extra': {'a': [1.10]}, 'unknown': {}}",
+            "\uFEFF{'ID': '2', 'Amount': '2.5', 'note': null, 'extra': 'é'}\r\n",
+            "{'id': 3, 'amount': 1",
+            "{'id': 4, 'amount': 'much'}",
+            "{'id': 5}",
+            "{'id': 1, 'amount': -1}",
+            "{'id': 7, 'amount': 1, 'at': '2001-01-01T00:00:00Z'}",
+            "{'id': 8, 'amount': 1, 'note': '\\ud800'}",
+            null,
+            "",
+            "[1]",
+            "\0\0\0\0\1avro",
+            "{'other': 1}",
+            "[".repeat(5000),
+            "{'id': 9, 'amount': 9}",
+            "{'id': 9, 'amount': 10}")) {
       rig.send("pay", 0, null, value);
     }
     rig.awaitRead("pay");
     assertThat(rig.sql("SELECT id, amount, note, extra FROM pay ORDER BY id"))
-        .containsExactly("1|123456789012345678.91|none|{\"a\": [1.10]}", "2|2.50|null|\"é\"", "9|10.00|none|null");
+        .containsExactly(
+            "1|123456789012345678.91|none|{\"a\": [1.10]}",
+            "2|2.50|null|\"é\"",
+            "9|10.00|none|null");
     assertThat(rig.sql("SELECT count(DISTINCT tag), count(at) FROM pay")).containsExactly("3|3");
     assertThat(rig.sql("SELECT kafka_offset, sqlstate FROM pay_rejects ORDER BY 1"))
-        .containsExactly("2|22P04", "3|22P02", "4|23502", "5|23514", "6|23514", "7|22P05", "8|22P02", "9|22P04", "10|22P04", "11|22P04", "12|42703", "13|22P04");
+        .containsExactly(
+            "2|22P04",
+            "3|22P02",
+            "4|23502",
+            "5|23514",
+            "6|23514",
+            "7|22P05",
+            "8|22P02",
+            "9|22P04",
+            "10|22P04",
+            "11|22P04",
+            "12|42703",
+            "13|22P04");
     assertThat(rig.sql("SELECT reason, value FROM pay_rejects WHERE kafka_offset = 3"))
-        .containsExactly(Rig.json("column amount: invalid input syntax for type numeric: 'much'|{'id': 4, 'amount': 'much'}"));
+        .containsExactly(
+            Rig.json(
+                "column amount: invalid input syntax for type numeric: 'much'|{'id': 4, 'amount': 'much'}"));
 
     rig.sql("ALTER TABLE pay ADD COLUMN later INT");
     rig.send("pay", 0, null, "{'id': 9, 'amount': 1, 'later': 5}");
     rig.awaitRows("SELECT later FROM pay WHERE id = 9", "5");
-    rig.awaitRows("SELECT state, next_offset, lag, last_error FROM dunlin.sources WHERE name = 'pay'", "running|17|0|null");
+    rig.awaitRows(
+        "SELECT state, next_offset, lag, last_error FROM dunlin.sources WHERE name = 'pay'",
+        "running|17|0|null");
   }
 
   @Test
   void upsertsAndTombstonesOfACompactedTopic(Rig rig) throws Exception {
-    rig.createTopic("cards", 1, Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    rig.createTopic(
+        "cards",
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
     rig.sql("CREATE TABLE cards (id TEXT PRIMARY KEY, n INT)");
     for (int n = 0; n < 10; n++) {
       rig.send("cards", 0, "a", "{'n': " + n + "}");
@@ -64,13 +97,19 @@ class SourceTest {
     rig.send("cards", 0, "'b'", "{'id': 'b', 'n': 1}");
     rig.send("cards", 0, "{'id': 'c'}", "{'n': 2}");
     rig.send("cards", 0, "d", "{'id': 'e', 'n': 3}");
-    try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(Map.of("bootstrap.servers", rig.brokers.addresses()), new StringDeserializer(), new StringDeserializer())) {
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", rig.brokers.addresses()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
       consumer.assign(List.of(new TopicPartition("cards", 0)));
-      Rig.await(() -> {
-        consumer.seekToBeginning(List.of());
-        int count = consumer.poll(Duration.ofSeconds(1)).count();
-        return count > 0 && count < 13;
-      }, true);
+      Rig.await(
+          () -> {
+            consumer.seekToBeginning(List.of());
+            int count = consumer.poll(Duration.ofSeconds(1)).count();
+            return count > 0 && count < 13;
+          },
+          true);
     }
     rig.createSource("cards", ", format = 'upsert'");
     rig.awaitRows("SELECT * FROM cards ORDER BY id", "a|9", "b|1", "c|2");
@@ -114,7 +153,9 @@ class SourceTest {
       slow.send(new ProducerRecord<>("grown", 0, null, Rig.json("{'id': 1, 'n': 1}"))).get();
       rig.admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2))).all().get();
       rig.send("grown", 1, null, "{'id': 1, 'n': 2}");
-      rig.awaitRows("SELECT next_offset, lag FROM dunlin.sources WHERE name = 'grown' AND kafka_partition = 1", "0|1");
+      rig.awaitRows(
+          "SELECT next_offset, lag FROM dunlin.sources WHERE name = 'grown' AND kafka_partition = 1",
+          "0|1");
       slow.commitTransaction();
     }
     rig.awaitRead("grown");
@@ -144,7 +185,10 @@ class SourceTest {
     for (int n = 0; n < 4; n++) {
       rig.send("lost", 0, null, "{'n': " + n + "}");
     }
-    rig.admin.deleteRecords(Map.of(new TopicPartition("lost", 0), RecordsToDelete.beforeOffset(2))).all().get();
+    rig.admin
+        .deleteRecords(Map.of(new TopicPartition("lost", 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
     rig.createSource("lost", ", start_offsets = '0:1'");
     String state = "SELECT state, last_error LIKE '%%%s%%' FROM dunlin.sources WHERE name = 'lost'";
     rig.awaitRows(state.formatted("It now starts at 0:2"), "stalled|t");

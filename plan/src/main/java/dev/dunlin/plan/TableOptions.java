@@ -28,9 +28,9 @@ public record TableOptions(
   /** Rows leave once the time in {@code column} is more than {@code micros} ago. */
   public record Retention(int column, long micros) {
     /** A time at which no row is too old. */
-public static final long BEFORE_ALL_MICROS = Long.MIN_VALUE / 4 * 3;
+    public static final long BEFORE_ALL_MICROS = Long.MIN_VALUE / 4 * 3;
 
-/** The earliest time that is kept. */
+    /** The earliest time that is kept. */
     public long horizon(long clockMicros) {
       return clockMicros - micros;
     }

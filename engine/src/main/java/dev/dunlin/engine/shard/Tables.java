@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.plan.TableOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -18,6 +17,7 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
@@ -32,8 +32,6 @@ import java.util.function.Consumer;
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
   private static final int SLICE_ROWS = 16_384;
-
-  
 
   private final Map<RelationId, Table> tables = new TreeMap<>();
   final Producers producers = new Producers();
@@ -74,7 +72,10 @@ final class Tables {
       // Its reader has judged the rows' age. One that has aged since is stored, and soon expires.
       return catalog.connectors().isDropped(sourced.source())
           ? new Outcome.Rejected(Violations.dropped())
-          : new KeyByKey(table, write.with(sourcePlaces.sift(sourced)), TableOptions.Retention.BEFORE_ALL_MICROS)
+          : new KeyByKey(
+                  table,
+                  write.with(sourcePlaces.sift(sourced)),
+                  TableOptions.Retention.BEFORE_ALL_MICROS)
               .apply(shard, epoch);
     }
     return new KeyByKey(table, write, clockMicros).apply(shard, epoch);

@@ -1,10 +1,5 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.connect.Connectors;
-import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.plan.connect.ConnectorChange;
-import dev.dunlin.plan.connect.Option;
-import dev.dunlin.expr.Expr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Bytes;
@@ -13,6 +8,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
@@ -20,6 +16,10 @@ import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.User;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.Option;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
@@ -76,13 +76,28 @@ class AccessRulesTest implements Rulebook.Listener {
   void onlyAnAdministratorChangesASourceAndItOutlivesARecap() {
     createUser("ann");
     List<Field> fields = List.of(new Field("n", Type.INTEGER, true));
-    define(User.ADMIN.id(), new Definition.Create(new Relation.Table(Relation.UNASSIGNED, "t", fields, List.of(), List.of(new Expr.Literal(Type.INTEGER, null))), false));
-    Connector source = new Connector(0, Connector.Kind.SOURCE, "s", "t", Map.of(Option.SASL_PASSWORD, "hunter2"));
+    define(
+        User.ADMIN.id(),
+        new Definition.Create(
+            new Relation.Table(
+                Relation.UNASSIGNED,
+                "t",
+                fields,
+                List.of(),
+                List.of(new Expr.Literal(Type.INTEGER, null))),
+            false));
+    Connector source =
+        new Connector(0, Connector.Kind.SOURCE, "s", "t", Map.of(Option.SASL_PASSWORD, "hunter2"));
     Definition create = new Definition.ChangeConnector(new ConnectorChange.Create(source, false));
     assertThat(create.toString()).doesNotContain("hunter2");
     assertThat(define(ANN, create)).isEqualTo(SqlState.PERMISSION_DENIED);
     assertThat(define(User.ADMIN.id(), create)).isEqualTo("done");
-    assertThat(define(ANN, new Definition.ChangeConnector(new ConnectorChange.Drop(source.kind(), "s", false)))).isEqualTo(SqlState.PERMISSION_DENIED);
+    assertThat(
+            define(
+                ANN,
+                new Definition.ChangeConnector(
+                    new ConnectorChange.Drop(source.kind(), "s", false))))
+        .isEqualTo(SqlState.PERMISSION_DENIED);
     Connectors before = rulebook.rules().catalog().connectors();
 
     Bytes recap = rulebook.recap();

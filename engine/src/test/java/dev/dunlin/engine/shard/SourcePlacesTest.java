@@ -1,13 +1,15 @@
 package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.dunlin.core.LongColumn;
-import org.junit.jupiter.api.Test;
-import dev.dunlin.core.Type;
-import java.util.Collections;
-import dev.dunlin.plan.Mutation;
+
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Type;
+import dev.dunlin.plan.Mutation;
 import java.util.Arrays;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
 class SourcePlacesTest {
   private final SourcePlaces places = new SourcePlaces();
 
@@ -33,6 +35,8 @@ class SourcePlacesTest {
   private long[] sift(int source, long partition, boolean passes, long... given) {
     BatchBuilder rows = new BatchBuilder(Collections.nCopies(3, Type.BIGINT), 0);
     Arrays.stream(given).forEach(place -> rows.add(1, place, partition, place));
-    return ((LongColumn) places.sift(new Mutation.Sourced(rows.build(), source, passes)).rows().column(0)).values();
+    return ((LongColumn)
+            places.sift(new Mutation.Sourced(rows.build(), source, passes)).rows().column(0))
+        .values();
   }
 }

@@ -24,7 +24,9 @@ import dev.dunlin.plan.access.User;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Verifier;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,6 +114,24 @@ class UsersTest {
         .noneMatch(line -> line.contains("operator"));
     assertThat(rows(bob, "TABLE secret")).containsExactly("1|hidden");
     assertDenied(ann, "TABLE secret; SELECT * FROM plain, secret");
+  }
+
+  @Test
+  void onlyAnAdministratorMakesANodeConnectOut() throws Exception {
+    run(
+        admin,
+        "GRANT ALL ON pay TO ann; GRANT pg_read_all_data TO ann; GRANT CREATE ON SCHEMA public TO ann");
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertDenied(
+          ann,
+          """
+          CREATE SOURCE s INTO pay WITH (%1$s); CREATE SINK s FROM pay WITH (%1$s)
+          DROP SINK IF EXISTS s; TABLE dunlin.sources; TABLE dunlin.sinks\
+          """
+              .formatted("topic = 't', brokers = '127.0.0.1:" + broker.getLocalPort() + "'"));
+      broker.setSoTimeout(1);
+      assertThatThrownBy(broker::accept).isInstanceOf(SocketTimeoutException.class);
+    }
   }
 
   @Test

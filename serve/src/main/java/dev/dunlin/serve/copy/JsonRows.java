@@ -1,21 +1,16 @@
 package dev.dunlin.serve.copy;
 
-import dev.dunlin.core.Lists;
-import dev.dunlin.core.Field;
-import dev.dunlin.serve.json.JsonRow;
-import java.util.List;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.wire.Utf8;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.BitSet;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.databind.json.JsonMapper;
+import java.util.List;
 
 /** JSON Lines: an object on each line. */
 final class JsonRows extends NamedRows {
@@ -33,7 +28,7 @@ final class JsonRows extends NamedRows {
   @Override
   void begin(Relation.Table table) throws IOException {
     super.begin(table);
-object = new JsonRow(Lists.concat(table.fields(), List.of(new Field(OP, Type.TEXT, true))));
+    object = new JsonRow(Lists.concat(table.fields(), List.of(new Field(OP, Type.TEXT, true))));
     input.skipByteOrderMark(Encoding.UTF8);
     if (skipBlanks() == '[') {
       throw badFormat("the data is a JSON array, not JSON Lines")

@@ -1,7 +1,5 @@
 package dev.dunlin.serve.copy;
 
-import dev.dunlin.serve.json.BadRows;
-import dev.dunlin.plan.TableOptions;
 import static dev.dunlin.serve.copy.NamedRows.ABSENT;
 
 import dev.dunlin.core.Batch;
@@ -17,7 +15,8 @@ import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
-import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.serve.json.BadRows;
 import dev.dunlin.serve.room.ClientMemory;
 import java.io.IOException;
 import java.time.Instant;
@@ -132,11 +131,17 @@ public final class RowLoader {
   private Batch allowed(Batch rows, ClientMemory.Share memory) {
     long[] lines = ((LongColumn) rows.column(width)).values();
     int[] isBad = new int[rows.size()];
-    long clockMicros = now.map(time -> ChronoUnit.MICROS.between(Instant.EPOCH, time)).orElse(TableOptions.Retention.BEFORE_ALL_MICROS);
-    BadRows.find(table, AddedColumns.first(rows, width), clockMicros, (row, error) -> {
-      refuse(lines[row], error, memory);
-      isBad[row] = 1;
-    });
+    long clockMicros =
+        now.map(time -> ChronoUnit.MICROS.between(Instant.EPOCH, time))
+            .orElse(TableOptions.Retention.BEFORE_ALL_MICROS);
+    BadRows.find(
+        table,
+        AddedColumns.first(rows, width),
+        clockMicros,
+        (row, error) -> {
+          refuse(lines[row], error, memory);
+          isBad[row] = 1;
+        });
     return new Buckets(isBad, 2).take(rows, 0);
   }
 

@@ -1,11 +1,11 @@
 package dev.dunlin.serve.http;
 
-import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
 import dev.dunlin.serve.session.Session;

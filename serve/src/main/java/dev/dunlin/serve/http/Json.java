@@ -1,16 +1,12 @@
 package dev.dunlin.serve.http;
 
 import dev.dunlin.core.Field;
-import dev.dunlin.core.Type;
-import dev.dunlin.expr.TextFormat;
 import dev.dunlin.serve.room.ClientMemory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 

@@ -1,9 +1,9 @@
 package dev.dunlin.serve.http;
 
-import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Replies;

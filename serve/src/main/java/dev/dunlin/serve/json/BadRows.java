@@ -1,21 +1,30 @@
 package dev.dunlin.serve.json;
 
 import dev.dunlin.core.Batch;
-import java.util.function.BiConsumer;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import java.util.function.BiConsumer;
+
 /** Finds the rows that a table cannot hold, for a writer that goes on with the others. */
 public final class BadRows {
   private BadRows() {}
 
-  /** Gives each row that breaks NOT NULL, a CHECK, a limit, or at this time the retention, in order. */
-  public static void find(Relation.Table table, Batch rows, long clockMicros, BiConsumer<Integer, SqlException> out) {
+  /**
+   * Gives each row that breaks NOT NULL, a CHECK, a limit, or at this time the retention, in order.
+   */
+  public static void find(
+      Relation.Table table, Batch rows, long clockMicros, BiConsumer<Integer, SqlException> out) {
     search(table, rows, 0, clockMicros, out);
   }
 
   /** The checks are of whole batches, so it halves those that fail. */
-  private static void search(Relation.Table table, Batch rows, int first, long clockMicros, BiConsumer<Integer, SqlException> out) {
+  private static void search(
+      Relation.Table table,
+      Batch rows,
+      int first,
+      long clockMicros,
+      BiConsumer<Integer, SqlException> out) {
     try {
       Violations.checkCells(table, rows, false);
       Violations.checkAge(table, rows, clockMicros);

@@ -1,13 +1,14 @@
 package dev.dunlin.serve.json;
 
-import java.time.ZoneId;
-import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+
 /** Writes cells as JSON, so that {@link JsonRow} reads them back. */
 public final class JsonCells {
-private JsonCells() {}
+  private JsonCells() {}
 
   /** As PostgreSQL's to_json does: numbers with all their digits, and times as in ISO 8601. */
   public static void write(Type type, @Nullable Object cell, ZoneId zone, JsonGenerator out) {

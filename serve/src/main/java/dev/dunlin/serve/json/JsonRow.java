@@ -1,7 +1,5 @@
 package dev.dunlin.serve.json;
 
-import java.time.ZoneOffset;
-import java.util.function.ToIntFunction;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -10,15 +8,15 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.PlainText;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -29,14 +27,17 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.json.JsonFactory;
 
-/** The fields of one JSON object, by the columns of a table. Values are kept as text, so no number is rounded. One thread reads many objects with one of these. */
+/**
+ * The fields of one JSON object, by the columns of a table. Values are kept as text, so no number
+ * is rounded. One thread reads many objects with one of these.
+ */
 public final class JsonRow {
   /** Its defaults bound the depth of a document, and the length of a number. */
   public static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
 
   private static final String BAD_FORMAT = "22P04";
 
-/** For a sender that writes some values in a way of its own. */
+  /** For a sender that writes some values in a way of its own. */
   public interface Spelling {
     Spelling PLAIN = (_, _, _) -> null;
 
@@ -48,7 +49,6 @@ public final class JsonRow {
   private final Map<String, Integer> places = new HashMap<>();
   private final @Nullable JsonToken[] tokens;
   private final String[] texts;
-  
 
   public JsonRow(List<Field> fields) {
     this.fields = fields;
@@ -87,24 +87,26 @@ public final class JsonRow {
 
   public void clear() {
     Arrays.fill(tokens, null);
-    
   }
 
-  /** Takes the object that the parser is at, in place of the last. A field goes to the column with its name, or else with that name in lower case. Any other is left out. */
- public void read(JsonParser parser) {
-   read(parser, this::placeOf);
- }
+  /**
+   * Takes the object that the parser is at, in place of the last. A field goes to the column with
+   * its name, or else with that name in lower case. Any other is left out.
+   */
+  public void read(JsonParser parser) {
+    read(parser, this::placeOf);
+  }
 
- /** The same, with each field's column given by its name: -1 leaves it out. */
- public void read(JsonParser parser, ToIntFunction<String> columnOf) {
- clear();
+  /** The same, with each field's column given by its name: -1 leaves it out. */
+  public void read(JsonParser parser, ToIntFunction<String> columnOf) {
+    clear();
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw invalid("expected an object");
     }
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       int place = columnOf.applyAsInt(name);
-if (place < 0) {
+      if (place < 0) {
         parser.skipChildren();
       } else {
         set(place, parser);
@@ -143,10 +145,15 @@ if (place < 0) {
     if (spelled != null) {
       return spelled;
     }
-    return token == JsonToken.VALUE_STRING && field.type().kind() == Type.Kind.JSONB ? quoted(texts[column]) : texts[column];
+    return token == JsonToken.VALUE_STRING && field.type().kind() == Type.Kind.JSONB
+        ? quoted(texts[column])
+        : texts[column];
   }
 
-  /** The same as a boxed cell, with times in UTC. A value that does not fit is an error for the client. */
+  /**
+   * The same as a boxed cell, with times in UTC. A value that does not fit is an error for the
+   * client.
+   */
   public @Nullable Object cell(int column, Spelling spelling) {
     try {
       String text = text(column, spelling);

@@ -2,7 +2,6 @@ package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.serve.json.JsonRow;
-import java.time.ZoneOffset;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;

@@ -9,7 +9,6 @@ import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.session.RowDefaults;
 import dev.dunlin.serve.wire.Utf8;
 import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import java.time.ZoneOffset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dunlin.core.Batch;
@@ -13,6 +12,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.json.JsonRow;
 import java.io.ByteArrayOutputStream;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -108,7 +108,10 @@ final class SinkRecords {
   private void writeCells(Batch rows, int row, List<Integer> columns, JsonGenerator json) {
     for (int c : columns) {
       JsonCells.write(
-          fields.get(c).type(), rows.column(c).cell(row), ZoneOffset.UTC, json.writeName(fields.get(c).name()));
+          fields.get(c).type(),
+          rows.column(c).cell(row),
+          ZoneOffset.UTC,
+          json.writeName(fields.get(c).name()));
     }
   }
 

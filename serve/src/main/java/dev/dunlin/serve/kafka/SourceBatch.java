@@ -7,6 +7,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -73,8 +74,9 @@ final class SourceBatch {
       addRow(effect.deleted(), -1, record);
       addRow(effect.stored(), 1, record);
       return effect;
-    } catch (SqlException error) {
-      reject(record, error);
+    } catch (RuntimeException failure) {
+      // Even a bug in reading one record must not hold up its partition.
+      reject(record, SqlException.of(failure));
       return Decoder.Effect.NONE;
     }
   }
@@ -83,7 +85,11 @@ final class SourceBatch {
   Sorted sort(long clockMicros) {
     Batch all = RowDefaults.withNewUuids(rows.build(), table);
     Set<ConsumerRecord<byte[], byte[]>> bad = new HashSet<>();
-    BadRows.find(table, all, clockMicros, (row, error) -> {
+    BadRows.find(
+        table,
+        AddedColumns.first(all, table.fields().size()),
+        clockMicros,
+        (row, error) -> {
           if (bad.add(recordOfRow.get(row))) {
             reject(recordOfRow.get(row), error);
           }

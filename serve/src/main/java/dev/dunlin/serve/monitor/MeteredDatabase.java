@@ -98,11 +98,11 @@ final class MeteredDatabase implements Database {
   }
 
   @Override
-public long clockMicros() {
-return inner.clockMicros();
-}
+  public long clockMicros() {
+    return inner.clockMicros();
+  }
 
-@Override
+  @Override
   public void drain(NodeId node) {
     inner.drain(node);
   }

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
@@ -11,6 +10,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.serve.kafka.Progress;
 import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.system.ConnectorListings;
@@ -68,11 +68,11 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
-public Connectors connectors() {
-return fetched().connectors();
-}
+  public Connectors connectors() {
+    return fetched().connectors();
+  }
 
-@Override
+  @Override
   public QueryVersions queryVersions(Relation relation) {
     return fetched().queryVersions(relation);
   }
