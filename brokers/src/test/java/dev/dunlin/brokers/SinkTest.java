@@ -74,13 +74,14 @@ class SinkTest {
           .all()
           .get();
 
-      limitMessages(rig, 1);
-      rig.sql("DELETE FROM stock WHERE id < 3; INSERT INTO stock VALUES (4, 4)");
+      limitMessages(rig, 2000);
+      rig.sql("INSERT INTO stock VALUES (200, 0, repeat('x', 3000))");
       rig.awaitRows(
           "SELECT state, last_error LIKE '%RecordTooLarge%' FROM dunlin.sinks WHERE name = 'stock'",
           "stalled|t");
+      rig.sql("DELETE FROM stock WHERE id < 3; INSERT INTO stock VALUES (4, 4)");
       // More changes than the shards keep.
-      for (int round = 0; round < 12; round++) {
+      for (int round = 0; round < 20; round++) {
         rig.sql(
             "INSERT INTO stock SELECT g, 0, repeat(g::text, 10000) FROM generate_series(100, 199) g");
         rig.sql("DELETE FROM stock WHERE id >= 100");

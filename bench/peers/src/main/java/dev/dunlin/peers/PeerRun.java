@@ -1,12 +1,12 @@
 package dev.dunlin.peers;
 
-import dev.dunlin.brokers.Brokers;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.bench.load.Waits;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Pace;
 import dev.dunlin.bench.tollgate.StandingQuery;
+import dev.dunlin.brokers.Brokers;
 import dev.dunlin.core.Lists;
 import dev.dunlin.peers.flink.Plan;
 import dev.dunlin.peers.flink.Progress;

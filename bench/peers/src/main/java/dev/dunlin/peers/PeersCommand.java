@@ -1,11 +1,11 @@
 package dev.dunlin.peers;
 
-import dev.dunlin.brokers.Brokers;
 import dev.dunlin.bench.nexmark.Auctions;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Workload;
+import dev.dunlin.brokers.Brokers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.dunlin.peers;
 
-import dev.dunlin.brokers.Brokers;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.TableRows;
+import dev.dunlin.brokers.Brokers;
 import dev.dunlin.peers.flink.PlainRows;
 import java.io.IOException;
 import java.nio.ByteBuffer;
