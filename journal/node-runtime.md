@@ -18,7 +18,8 @@ show a direction, and small differences mean nothing. Pauses are safepoints, sum
 
 ZGC paused a thirtieth as long and still had the worse p99. The likely cause is that its concurrent work starves or stalls
 the workers on so few cores, but that was not confirmed. We chose G1 with a 25 ms target. With dozens of loaded nodes, G1's
-pauses add up and the answer may change: `--java-option=-XX:+UseZGC` tries it. The options are in `node-jvm.options`.
+pauses add up and the answer may change: `--java-option=-XX:+UseZGC` tries it. The options are in `node-jvm.options`,
+and [the slowest requests](slowest-requests.md) has later runs, with Shenandoah too.
 
 With a 32 MB initial heap, each of 64 idle nodes held 105 MB and 24 threads, and used about 2% of a core.
 
