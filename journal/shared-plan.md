@@ -51,19 +51,57 @@ because much of it is cache misses on the groups themselves, and gathering cold 
 fifth. Its price is that a shard holds about 26 partial rows for each event for as long as a version may be read, in
 place of the changes that it held before.
 
-## Argued, not built
+## Second round
 
+With failover and checkpoints in, a cluster made about 12,000 events per CPU-second under 3,000 queries. I expected to need the
+design's routes by grouping key. The profiles said otherwise: no part was over a tenth, and at 400,000 events/s the workers were
+idle for two thirds of the time while results came a second late. The limits were waiting, and one wrong count.
+
+`FlowBenchmark VIEWS COUNT SHARDS ROWS PAYMENTS`, in the tests of `cli`, runs the plan in one thread, with checkpoints encoded and
+2 million cards. Its times vary by half with the machine's other work, so only runs made side by side are compared. Its counts are exact.
+
+### What gained
+
+| change | how I knew | effect |
+|---|---|---|
+| More rows for each shard and epoch | Three runs within two minutes | 46 µs a payment at 100 rows, 32 at 250, and about 25 at 1,000. So events per CPU-second rise with the rate, and a figure from a half-idle cluster understates what it can take |
+| Waiting rows stay packed in their sections, and groups below every `HAVING` bound get no result | The profile | Not measured apart |
+| Waiting input is applied in the worker's pauses, and a leaderboard's in slices | It went first, and the shard with the largest leaderboard had four times the least share of it. Every epoch waited for that shard | With the next row: 500,000 events/s in place of 400,000, at about the same p99 |
+| Recent changes are counted as they are held | Each delivered row was counted unpacked for over 5 s: by my estimate 2.7 kB an event, and past the limit that holds up writes | The first run with it alone still fell behind in its warm-up. The next, on a later commit, did not |
+| Folding by column, once for a checkpoint, and reading ahead in small sorted sets | Folding was a tenth. Reading ahead began at 100,000 rows, as if a set were alone in the cache | Folding fell from 13% of the plan to 9% |
+| No marks on columns without NULLs | [By accident](kernels-or-generated-code.md) | Checkpoints of operators: 266 bytes an event to 202 |
+| Numbers packed by bits and by their common step | A window's start took 5 of a partial's 15 or so bytes, and the VMs spent a fifth of their CPU in the kernel, on links and disks | 202 bytes to 156. Encoding costs about twice as much, which adds 1% to the plan |
+
+### What did not
+
+The first two were tried by rewriting the queries into the plan that the rule would give. All three runs were side by side.
+
+| plan | µs for each payment | rows sent | bytes of state |
+|---|---|---|---|
+| as it is | 24.7 | 23.6 | 391 |
+| **one state for a filter on the key:** the 810 portfolios filter three unfiltered aggregates | 26.5 | 25.1 | 392 |
+| **window slices:** velocity rules add up one-minute groups | 30.9 | 24.1 | 468 |
+
+Shared groups would hold every merchant, and portfolios watch few. Slices pay only if a slice has many rows, and a card's minute has one.
+Sliding windows do [use slices](time-as-plan-rewrites.md). [Generated code](kernels-or-generated-code.md) lost too, and huge pages gained 2% in one thread.
+
+### Argued, not built
+
+- **Routes by grouping key: sending a cold key's row once, and matching at the root.** It would cut 24 rows an event to perhaps 8. Folding,
+  encoding, the hub and checkpoints are about a quarter of a node, so it could gain a sixth, less a second matching. But all groups of a merchant would have to live on one shard,
+  where now a hot key's groups spread by their operator and window. Checkpoints of raw rows would never fold, either. It remains the largest gain on the links, above all with two hops.
+- **Recomputing a card's groups from an index of its payments.** It would save the largest part of the state after the joins. But a read of a rule would scan all payments,
+  and at the customer's rate a card has 15 payments in ten minutes, so each event would read 15 rows in place of about five groups.
 - **One state for a whole family.** It has less fixed cost, but a scan of one small view would read the whole family, and
   dropping a view would have to search it.
-- **Lifting a filter on the grouping key above the aggregate.** By the workload's distributions, the 810 portfolio
-  queries make about 3 updates an event as they are, and 2.7 as three unfiltered states that hold every merchant.
-- **Sending rows once and matching at the root.** It would send 3 to 6 rows an event in place of 26, but the busiest
-  merchant's rows would all meet on one shard. It needs a choice for each key, and is the largest gain left on the links.
+- **Sorting only the top of a `max` or a leaderboard.** Sorted sets are 11% of a node, nearly all for values that never show. It is the best next step.
+- **Giving a kept view's changes from its source's stage.** It would save such views one exchange. But builds and switches go by the stage that holds the rows.
 
 ## Known weak points
 
 - The planner is told no primary keys or sizes. It guesses that a join is many to many only if it has no key or joins a
   source to itself. [Hot roots](hot-roots.md) later copied small sides.
+- State grows by about 390 bytes an event, since no window ever closes. At 25,000 events/s a core, a machine with 4 GiB a core begins to spill within two minutes.
 - A build was one step of its stage, and did not yield. [Paced builds](paced-builds.md) replaced that.
 - Inlining can double expressions or arms at each level of views. Past 200 nodes in a column or 64 arms, the rows are
   stored and read from there.
