@@ -66,13 +66,41 @@ idle for two thirds of the time while results came a second late. The limits wer
 |---|---|---|
 | More rows for each shard and epoch | Three runs within two minutes | 46 µs a payment at 100 rows, 32 at 250, and about 25 at 1,000. So events per CPU-second rise with the rate, and a figure from a half-idle cluster understates what it can take |
 | Waiting rows stay packed in their sections, and groups below every `HAVING` bound get no result | The profile | Not measured apart |
-| Waiting input is applied in the worker's pauses, and a leaderboard's in slices | It went first, and the shard with the largest leaderboard had four times the least share of it. Every epoch waited for that shard | With the next row: 500,000 events/s in place of 400,000, at about the same p99 |
+| Waiting input is applied in the worker's pauses, and a leaderboard's in slices | It went first, and the shard with the largest leaderboard had four times the least share of it. Every epoch waited for that shard | With the next row: 500,000 events/s for 40 s in place of 400,000 for 60 s, at about the same p99 |
 | Recent changes are counted as they are held | Each delivered row was counted unpacked for over 5 s: by my estimate 2.7 kB an event, and past the limit that holds up writes | The first run with it alone still fell behind in its warm-up. The next, on a later commit, did not |
 | Folding by column, once for a checkpoint, and reading ahead in small sorted sets | Folding was a tenth. Reading ahead began at 100,000 rows, as if a set were alone in the cache | Folding fell from 13% of the plan to 9% |
 | No marks on columns without NULLs | [By accident](kernels-or-generated-code.md) | Checkpoints of operators: 266 bytes an event to 202 |
 | Numbers packed by bits and by their common step | A window's start took 5 of a partial's 15 or so bytes, and the VMs spent a fifth of their CPU in the kernel, on links and disks | 202 bytes to 156. Encoding costs about twice as much, which adds 1% to the plan |
 
-### What did not
+### On a cluster
+
+Five AMD EPYC virtual machines and a client, with TLS, at full scale. All runs had `--epoch-millis 50 --shards-per-node 4`, and right answers.
+The code was `77b0207` with the packing of `30b9949`. A *small* machine has 4 cores and 16 GiB, and its network's tunnel uses those cores. On a *large* one, of 8 cores and 32 GiB,
+the node was pinned to 4 cores, with `-Xms20g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages`, and the tunnel was not. Each row is one run of 120 s.
+
+| queries | machines | seed | events/s | for each core | revision p50, p99 (ms) | events per CPU-second | verdict |
+|---|---|---|---|---|---|---|---|
+| 300 | large | 14 | 1,000,000 | 50,000 | 148, 465 | 70,476 | sustained |
+| 3,000 | large | 15 | 400,000 | 20,000 | 124, 277 | 30,182 | sustained |
+| 3,000 | large | 13 | 500,000 | 25,000 | 245, 882 | 33,919 | not sustained: the lag grew by 202 ms, and may grow by 200 |
+| 3,000 of `make_queries.py --seed 7` | small, with huge pages | 12 | 300,000 | 15,000 | 116, 839 | 30,344 | sustained |
+| 3,000 | small | 11 | 400,000 | 20,000 | 249, 1,474 | 34,044 | not sustained: 1.7% were refused when state began to spill |
+
+So the goal for 300 queries is met, and that for 3,000 is not. At 25,000 a core the busiest node used nine tenths of its cores, and the waits grew as the run went on.
+They also grew in both runs on small machines, before any spilling. I did not find out why.
+
+During the run of seed 12, `count(*)` of 50 views with no subscriber took 120 ms at the median, and 632 ms at most, with the wait for a fresh version.
+
+On another schema, with 3,000 views of which hardly two share a filter, it made 29,532 events per CPU-second. That was one run of three nodes and their client on one large machine, at `d6681db`
+or just before, and the checked answers were right:
+
+```sh
+bench/trips/make_trip_queries.py > trips.sql
+./dunlin operators filtered --beside trips.sql --rate 60000 --keys 100000 --warm-up 30s --nodes 3 --cores-per-node 2 \
+  --shards-per-node 2 --epoch-millis 100 --memory-per-node 7g
+```
+
+### What did not gain
 
 The first two were tried by rewriting the queries into the plan that the rule would give. All three runs were side by side.
 

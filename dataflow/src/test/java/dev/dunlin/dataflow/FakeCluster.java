@@ -48,6 +48,7 @@ final class FakeCluster {
   private final Map<Slot, Integer> finishers = new HashMap<>();
   private final List<Runnable> inFlight = new ArrayList<>();
   private final Set<Integer> blockedRoutes = new HashSet<>();
+  private boolean hasPauses = true;
   private long epoch;
   private long sentRows;
   private long scannedRows;
@@ -81,7 +82,7 @@ final class FakeCluster {
       if (shard.busy) {
         choices.add(shard::advance);
       }
-      if (shard.flow.needsSweeping()) {
+      if (hasPauses && shard.flow.needsSweeping()) {
         choices.add(shard.flow::sweep);
       }
       if (!shard.unopened.isEmpty()) {
@@ -140,6 +141,15 @@ final class FakeCluster {
 
   long finishedEverywhere() {
     return shards.stream().mapToLong(shard -> shard.finished).min().orElseThrow();
+  }
+
+  /** From now on, shards sweep only what they find overdue. */
+  void endPauses() {
+    hasPauses = false;
+  }
+
+  long recentBytes() {
+    return shards.stream().mapToLong(shard -> shard.flow.recentBytes()).sum();
   }
 
   long sentRows() {

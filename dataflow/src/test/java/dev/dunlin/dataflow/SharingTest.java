@@ -85,6 +85,22 @@ class SharingTest {
   }
 
   @Test
+  void shardsThatAreNeverIdleStillLetGoOfAllThatWaits() {
+    run.cluster().endPauses();
+    for (int bound = 0; bound < 6; bound++) {
+      add("SELECT a, max(b) FROM t WHERE id > " + bound + " GROUP BY a");
+      add("SELECT id, a FROM t WHERE id > " + bound + " ORDER BY a, id LIMIT 3");
+    }
+    revise(2 * Sweeper.ROUND_EPOCHS);
+    assertThat(run.cluster().recentBytes()).isPositive();
+    for (int epoch = 0; epoch < 3 * Sweeper.ROUND_EPOCHS; epoch++) {
+      run.epoch();
+      run.cluster().settle();
+    }
+    assertThat(run.cluster().recentBytes()).isZero();
+  }
+
+  @Test
   void laterCountsOverTheSameGroupsJoinTheStateThatIsThere() {
     for (String counted : List.of("b > 1", "s = 'a'", "b IS NULL", "10 / b > 2")) {
       add("SELECT a, count(*) FILTER (WHERE " + counted + ") FROM t WHERE id > 3 GROUP BY a");
