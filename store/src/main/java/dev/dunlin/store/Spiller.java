@@ -85,8 +85,13 @@ public final class Spiller {
 
   /** The shard has taken this much input, in decoded bytes. */
   public void credit(long changeBytes) {
-    periodBytes += changeBytes;
     mergeCreditBytes = topUp(mergeCreditBytes, WORK_FACTOR * changeBytes);
+    creditLoad(changeBytes);
+  }
+
+  /** The same for rows of a checkpoint. Few keys are asked for in a load, so merges can wait. */
+  public void creditLoad(long changeBytes) {
+    periodBytes += changeBytes;
     // A pass that went as fast as it could would take most of a core for seconds.
     double pace = WORK_FACTOR * Math.clamp(budget.lag(), EVICTION_PACE_MIN, 1);
     evictionCreditBytes = topUp(evictionCreditBytes, (long) (pace * (double) changeBytes));

@@ -77,7 +77,6 @@ public final class Footprint {
   }
 
   void addLoaded(long bytes) {
-    onChange.accept(bytes);
     unweighedBytes += bytes;
     if (unweighedBytes > stateBytes / LOADED_PART) {
       weighState();

@@ -375,7 +375,7 @@ public final class ShardWorker {
   private void queueLoad(Restorer restorer, Runnable done) {
     addSlice(() -> {
       // What has come must find room before more does.
-      if (spiller.advance() || restorer.advance(footprint::addLoaded)) {
+      if (spiller.advance() || restorer.advance(this::countLoaded)) {
         queueLoad(restorer, done);
       } else {
         done.run();
@@ -449,6 +449,11 @@ public final class ShardWorker {
       reportCuts();
     }
     queueTidy();
+  }
+
+  private void countLoaded(long bytes) {
+    spiller.creditLoad(bytes);
+    footprint.addLoaded(bytes);
   }
 
   private void countInFlow(long epoch, Batch rows) {
