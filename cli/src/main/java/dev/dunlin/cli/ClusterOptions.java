@@ -70,6 +70,12 @@ public final class ClusterOptions {
   @Nullable Integer checkpointMillis;
 
   @Option(
+      names = "--build-slices",
+      paramLabel = "N",
+      description = "For tests: build in this many steps, and take any busy key for hot. 0 is off.")
+  @Nullable Integer buildSlices;
+
+  @Option(
       names = "--standby",
       description = "Keep each shard's state in memory on a second node too. Fixed too.")
   @Nullable Boolean standby;
@@ -103,6 +109,7 @@ public final class ClusterOptions {
             new Layout(Layout.defaultShardsPerNode(cores), Layout.GRID_WIDTH_DEFAULT, false),
             Math.toIntExact(Settings.DEFAULT.epochMillis()),
             Math.toIntExact(Settings.DEFAULT.checkpointMillis()),
+            0,
             List.of(),
             Optional.empty()));
   }
@@ -120,6 +127,7 @@ public final class ClusterOptions {
             Objects.requireNonNullElse(standby, base.layout().standby())),
         Objects.requireNonNullElse(epochMillis, base.epochMillis()),
         Objects.requireNonNullElse(checkpointMillis, base.checkpointMillis()),
+        Objects.requireNonNullElse(buildSlices, base.buildSlices()),
         Objects.requireNonNullElse(javaOptions, base.javaOptions()),
         Optional.ofNullable(credentials).map(Path::toAbsolutePath).or(base::credentials));
   }

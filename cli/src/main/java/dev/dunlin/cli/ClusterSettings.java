@@ -24,6 +24,7 @@ public record ClusterSettings(
     Layout layout,
     int epochMillis,
     int checkpointMillis,
+    int buildSlices,
     List<String> javaOptions,
     Optional<Path> credentials) {
   private static final String FORMAT_VERSION = "1";
@@ -98,6 +99,7 @@ public record ClusterSettings(
               Boolean.parseBoolean(saved.getProperty("standby"))),
           Integer.parseInt(saved.getProperty("epoch-millis")),
           Integer.parseInt(saved.getProperty("checkpoint-millis")),
+          Integer.parseInt(saved.getProperty("build-slices", "0")),
           saved.getProperty("java-options", "").lines().toList(),
           Optional.ofNullable(saved.getProperty("credentials")).map(Path::of));
     } catch (IllegalArgumentException e) {
@@ -116,6 +118,7 @@ public record ClusterSettings(
     saved.setProperty("grid-width", Integer.toString(layout.gridWidth()));
     saved.setProperty("epoch-millis", Integer.toString(epochMillis));
     saved.setProperty("checkpoint-millis", Integer.toString(checkpointMillis));
+    saved.setProperty("build-slices", Integer.toString(buildSlices));
     saved.setProperty("standby", Boolean.toString(layout.standby()));
     saved.setProperty("java-options", String.join("\n", javaOptions));
     credentials.ifPresent(folder -> saved.setProperty("credentials", folder.toString()));

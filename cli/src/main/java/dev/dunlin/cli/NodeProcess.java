@@ -180,6 +180,9 @@ public final class NodeProcess {
     command.add("--grid-width=" + settings.layout().gridWidth());
     command.add("--epoch-millis=" + settings.epochMillis());
     command.add("--checkpoint-millis=" + settings.checkpointMillis());
+    if (settings.buildSlices() > 0) {
+      command.add("--build-slices=" + settings.buildSlices());
+    }
     command.add("--standby=" + settings.layout().standby());
     command.add(
         join.stream().map(Address::toString).collect(Collectors.joining(",", "--join=", "")));

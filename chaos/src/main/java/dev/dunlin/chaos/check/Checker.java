@@ -174,6 +174,13 @@ public final class Checker {
                           ? "exists, after its DROP"
                           : "does not exist, after its CREATE"));
     }
+    for (Event.Access access : history.all(Event.Access.class)) {
+      verdicts.expect(
+          Promise.GRANTS_HOLD_EVERYWHERE,
+          access.found() == access.expected(),
+          access.at(),
+          access::toString);
+    }
     for (Event.Failure failure : history.all(Event.Failure.class)) {
       verdicts.expect(
           Promise.ERRORS_ARE_DOCUMENTED,

@@ -82,6 +82,16 @@ public sealed interface Event {
   record Probe(int node, String view, long at, boolean wasCreated, boolean exists)
       implements Event {}
 
+  /**
+   * A node was asked whether a user may read a view.
+   *
+   * @param after the last statement about that user, which had returned
+   * @param source how the node was asked
+   */
+  record Access(
+      int node, String user, String after, String source, long at, boolean expected, boolean found)
+      implements Event {}
+
   /** A view was replaced, and its author was told this position. */
   record Replaced(Query view, long floor, long at, long version) implements Event {}
 

@@ -9,6 +9,7 @@ public enum Promise {
   RESULTS_EQUAL_RECOMPUTATION("P2", "results"),
   NO_GAP_OR_REPEAT("P2", "changes"),
   VIEWS_CHANGE_EVERYWHERE("P3", "definitions and labels"),
+  GRANTS_HOLD_EVERYWHERE("P3", "rights"),
   READS_ARE_FRESH_OR_SAY_SO("P4", "reads"),
   REFUSED_NEVER_SHOWS("P5", "refused rows"),
   MINORITY_SAVES_NOTHING("P5", "writes to a minority"),

@@ -15,6 +15,7 @@ final class Session implements AutoCloseable {
   /** Longer than a node tries before it gives an error, so that most outcomes are the node's. */
   private static final int SILENCE_SECONDS_MAX = 20;
 
+  private static final String OPTIONS = "connectTimeout=2&socketTimeout=" + SILENCE_SECONDS_MAX;
   private static final long RETRY_PAUSE_NANOS = 50_000_000;
 
   final String name;
@@ -42,9 +43,7 @@ final class Session implements AutoCloseable {
       }
       node = random.nextInt(stage.addresses.size());
       try {
-        connection =
-            Jdbc.connect(
-                stage.addresses.get(node), "connectTimeout=2&socketTimeout=" + SILENCE_SECONDS_MAX);
+        connection = Jdbc.connect(stage.addresses.get(node), OPTIONS);
         Jdbc.execute(connection, "SET min_version = " + minVersion);
       } catch (SQLException e) {
         close();
@@ -52,6 +51,12 @@ final class Session implements AutoCloseable {
       }
     }
     return connection;
+  }
+
+  /** A second connection to this session's node, which its caller must close. */
+  Connection openAs(String user, String password) throws SQLException {
+    return Jdbc.connect(
+        stage.addresses.get(node), "%s&user=%s&password=%s".formatted(OPTIONS, user, password));
   }
 
   int node() {

@@ -123,6 +123,14 @@ class CheckerTest {
   }
 
   @Test
+  void aRevokedUserWhoReads() throws SQLException {
+    events.add(new Event.Access(0, "ann", "GRANT", "a login", SECOND, true, true));
+    assertBroken();
+    events.add(new Event.Access(1, "ann", "REVOKE", "a login", 2 * SECOND, false, true));
+    assertBroken(Promise.GRANTS_HOLD_EVERYWHERE);
+  }
+
+  @Test
   void aRefusedWriteThatShows() throws SQLException {
     events.add(write(4, EXTRA, Outcome.REFUSED, 0));
     assertBroken();
