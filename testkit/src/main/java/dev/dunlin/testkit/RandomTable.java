@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 class RandomTable {
   static final int KEYS_MAX = 12;
   private static final Pattern COLUMN = Pattern.compile("\\bc\\d");
+  private static final Pattern TIME = Pattern.compile("(?i)timestamp|date");
 
   /** The first three samples are common, and alike across a family, so that rows match. */
   private record Type(String sql, Family family, boolean mayBeKey, List<String> samples) {
@@ -159,9 +160,11 @@ class RandomTable {
         };
     int target = random.nextInt(keyWidth, types.size());
     String computed = values.value(types.get(target).family(), columns);
-    // A constant that does not fit is refused at once, which PostgreSQL does only for most of them.
-    boolean readsRow = COLUMN.matcher(computed).find();
-    String value = random.nextBoolean() && readsRow && mayCompute(target) ? computed : cell(target);
+    // A constant that does not fit is refused at once. PostgreSQL waits if it needs the time zone.
+    boolean mayNeedZone =
+        types.get(target).family() == Family.TIME || TIME.matcher(computed).find();
+    boolean isAlike = COLUMN.matcher(computed).find() || !mayNeedZone;
+    String value = random.nextBoolean() && isAlike && mayCompute(target) ? computed : cell(target);
     return switch (random.nextInt(5)) {
       case 0 -> "DELETE FROM " + name + " WHERE " + where;
       case 1, 2 -> "UPDATE %s SET c%d = %s WHERE %s".formatted(name, target, value, where);
