@@ -130,13 +130,15 @@ final class OpenLoop {
     judge(freshness, refused);
     Usage last = usageAtEnd.join();
     Usage first = usageAtStart == null ? last : usageAtStart.join();
-    double cpuSeconds = (double) last.cpuNanosSince(first) / 1e9;
+    long longestNanos = crew.max(offeredNanos);
+    // The first generator's measure of the nodes says nothing of what others sent after it gave up.
+    double cpuSeconds = longestNanos == offeredNanos ? (double) last.cpuNanosSince(first) / 1e9 : 0;
     long saved = crew.sum(last.rowsSaved() - first.rowsSaved());
     double eventsPerCpuSecond = cpuSeconds > 0 ? (double) saved / cpuSeconds : 0;
     Waits acknowledgments = timeline.acknowledgments();
     return new Figures(
         trial.rate(),
-        (double) Math.max(0, offeredNanos - trial.warmUp().toNanos()) / 1e9,
+        (double) Math.max(0, longestNanos - trial.warmUp().toNanos()) / 1e9,
         acknowledgments.count(),
         freshness.revisions(),
         freshness.newEvents(),
