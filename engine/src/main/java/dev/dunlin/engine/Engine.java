@@ -266,6 +266,9 @@ public final class Engine {
     if (custody != null) {
       custody.tick();
     }
+    if (seat != null && seat.isActive && run != null && !run.epochs().isLive()) {
+      membership.stillRecovering();
+    }
     if (run != null) {
       run.queueTurn();
     }

@@ -21,6 +21,7 @@ final class Seat {
   final NodeId self;
   final Roster roster;
   final Ring ring;
+  final boolean isActive;
   private final Environment.Network network;
   private final Map<NodeId, String> addresses = new HashMap<>();
   private final Map<String, NodeId> nodes = new HashMap<>();
@@ -30,6 +31,7 @@ final class Seat {
     this.roster = roster;
     this.network = network;
     ring = new Ring(roster);
+    isActive = roster.isActive();
     for (Member member : roster.members()) {
       addresses.put(member.id(), member.address());
       nodes.put(member.address(), member.id());

@@ -27,6 +27,7 @@ final class Desk {
   private static final long ROUTINE_GAP_MILLIS = 500;
 
   private static final long GATHER_MILLIS = 150;
+  private static final long REST_MILLIS_MAX = 8_000;
 
   /** A change that has been wanted for this long was probably held up by a partition. */
   private static final long HELD_UP_MILLIS = 1_200;
@@ -40,21 +41,20 @@ final class Desk {
   private final Absences absences;
   private final boolean isAmongFirst;
 
-  /**
-   * A large cluster takes a second to get going under a roster, and then needs time to catch up.
-   */
-  private final long routineGapMillis;
+  private final int slowdown;
 
   private final Map<String, Filed> filed = new TreeMap<>();
   private @Nullable Case judged;
   private long wantedMillis = Self.NEVER;
   private long pressedMillis = Self.NEVER;
+  private long servingMillis;
 
   Desk(View view, Drafter drafter, Absences absences) {
     this.view = view;
     this.drafter = drafter;
     this.absences = absences;
-    routineGapMillis = ROUTINE_GAP_MILLIS * Tempo.slowdown(view.roster.members().size());
+    slowdown = Tempo.slowdown(view.roster.members().size());
+    servingMillis = view.adoptedMillis;
     isAmongFirst = rank(List.of()) < View.CANDIDATES_ASKED;
   }
 
@@ -65,6 +65,10 @@ final class Desk {
         || old.petition().sequence() < petition.sequence()) {
       filed.put(address, new Filed(petition, view.self.now()));
     }
+  }
+
+  void stillRecovering() {
+    servingMillis = view.self.now();
   }
 
   boolean wantsChange() {
@@ -117,7 +121,7 @@ final class Desk {
   }
 
   private long dueMillis(Evidence evidence) {
-    long due = Math.max(wantedMillis + GATHER_MILLIS, view.adoptedMillis + routineGapMillis);
+    long due = Math.max(wantedMillis + GATHER_MILLIS, restedMillis());
     if (pressedMillis != Self.NEVER) {
       due = pressedMillis + (evidence.verdict.isUnsettled() ? SETTLE_MILLIS : 0);
       if (!evidence.isUrgent()) {
@@ -125,6 +129,16 @@ final class Desk {
       }
     }
     return due + RANK_MILLIS * (rank(evidence.verdict.down()) % View.CANDIDATES_ASKED);
+  }
+
+  /**
+   * A roster starts a recovery anew. A large cluster may be long about one, so what can wait does
+   * so until it serves, and then for as long again.
+   */
+  private long restedMillis() {
+    long restMillis =
+        slowdown == 1 ? 0 : Math.min(REST_MILLIS_MAX, 2 * (servingMillis - view.adoptedMillis));
+    return view.adoptedMillis + Math.max(ROUTINE_GAP_MILLIS * slowdown, restMillis);
   }
 
   private long rank(List<NodeId> failed) {

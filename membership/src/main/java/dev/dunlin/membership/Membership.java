@@ -175,6 +175,16 @@ public final class Membership {
     }
   }
 
+  /**
+   * The cluster does not serve yet under the newest roster. To be called again and again until it
+   * does.
+   */
+  public void stillRecovering() {
+    if (sitting != null) {
+      sitting.stillRecovering();
+    }
+  }
+
   /** False while this node's own disk or workers are stuck. */
   public void setHealthy(boolean healthy) {
     petitioner.setHealthy(healthy);

@@ -37,6 +37,10 @@ final class Sitting {
     proposer = new Proposer(view, desk, file.pledge().promised(), this::announce);
   }
 
+  void stillRecovering() {
+    desk.stillRecovering();
+  }
+
   void end() {
     isOver = true;
   }

@@ -219,6 +219,21 @@ class DetectionTest {
   }
 
   @Test
+  void aLargeClusterTakesANodeBackOnlyOnceItHasRecoveredFromLosingIt() {
+    World world = World.running(1, 100);
+    Host victim = world.any();
+    victim.kill();
+    world.await(2_000, () -> !world.isUp(victim));
+    victim.start();
+    for (int tick = 0; tick < 50; tick++) {
+      world.hosts.forEach(host -> host.membership().stillRecovering());
+      world.run(100);
+    }
+    assertThat(world.isUp(victim)).isFalse();
+    world.await(7_000, world::isWhole);
+  }
+
+  @Test
   void idleCostDoesNotGrowWithTheCluster() {
     World world = World.running(1, 200);
     long before = world.messageCount;
