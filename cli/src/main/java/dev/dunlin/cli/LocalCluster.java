@@ -98,11 +98,11 @@ public final class LocalCluster {
     return nodes.stream().filter(node -> !node.hasLeft()).toList();
   }
 
-  /** Every member's address, as host:port. */
   String consoleAddress() {
     return (settings.credentials().isPresent() ? "https://" : "http://") + addresses().getFirst();
   }
 
+  /** Every member's address, as host:port. */
   public List<String> addresses() {
     return members().stream().map(node -> node.address().toString()).toList();
   }

@@ -153,7 +153,7 @@ final class Keeper implements Archive {
               environment
                   .observer()
                   .log(
-                      "shard %d waits for a node that has its checkpoint: %s"
+                      "shard %d waits for a node that has its checkpoint: %s. Start the nodes that are down"
                           .formatted(shard.number(), why)));
     }
   }

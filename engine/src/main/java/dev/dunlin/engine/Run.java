@@ -414,7 +414,7 @@ final class Run implements Cluster, Residents.Listener {
       } else if (route == Routes.MUSTER) {
         for (ShardId shard : epochs.mustered(delivery.forNode())) {
           observer.log(
-              "waiting for a node that has the log of shard %d: all copies that are up are old"
+              "waiting for a node that has the log of shard %d: all copies that are up are old. Start the nodes that are down"
                   .formatted(shard.number()));
         }
         queueTurn();

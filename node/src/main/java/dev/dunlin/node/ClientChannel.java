@@ -60,7 +60,12 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     try {
       server.accept(this);
     } catch (RuntimeException | StackOverflowError e) {
-      LOG.log(Level.ERROR, "a bug ended the session of " + channel.remoteAddress(), e);
+      LOG.log(
+          Level.ERROR,
+          "a bug ended the session of "
+              + channel.remoteAddress()
+              + ". The node goes on: report this",
+          e);
     } finally {
       close();
     }
@@ -125,7 +130,9 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.log(
         Tls.failureOfConnection(cause).isPresent() ? Level.DEBUG : Level.ERROR,
-        "a client failed",
+        "a fault closed the connection of "
+            + channel.remoteAddress()
+            + ". The node goes on: report this",
         cause);
     context.close();
   }

@@ -72,7 +72,9 @@ final class FreeSpace implements AutoCloseable {
                   folder,
                   freeBytes >> 20,
                   reserveBytes >> 20,
-                  isLow ? "the cluster refuses writes" : "writes are taken again"));
+                  isLow
+                      ? "the cluster refuses writes. Free some room outside that folder, or drain this node"
+                      : "writes are taken again"));
     }
   }
 }

@@ -63,7 +63,7 @@ final class HeapWatch implements AutoCloseable {
               .formatted(
                   100 * used,
                   isNearlyFull
-                      ? "the cluster refuses all writes but deletes, and this node large reads"
+                      ? "the cluster refuses all writes but deletes, and this node large reads. Drop views, add nodes, or restart it with more memory"
                       : "there is room again"));
     }
     return Duration.ofNanos(

@@ -171,7 +171,13 @@ final class Links implements Environment.Network, OutLink.Listener {
     retired(link);
     brokenAtMillis.put(link.to(), hub.nowMillis());
     if (noticedAtMillis.putIfAbsent(link.to(), hub.nowMillis()) == null) {
-      LOG.log(Level.WARNING, "no link to " + link.to() + ": " + reason);
+      LOG.log(
+          Level.WARNING,
+          "no link to "
+              + link.to()
+              + ": "
+              + reason
+              + ". If that node should be up, check it and the network");
     }
     receiver.linkBroken(link.to());
   }
@@ -192,7 +198,11 @@ final class Links implements Environment.Network, OutLink.Listener {
       complainedAtMillis = hub.nowMillis();
       LOG.log(
           Level.WARNING,
-          "closed the link from " + peer + " after a malformed message: " + why.getMessage());
+          "closed the link from "
+              + peer
+              + " after a malformed message: "
+              + why.getMessage()
+              + ". What was lost is sent again. If this recurs, check that node and the network");
     }
   }
 

@@ -131,7 +131,9 @@ public final class RunningNode implements AutoCloseable {
     CompletableFuture<Boolean> inTime = new CompletableFuture<>();
     askHandover.accept(() -> inTime.complete(true));
     if (!inTime.completeOnTimeout(false, HANDOVER_SECONDS_MAX, TimeUnit.SECONDS).join()) {
-      LOG.log(Level.WARNING, "stopping before all shards were handed over");
+      LOG.log(
+          Level.WARNING,
+          "stopping before all shards were handed over. Nothing saved is lost: the others take them over, after a pause");
     }
   }
 
@@ -147,7 +149,7 @@ public final class RunningNode implements AutoCloseable {
       try {
         parts.pop().close();
       } catch (Exception e) {
-        LOG.log(Level.WARNING, "could not close a part of the node", e);
+        LOG.log(Level.WARNING, "could not close a part of the node. Saved inputs are safe", e);
       }
     }
   }
@@ -314,7 +316,11 @@ public final class RunningNode implements AutoCloseable {
       try {
         folder.markLeft();
       } catch (IOException e) {
-        LOG.log(Level.WARNING, "could not note in the folder that the node has left: " + e);
+        LOG.log(
+            Level.WARNING,
+            "could not note in the folder that the node has left: "
+                + e
+                + ". Empty the folder before you use it again");
       }
       hub.schedule(FAREWELL_MILLIS, left::countDown);
     }

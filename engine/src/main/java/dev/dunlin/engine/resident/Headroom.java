@@ -78,7 +78,7 @@ public final class Headroom {
       environment
           .observer()
           .log(
-              "its tables and views take over %d MB of memory: the least used rows go to disk"
+              "its tables and views take over %d MB of memory: the least used rows go to disk, which is slower. More memory or more nodes would avoid that"
                   .formatted(memory.hotBytesMax() >> 20));
     }
     hasRoomForBuilds = stateBytes < stateBytesMax / 16 * 15;
@@ -116,7 +116,7 @@ public final class Headroom {
                       bytes >> 20,
                       bytesMax >> 20,
                       isFull
-                          ? "the cluster refuses all writes but deletes"
+                          ? "the cluster refuses all writes but deletes. Delete rows, drop views or add nodes"
                           : "there is room for writes again"));
     }
   }

@@ -3,6 +3,8 @@ package dev.dunlin.serve.login;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.concurrent.Semaphore;
 final class Proofs {
   private static final int USERS_MAX = 20_000;
   private static final int KEY_BYTES = 32;
+  private static final int WAITING_MAX = 1024;
 
   private final byte[] key = ScramFunctions.salt(KEY_BYTES, new SecureRandom());
   private final Map<String, byte[]> byUser = new ConcurrentHashMap<>();
@@ -29,7 +32,7 @@ final class Proofs {
     if (MessageDigest.isEqual(proof, byUser.get(user))) {
       return true;
     }
-    slowChecks.acquireUninterruptibly();
+    awaitTurn();
     try {
       boolean fits = verifier.matches(password);
       if (fits) {
@@ -42,5 +45,13 @@ final class Proofs {
     } finally {
       slowChecks.release();
     }
+  }
+
+  private void awaitTurn() {
+    if (slowChecks.getQueueLength() >= WAITING_MAX) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS, "too many passwords wait to be checked");
+    }
+    slowChecks.acquireUninterruptibly();
   }
 }
