@@ -68,7 +68,8 @@ public final class JsonRow {
         throw invalid("there is more after the first value");
       }
     } catch (JacksonException failure) {
-      throw invalid(String.valueOf(failure.getOriginalMessage()));
+      // Its advice on its own options is of no use to a client.
+      throw invalid(String.valueOf(failure.getOriginalMessage()).replaceFirst(": (enable|maybe).*", ""));
     }
   }
 
