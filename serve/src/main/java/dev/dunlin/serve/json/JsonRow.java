@@ -69,7 +69,8 @@ public final class JsonRow {
       }
     } catch (JacksonException failure) {
       // Its advice on its own options is of no use to a client.
-      throw invalid(String.valueOf(failure.getOriginalMessage()).replaceFirst(": (enable|maybe).*", ""));
+      throw invalid(
+          String.valueOf(failure.getOriginalMessage()).replaceFirst(": (enable|maybe).*", ""));
     }
   }
 
