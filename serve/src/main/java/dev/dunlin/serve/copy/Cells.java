@@ -12,15 +12,14 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.PlainText;
 import dev.dunlin.serve.room.ClientMemory;
 import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Turns fields of text into cells, and counts the memory of the objects that this makes. */
 final class Cells {
-  private static final int CHUNK_ROWS = 4096;
-  private static final int CHUNK_BYTES = 1 << 20;
+  static final int CHUNK_ROWS = 4096;
+  static final int CHUNK_BYTES = 1 << 20;
   private static final int SHARED_VALUES_MAX = 1024;
   private static final int OBJECT_BYTES = 48;
   private static final int QUOTED_LENGTH_MAX = 100;
@@ -30,16 +29,30 @@ final class Cells {
   private final ZoneId zone;
 
   /** For each column, the first values seen. Codes and statuses then cost one object in all. */
-  private final List<Map<String, Object>> sharedValues = new ArrayList<>();
+  private final List<Map<String, Object>> sharedValues;
 
   /** The memory in objects that has not been taken from the share yet. */
   private long objectBytes;
 
   Cells(List<Field> columns, Encoding encoding, ZoneId zone) {
+    this(
+        columns,
+        encoding,
+        zone,
+        columns.stream().<Map<String, Object>>map(_ -> new ConcurrentHashMap<>()).toList());
+  }
+
+  private Cells(
+      List<Field> columns, Encoding encoding, ZoneId zone, List<Map<String, Object>> sharedValues) {
     this.columns = columns;
     this.encoding = encoding;
     this.zone = zone;
-    columns.forEach(_ -> sharedValues.add(new HashMap<>()));
+    this.sharedValues = sharedValues;
+  }
+
+  /** One for another thread, which shares values with this. */
+  Cells another() {
+    return new Cells(columns, encoding, zone, sharedValues);
   }
 
   static String shorten(Object value) {

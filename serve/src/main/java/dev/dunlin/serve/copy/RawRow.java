@@ -9,20 +9,77 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** The fields of one row, with quotes and escapes undone. It is filled again for each row. */
+/**
+ * The fields of one row, with quotes and escapes undone. It keeps the rows that it held before, and
+ * can go back to them.
+ */
 final class RawRow {
   private static final int BYTES_MAX = 16 << 20;
   private static final int FIELDS_MAX = 1 << 16;
 
-  private byte[] bytes = new byte[256];
+  private byte[] bytes;
   private int size;
-  private int[] starts = new int[16];
-  private boolean[] nulls = new boolean[16];
-  private int count;
+  private int[] starts;
+  private boolean[] nulls;
 
+  /** The present row's fields, as places among those of all rows. */
+  private int first;
+
+  private int end;
+
+  /** For each kept row, where its fields end, and its line. */
+  private int[] ends;
+
+  private long[] lines;
+  private int keptCount;
+
+  RawRow() {
+    this(256, 16, 1);
+  }
+
+  private RawRow(int byteCount, int fieldCount, int rowCount) {
+    bytes = new byte[byteCount];
+    starts = new int[fieldCount];
+    nulls = new boolean[fieldCount];
+    ends = new int[rowCount];
+    lines = new long[rowCount];
+  }
+
+  /** An empty one, with room for as much as this holds. */
+  RawRow another() {
+    return new RawRow(size + size / 8 + 1, end + 2, keptCount + 1);
+  }
+
+  /** Starts a row, in place of any that was not kept. */
   void clear() {
-    size = 0;
-    count = 0;
+    first = keptCount == 0 ? 0 : ends[keptCount - 1];
+    end = first;
+    size = starts[first];
+  }
+
+  void keep(long line) {
+    if (keptCount == ends.length) {
+      ends = Arrays.copyOf(ends, 2 * keptCount);
+      lines = Arrays.copyOf(lines, 2 * keptCount);
+    }
+    ends[keptCount] = end;
+    lines[keptCount++] = line;
+  }
+
+  int keptCount() {
+    return keptCount;
+  }
+
+  /** About how much memory all its rows take. */
+  long keptBytes() {
+    return size + (long) Integer.BYTES * end;
+  }
+
+  /** Makes a kept row the present one, and gives its line. No more may be added. */
+  long goBackTo(int row) {
+    first = row == 0 ? 0 : ends[row - 1];
+    end = ends[row];
+    return lines[row];
   }
 
   /** Adds a byte to the open field. */
@@ -38,66 +95,66 @@ final class RawRow {
   }
 
   private void makeRoom(int length) {
-    while (length > bytes.length - size) {
-      if (bytes.length == BYTES_MAX) {
-        throw new SqlException(
-                SqlState.LIMIT_EXCEEDED, "a row is over the limit of " + BYTES_MAX + " bytes")
-            .withDetail("If no row is that long, look for a quote that is never closed.");
-      }
-      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+    if (length > BYTES_MAX - (size - starts[first])) {
+      throw new SqlException(
+              SqlState.LIMIT_EXCEEDED, "a row is over the limit of " + BYTES_MAX + " bytes")
+          .withDetail("If no row is that long, look for a quote that is never closed.");
+    }
+    if (length > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + length));
     }
   }
 
   boolean openFieldIs(byte[] text) {
-    return size - starts[count] == text.length
-        && Arrays.equals(bytes, starts[count], size, text, 0, text.length);
+    return size - starts[end] == text.length
+        && Arrays.equals(bytes, starts[end], size, text, 0, text.length);
   }
 
   /** Copies as much of the open field as fits. */
   void copyOpenField(ByteBuffer target) {
-    target.put(bytes, starts[count], Math.min(target.remaining(), size - starts[count]));
+    target.put(bytes, starts[end], Math.min(target.remaining(), size - starts[end]));
   }
 
   void endField(boolean isNull) {
-    if (count == FIELDS_MAX) {
+    if (count() == FIELDS_MAX) {
       throw CopyInput.badFormat("extra data after last expected column");
     }
-    nulls[count++] = isNull;
-    if (count == starts.length) {
-      starts = Arrays.copyOf(starts, 2 * count);
-      nulls = Arrays.copyOf(nulls, 2 * count);
+    nulls[end++] = isNull;
+    if (end == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * end);
+      nulls = Arrays.copyOf(nulls, 2 * end);
     }
-    starts[count] = size;
+    starts[end] = size;
   }
 
   /** The number of fields that have ended. */
   int count() {
-    return count;
+    return end - first;
   }
 
   boolean isNull(int field) {
-    return nulls[field];
+    return nulls[first + field];
   }
 
   int length(int field) {
-    return starts[field + 1] - starts[field];
+    return starts[first + field + 1] - starts[first + field];
   }
 
   byte[] bytes(int field) {
-    return Arrays.copyOfRange(bytes, starts[field], starts[field + 1]);
+    return Arrays.copyOfRange(bytes, starts[first + field], starts[first + field + 1]);
   }
 
   /** See {@link PlainText#parse}. */
   long plainCell(int field, Type type, ZoneId zone) {
-    return PlainText.parse(type, bytes, starts[field], starts[field + 1], zone);
+    return PlainText.parse(type, bytes, starts[first + field], starts[first + field + 1], zone);
   }
 
   String text(int field, Encoding encoding) {
-    return encoding.decode(bytes, starts[field], starts[field + 1]);
+    return encoding.decode(bytes, starts[first + field], starts[first + field + 1]);
   }
 
   /** How often a character occurs inside the fields. */
   long occurrences(char character) {
-    return IntStream.range(0, size).filter(at -> bytes[at] == character).count();
+    return IntStream.range(starts[first], starts[end]).filter(at -> bytes[at] == character).count();
   }
 }

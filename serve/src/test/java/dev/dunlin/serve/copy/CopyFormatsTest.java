@@ -25,9 +25,11 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +112,32 @@ class CopyFormatsTest {
       assertThatThrownBy(() -> second.take(60)).hasMessageContaining("others hold the memory");
     }
     memory.open("this COPY").take(100);
+  }
+
+  @Test
+  void chunksKeepTheirOrderAndTheFirstErrorIsReported() throws Exception {
+    List<String> lines =
+        IntStream.range(0, 30_000)
+            .mapToObj(row -> row + "\t" + "b".repeat(row % 50))
+            .collect(Collectors.toCollection(ArrayList::new));
+    Batch rows = loadLines(lines);
+    assertThat(
+            IntStream.range(0, rows.size())
+                .mapToObj(row -> rows.column(0).cell(row) + "\t" + rows.column(1).cell(row)))
+        .containsExactlyElementsOf(lines);
+
+    // One of the reader's, one before it in the same chunk, and one in an earlier chunk.
+    for (int line : new int[] {29_000, 28_990, 20_000}) {
+      lines.set(line - 1, line == 29_000 ? "a\\.\tb" : "a\tb\tc");
+      assertThatThrownBy(() -> loadLines(lines))
+          .isInstanceOfSatisfying(
+              SqlException.class, error -> assertThat(error.context()).endsWith("line " + line));
+    }
+  }
+
+  private static Batch loadLines(List<String> lines) throws IOException {
+    return load(
+        String.join("\n", lines).getBytes(StandardCharsets.UTF_8), List.of(), Long.MAX_VALUE);
   }
 
   private static String field(Random random) {
