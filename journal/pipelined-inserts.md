@@ -23,7 +23,8 @@ A promise lives in memory, under one roster. After a failover the pieces that ar
 gets `40003` in place of a success that broke the order. So a failover can now fail a batch that it would only have delayed.
 
 We thought that links in order made a repeated request impossible. The simulator's echoes found otherwise within 100 seeds: a late copy
-made a promise that nobody released. An owner now ignores a ticket that is no higher than its gateway's last.
+made a promise that nobody released. So did a release that passed its request, in about 1% of seeds, and each stalled all epochs for 10 s. An owner now ignores a request
+whose ticket is no higher than the last that it has seen from that gateway, in either kind of message.
 
 **Binding.** With the sync shared, half of the session's time went to binding the statement again for each row. A cache would have to follow the catalog, the
 settings and `now()`. But all of those but the catalog stand still while `INSERT`s are held, so the last one's plan is kept for just that long, and new values are put in its row.

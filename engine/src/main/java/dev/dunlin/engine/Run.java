@@ -230,7 +230,7 @@ final class Run implements Cluster, Residents.Listener {
       case Message.Try trial -> requireOwned(trial.shard());
       case Message.Reserve reserve -> requireOwned(reserve.shard());
       case Message.AppendIn append -> {
-        requireOwned(append.shard());
+        requireOwned(append.release().shard());
         byte[] command = append.command().array();
         require(command.length > 0 && Command.isOfPiece(command), "it holds no piece of a write");
         require(
@@ -286,12 +286,12 @@ final class Run implements Cluster, Residents.Listener {
       case Message.Reserve reserve ->
           reply(reserve.gateway(), new Message.Reserved(reserve.ticket(), epochs.reserve(reserve)));
       case Message.AppendIn append -> {
-        epochs.release(append.shard(), append.ticket());
-        epochs.appendIn(append.shard(), append.epoch(), append.command().array());
+        epochs.release(append.release());
+        epochs.appendIn(append.release().shard(), append.epoch(), append.command().array());
         queueTurn();
       }
       case Message.Release release -> {
-        epochs.release(release.shard(), release.ticket());
+        epochs.release(release);
         queueTurn();
       }
       case Message.Try trial ->

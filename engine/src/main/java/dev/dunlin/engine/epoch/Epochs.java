@@ -202,8 +202,8 @@ public final class Epochs {
     return epoch;
   }
 
-  public void release(ShardId shard, long ticket) {
-    reservations.release(shard, ticket);
+  public void release(Message.Release release) {
+    reservations.release(release);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Message;
@@ -26,7 +27,7 @@ final class Reservations {
 
   private record Promise(long epoch, long endsAtMillis) {}
 
-  private record Early(long epoch, byte[] piece) {}
+  private record Early(long epoch, Bytes piece) {}
 
   private final Map<Key, Promise> promises = new HashMap<>();
   private final Map<Asker, Long> lastTickets = new HashMap<>();
@@ -59,8 +60,10 @@ final class Reservations {
     }
   }
 
-  void release(ShardId shard, long ticket) {
-    promises.remove(new Key(shard, ticket));
+  /** A release may pass its request on the way, which then counts as a late copy. */
+  void release(Message.Release release) {
+    lastTickets.merge(new Asker(release.shard(), release.gateway()), release.ticket(), Math::max);
+    promises.remove(new Key(release.shard(), release.ticket()));
   }
 
   /** Call when an epoch is due. Says when it may close, if no promise is released before. */
@@ -77,7 +80,7 @@ final class Reservations {
   }
 
   void keepUntil(ShardId shard, long epoch, byte[] piece) {
-    early.computeIfAbsent(shard, _ -> new ArrayList<>()).add(new Early(epoch, piece));
+    early.computeIfAbsent(shard, _ -> new ArrayList<>()).add(new Early(epoch, new Bytes(piece)));
   }
 
   /** Gives the pieces that waited for this epoch, in the order in which they came. */
@@ -85,9 +88,9 @@ final class Reservations {
     List<Early> waiting = early.remove(shard);
     for (Early next : waiting == null ? List.<Early>of() : waiting) {
       if (next.epoch() <= epoch) {
-        out.accept(next.piece());
+        out.accept(next.piece().array());
       } else {
-        keepUntil(shard, next.epoch(), next.piece());
+        keepUntil(shard, next.epoch(), next.piece().array());
       }
     }
   }

@@ -32,16 +32,18 @@ final class Booking {
   /** Only a shard's first piece has a place kept. */
   Message append(ShardId shard, Bytes piece) {
     return waiting.remove(shard)
-        ? new Message.AppendIn(shard, ticket, epoch, piece)
+        ? new Message.AppendIn(release(shard), epoch, piece)
         : new Message.Append(shard, piece);
   }
 
   /** A shard that has split since has forgotten its promise, with the roster. */
   void cancel() {
-    waiting.stream()
-        .filter(desk.place().ring()::has)
-        .forEach(shard -> send(shard, new Message.Release(shard, ticket)));
+    waiting.stream().filter(desk.place().ring()::has).forEach(shard -> send(shard, release(shard)));
     waiting.clear();
+  }
+
+  private Message.Release release(ShardId shard) {
+    return new Message.Release(shard, desk.place().self(), ticket);
   }
 
   private void send(ShardId shard, Message message) {

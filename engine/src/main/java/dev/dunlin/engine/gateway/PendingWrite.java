@@ -104,6 +104,8 @@ final class PendingWrite {
       unsettled = List.copyOf(open.keySet());
     }
     unsettled = unsettled.stream().flatMap(strand -> strand.fitTo(ring).stream()).toList();
+    // A shard that has logged the last trial's refusal gives it again.
+    rejection = next == Phase.TRYING ? null : rejection;
     phase = next;
     mayBeLogged |= next == Phase.SAVING;
     open.clear();
@@ -111,9 +113,10 @@ final class PendingWrite {
         strand -> open.put(next == Phase.TRYING ? strand.copy() : strand, OptionalLong.empty()));
   }
 
-  /** Whether it is on trial, or has passed and has heard nothing since. */
+  /** Whether it is on trial, or has passed or failed and has heard nothing since. */
   boolean restsOnTrial() {
     return phase == Phase.TRYING
+        || (phase == Phase.REFUSING && open.size() == unsettled.size())
         || (phase == Phase.SAVING && needsTrial && !hasSavedRows && rejection == null);
   }
 

@@ -27,10 +27,10 @@ public sealed interface Message {
   record Reserve(ShardId shard, NodeId gateway, long ticket) implements Message {}
 
   /** Log this {@link Command.Write} in an epoch that is no earlier than the one reserved. */
-  record AppendIn(ShardId shard, long ticket, long epoch, Bytes command) implements Message {}
+  record AppendIn(Release release, long epoch, Bytes command) implements Message {}
 
-  /** No piece will come for that Reserve. */
-  record Release(ShardId shard, long ticket) implements Message {}
+  /** Ends that Reserve, even if it has yet to come. */
+  record Release(ShardId shard, NodeId gateway, long ticket) implements Message {}
 
   /** Answers a Reserve: the shard closes no epoch from this one on. */
   record Reserved(long ticket, long epoch) implements Reply {}
@@ -65,13 +65,10 @@ public sealed interface Message {
               .writeInt(reserve.gateway().number())
               .writeLong(reserve.ticket());
       case AppendIn append ->
-          out.writeByte(9)
-              .writeInt(append.shard().number())
-              .writeLong(append.ticket())
+          writeRelease(append.release(), out.writeByte(9))
               .writeLong(append.epoch())
               .writeBytes(append.command().array());
-      case Release release ->
-          out.writeByte(10).writeInt(release.shard().number()).writeLong(release.ticket());
+      case Release release -> writeRelease(release, out.writeByte(10));
       case Reserved reserved ->
           out.writeByte(11).writeLong(reserved.ticket()).writeLong(reserved.epoch());
       case Ask ask ->
@@ -109,13 +106,21 @@ public sealed interface Message {
         yield new AskOne(shard, readAsk(in));
       }
       case 8 -> new Reserve(new ShardId(in.readInt()), new NodeId(in.readInt()), in.readLong());
-      case 9 ->
-          new AppendIn(
-              new ShardId(in.readInt()), in.readLong(), in.readLong(), new Bytes(in.readBytes()));
-      case 10 -> new Release(new ShardId(in.readInt()), in.readLong());
+      case 9 -> new AppendIn(readRelease(in), in.readLong(), new Bytes(in.readBytes()));
+      case 10 -> readRelease(in);
       case 11 -> new Reserved(in.readLong(), in.readLong());
       default -> throw new MalformedException("unknown message " + tag);
     };
+  }
+
+  private static WireWriter writeRelease(Release release, WireWriter out) {
+    return out.writeInt(release.shard().number())
+        .writeInt(release.gateway().number())
+        .writeLong(release.ticket());
+  }
+
+  private static Release readRelease(WireReader in) {
+    return new Release(new ShardId(in.readInt()), new NodeId(in.readInt()), in.readLong());
   }
 
   private static Ask readAsk(WireReader in) {
