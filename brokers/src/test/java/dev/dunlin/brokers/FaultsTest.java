@@ -1,9 +1,11 @@
 package dev.dunlin.brokers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.cli.Main;
 import dev.dunlin.cli.NodeProcess;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +45,9 @@ class FaultsTest {
     rig.sql("CREATE TABLE events (n BIGINT); CREATE TABLE accounts (id INT PRIMARY KEY, n BIGINT)");
     rig.sql(
         "CREATE MATERIALIZED VIEW balances AS SELECT id, max(n) AS n FROM accounts GROUP BY id");
+    assertThat(loadedClasses(rig.cluster.nodes().getFirst()))
+        .contains("ConnectorHost")
+        .doesNotContain("org.apache.kafka");
     rig.createSource("events", "");
     rig.createSource("accounts", ", format = 'upsert'");
     rig.sql("CREATE SINK copy FROM balances WITH (" + rig.options("copy") + ")");
@@ -136,6 +141,16 @@ class FaultsTest {
     String version =
         rig.sql("SELECT _version FROM accounts LIMIT 1").stream().findFirst().orElse("0");
     rig.awaitRows("SELECT last_version > " + version + " FROM dunlin.sinks", "t");
+  }
+
+  private static String loadedClasses(NodeProcess node) throws IOException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    return new String(
+        new ProcessBuilder(jcmd, "" + node.process().orElseThrow().pid(), "VM.class_hierarchy")
+            .start()
+            .getInputStream()
+            .readAllBytes(),
+        UTF_8);
   }
 
   private static void signal(String name, NodeProcess node) throws Exception {

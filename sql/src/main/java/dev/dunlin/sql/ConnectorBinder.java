@@ -45,7 +45,9 @@ final class ConnectorBinder {
     }
     Connector connector = new Connector(0, kind, name, Names.inPublicSchema(node.name(1)), options);
     for (Option needed : List.of(Option.BROKERS, Option.TOPIC)) {
-      connector.option(needed).orElseThrow(() -> needed.invalid("It is required."));
+      if (connector.option(needed).isEmpty()) {
+        throw needed.invalid("It is required.");
+      }
     }
     return new ConnectorChange.Create(connector, node.ifNotExists() != null);
   }

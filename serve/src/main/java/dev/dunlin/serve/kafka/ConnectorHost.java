@@ -45,7 +45,8 @@ public final class ConnectorHost implements AutoCloseable {
     try {
       while (!Outcomes.await(closed, LOOK_MILLIS)) {
         NodeStatus status = database.status();
-        if (status.ready()) {
+        // A node that has lost all its shards is never ready, and must still give up its parts.
+        if (status.ready() || !shifts.isEmpty()) {
           follow(database.catalog().connectors(), status);
         }
       }
@@ -81,6 +82,9 @@ public final class ConnectorHost implements AutoCloseable {
       if (!duties.contains(over)) {
         requireNonNull(shifts.remove(over)).stop();
       }
+    }
+    if (!status.ready()) {
+      return;
     }
     duties.forEach(duty ->
         shifts.computeIfAbsent(duty, _ -> Shift.start(database, duty.connector(), duty.parts())));

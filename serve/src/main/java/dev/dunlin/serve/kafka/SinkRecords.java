@@ -13,10 +13,15 @@ import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.json.JsonRow;
 import java.io.ByteArrayOutputStream;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -29,6 +34,8 @@ import tools.jackson.core.ObjectWriteContext;
 /** The records that a sink writes. */
 final class SinkRecords {
   static final String SINK = "_sink";
+
+  private static final int SLICE_ROWS = 1024;
 
   private static final String VERSION = "_version";
   private static final String QUERY_VERSION = "_query_version";
@@ -43,7 +50,6 @@ final class SinkRecords {
   private final List<Integer> key;
   private final List<Integer> all;
   private final int partitionCount;
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
 
   SinkRecords(Connector sink, Relation relation, int partitionCount) {
     this.sink = sink;
@@ -54,11 +60,29 @@ final class SinkRecords {
     all = IntStream.range(0, fields.size()).boxed().toList();
   }
 
+  /**
+   * Gives them in order. Encoding costs as much as sending, so later slices are encoded meanwhile.
+   */
   void of(Changes changes, Consumer<ProducerRecord<byte[], byte[]>> out) {
+    Queue<Future<List<ProducerRecord<byte[], byte[]>>>> later = new ArrayDeque<>();
+    for (int from = SLICE_ROWS; from < changes.rows().size(); from += SLICE_ROWS) {
+      int first = from;
+      later.add(
+          CompletableFuture.supplyAsync(() -> slice(changes, first), Thread::startVirtualThread));
+    }
+    slice(changes, 0).forEach(out);
+    while (!later.isEmpty()) {
+      Outcomes.of(later.remove()).forEach(out);
+    }
+  }
+
+  private List<ProducerRecord<byte[], byte[]>> slice(Changes changes, int from) {
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     Map<String, List<Header>> headersByOp = new HashMap<>();
     Batch rows = changes.rows();
     try (JsonGenerator json = JsonRow.JSON.createGenerator(ObjectWriteContext.empty(), buffer)) {
-      for (int row = 0; row < rows.size(); row++) {
+      for (int row = from; row < Math.min(rows.size(), from + SLICE_ROWS); row++) {
         ChangeOp op = changes.ops().get(row);
         String word = op.name().toLowerCase(Locale.ROOT);
         json.writeStartObject();
@@ -70,7 +94,7 @@ final class SinkRecords {
         } else {
           writeCells(rows, row, key, json);
         }
-        byte[] keyBytes = end(json);
+        byte[] keyBytes = end(json, buffer);
         byte[] value = null;
         if (!op.removes()) {
           json.writeStartObject()
@@ -78,10 +102,10 @@ final class SinkRecords {
               .writeNumberProperty(QUERY_VERSION, changes.queryVersion())
               .writeStringProperty(OP, word);
           writeCells(rows, row, all, json);
-          value = end(json);
+          value = end(json, buffer);
         }
         int partition = Utils.toPositive(Utils.murmur2(keyBytes)) % partitionCount;
-        out.accept(
+        records.add(
             new ProducerRecord<>(
                 topic,
                 partition,
@@ -90,6 +114,7 @@ final class SinkRecords {
                 headersByOp.computeIfAbsent(word, _ -> headers(word, changes))));
       }
     }
+    return records;
   }
 
   ProducerRecord<byte[], byte[]> tombstone(int partition, byte[] keyBytes, Changes at) {
@@ -115,7 +140,7 @@ final class SinkRecords {
     }
   }
 
-  private byte[] end(JsonGenerator json) {
+  private static byte[] end(JsonGenerator json, ByteArrayOutputStream buffer) {
     json.writeEndObject().flush();
     byte[] bytes = buffer.toByteArray();
     buffer.reset();

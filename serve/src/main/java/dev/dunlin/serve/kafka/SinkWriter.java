@@ -109,6 +109,8 @@ final class SinkWriter {
     settings.put("delivery.timeout.ms", 3 * ClientSettings.PATIENCE_MILLIS);
     settings.put("retry.backoff.ms", 10);
     settings.put("batch.size", 128 << 10);
+    settings.put("compression.type", "lz4");
+    settings.put("send.buffer.bytes", -1);
     settings.put("buffer.memory", (long) BUFFER_BYTES);
     settings.put("max.request.size", BUFFER_BYTES);
     return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
