@@ -85,7 +85,8 @@ final class Decoder {
         @Nullable Object[] row = row(event.after, spelling, record);
         @Nullable Object[] old = hasOldKey ? key(event.before, spelling, record) : row;
         boolean hasMoved =
-            table.primaryKey().stream().anyMatch(c -> old[c] != null && !old[c].equals(row[c]));
+            table.primaryKey().stream()
+                .anyMatch(c -> old[c] != null && !Objects.equals(old[c], row[c]));
         yield new Effect(hasMoved ? old : null, row, false);
       }
       case "d" ->

@@ -163,14 +163,14 @@ final class SinkWriter {
   /** Makes the topic say what the snapshot does, whatever it said before. Gives the last part. */
   private Changes writeSnapshot(Changes first, Subscription subscription, TopicKeys old) {
     begin();
-    old.incomplete().forEach(partition -> producer.send(records.reset(partition, first)));
+    old.incomplete().forEach(partition -> send(records.reset(partition, first)));
     Changes changes = first;
     write(changes, old::keep);
     while (!changes.complete()) {
       changes = shift.await(subscription.next());
       write(changes, old::keep);
     }
-    old.forEachLeft((partition, key) -> producer.send(records.tombstone(partition, key, first)));
+    old.forEachLeft((partition, key) -> send(records.tombstone(partition, key, first)));
     return changes;
   }
 
@@ -211,12 +211,16 @@ final class SinkWriter {
         record -> {
           begin();
           seen.accept(record);
-          Future<?> sent = producer.send(record);
-          // A send that fails at once has waited for room, and so would each one after it.
-          if (sent.isDone()) {
-            Outcomes.of(sent);
-          }
+          send(record);
         });
+  }
+
+  private void send(ProducerRecord<byte[], byte[]> record) {
+    Future<?> sent = producer.send(record);
+    // A send that fails at once has waited for room, and so would each one after it.
+    if (sent.isDone()) {
+      Outcomes.of(sent);
+    }
   }
 
   private void begin() {
