@@ -32,8 +32,6 @@ class DebeziumTest {
           .formatted(ROW_SCHEMA.formatted("before"), ROW_SCHEMA.formatted("after"));
   private static final String KEY_SCHEMA =
       "{'type':'struct','fields':[{'type':'int32','optional':false,'field':'id'}],'optional':false,'name':'shop.public.orders.Key'}";
-  private static final String COLUMNS =
-      "(id INT PRIMARY KEY, amount NUMERIC(12, %d), rate NUMERIC, day DATE, made TIMESTAMP, seen TIMESTAMP, paid TIMESTAMPTZ, took INTERVAL, extra JSONB, note TEXT)";
 
   /** B88= is 1999, and +DE= is -1999. */
   private static final String FULL_ROW =
@@ -84,7 +82,11 @@ class DebeziumTest {
         throws Exception {
       this(rig, name, hasSchemas);
       rig.createTopic(name, partitions);
-      rig.sql("CREATE TABLE " + name + COLUMNS.formatted(scale));
+      rig.sql(
+          "CREATE TABLE "
+              + name
+              + "(id INT PRIMARY KEY, amount NUMERIC(12, %d), rate NUMERIC, day DATE, made TIMESTAMP, seen TIMESTAMP, paid TIMESTAMPTZ, took INTERVAL, extra JSONB, note TEXT)"
+                  .formatted(scale));
       rig.createSource(name, ", format = 'debezium'" + options);
     }
 

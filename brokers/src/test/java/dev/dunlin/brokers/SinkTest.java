@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -75,7 +77,8 @@ class SinkTest {
           .get();
 
       limitMessages(rig, 2000);
-      rig.sql("INSERT INTO stock VALUES (200, 0, repeat('x', 3000))");
+      String incompressible = Stream.generate(UUID::randomUUID).limit(200).toList().toString();
+      rig.sql("INSERT INTO stock VALUES (200, 0, '" + incompressible + "')");
       rig.awaitRows(
           "SELECT state, last_error LIKE '%RecordTooLarge%' FROM dunlin.sinks WHERE name = 'stock'",
           "stalled|t");
