@@ -87,8 +87,10 @@ class SinkTest {
       for (int round = 0; round < 20; round++) {
         rig.sql(
             "INSERT INTO stock SELECT g, 0, repeat(g::text, 10000) FROM generate_series(100, 199) g");
-        rig.sql("DELETE FROM stock WHERE id >= 100");
+        rig.sql("DELETE FROM stock WHERE id BETWEEN 100 AND 199");
       }
+      // Until now that row has failed every snapshot too.
+      rig.sql("DELETE FROM stock WHERE id = 200");
       limitMessages(rig, 1 << 20);
       Rig.await(reader::rows, List.of("3|3|null", "4|4|null"));
       assertThat(reader.changes)
