@@ -77,6 +77,8 @@ It is still several times slower than anything else here. Two ways on were argue
 - A hash index and a pairing heap. Inserts would be O(1), but tiny groups, which are most groups, would double in size,
   and the first delete of a maximum would visit every value.
 
+Rows that do not fit have since gone [to disk](state-on-disk.md).
+
 ## Known limits
 
 - With `RANK` or `DENSE_RANK`, an epoch walks all the rows that tie within the limit. With no limit, it walks a partition
