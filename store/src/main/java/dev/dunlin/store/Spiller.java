@@ -17,6 +17,9 @@ public final class Spiller {
   /** Each time that it is over the budget, it frees this part of its state beyond the excess. */
   private static final int FREED_PART = 8;
 
+  /** A container that is used more than once for this many bytes goes to disk only if it must. */
+  private static final int BUSY_BYTES_PER_USE = 128;
+
   /** What one more run on disk costs, counted in reads. */
   private static final int RUN_COST_USES = 256;
 
@@ -71,7 +74,7 @@ public final class Spiller {
       closeAllBut(tiers);
       if (isOver) {
         halveAFilter();
-        choose(tiers, budget.excess(bytes) + bytes / FREED_PART);
+        choose(tiers, budget.excess(bytes));
       }
       // While writes are refused, no key may seem to have gone out of use.
       if ((isOver && periodBytes > bytes / FREED_PART) || startsWatch) {
@@ -182,7 +185,7 @@ public final class Spiller {
   }
 
   /** Those first whose bytes save the fewest reads. */
-  private void choose(Set<Tier> tiers, long wantedBytes) {
+  private void choose(Set<Tier> tiers, long excessBytes) {
     record Candidate(Tier tier, long bytes) {}
     List<Candidate> candidates =
         tiers.stream()
@@ -193,9 +196,13 @@ public final class Spiller {
                     each -> (double) (each.tier().uses() + RUN_COST_USES) / each.bytes()))
             .toList();
     long bytes = 0;
-    for (int next = 0; next < candidates.size() && bytes < wantedBytes; next++) {
-      victims.add(candidates.get(next).tier());
-      bytes += candidates.get(next).bytes();
+    for (Candidate next : candidates) {
+      boolean isBusy = next.tier().uses() * BUSY_BYTES_PER_USE > next.bytes();
+      if (bytes >= excessBytes + (isBusy ? 0 : stateBytes / FREED_PART)) {
+        return;
+      }
+      victims.add(next.tier());
+      bytes += next.bytes();
     }
   }
 

@@ -176,6 +176,23 @@ class SpillingTest {
   }
 
   @Test
+  void aBusyContainerStaysInMemoryWhileAnotherCanGo() {
+    RowMultimap busy = new RowMultimap(TYPES, KEY);
+    RowBag growing = new RowBag(TYPES);
+    Random random = new Random(1);
+    Batch asked = rows(random, 100_000, Long.MAX_VALUE, 0);
+    busy.add(asked, null);
+    Spiller spiller = spiller(busy.bytes() / 15 * 16, busy.tier(), growing.tier());
+    for (int step = 0; step < 15; step++) {
+      growing.add(rows(random, 2_000, Long.MAX_VALUE, 0));
+      busy.heads(asked.columns(KEY), asked.size());
+      work(spiller, () -> busy.bytes() + growing.bytes(), 1_000);
+      assertThat(busy.tier().hasRows()).isFalse();
+    }
+    assertThat(growing.tier().hasRows()).isTrue();
+  }
+
+  @Test
   void deletesCancelOnDiskAndADroppedContainerLeavesNoFile() {
     RowBag bag = new RowBag(TYPES);
     Spiller spiller = spiller(100_000, bag.tier());
