@@ -62,5 +62,5 @@ carried 700,000 events/s on 20 cores. The mesh was not run that way.
 ## The choice
 
 The grid, with its width as a setting. Up to that width, 32 by default, it is a full mesh, so a small cluster pays for
-no second hop. On 64 nodes over loopback it shows no gain. The case for it is the twelvefold gap at 800 nodes, which so far
-comes from the model alone.
+no second hop. On 64 nodes over loopback it shows no gain. The case for it is the twelvefold gap at 800 nodes, which
+comes from the model alone. [Large clusters](large-clusters.md) has the grid on 800 nodes.

@@ -80,8 +80,7 @@ pinging one.
 Times run from the fault until every other node has adopted a roster without the victims. Each run took one roster.
 The harness has a grid width of 4, so a real cluster of 800 has more partners, and sends some 40 more messages a second (an estimate).
 
-Votes go straight from the proposer to each member, not through the grid, which cannot be trusted while it is being
-repaired. So a proposer at 800 nodes opens 800 connections. What that costs is not measured.
+Votes then went straight from the proposer to each member. Large clusters now [relay them, and wait longer](large-clusters.md).
 
 ## Can the checks fail?
 

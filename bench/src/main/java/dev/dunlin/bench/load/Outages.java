@@ -22,7 +22,8 @@ public final class Outages {
    *
    * @param start counted from when the watch began
    * @param replaces how many were under way when it was first seen
-   * @param staleMax the worst freshness of a write, from then until the next outage
+   * @param staleMax the worst freshness of the writes that were planned before the next outage, and
+   *     not shown before this one
    * @param recovery from the members' return until the last late result. Empty if they stayed away
    */
   public record Outage(
@@ -68,7 +69,7 @@ public final class Outages {
       List<Trace.Wait> waits =
           all.stream()
               .filter(
-                  wait -> wait.shownNanos() >= spell.startNanos && wait.shownNanos() < untilNanos)
+                  wait -> wait.shownNanos() >= spell.startNanos && wait.plannedNanos() < untilNanos)
               .toList();
       long lastLateNanos =
           waits.stream()
