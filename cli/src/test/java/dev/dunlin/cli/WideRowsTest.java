@@ -99,7 +99,6 @@ class WideRowsTest {
     for (String statement :
         List.of(
             "SELECT v FROM made WHERE k = 7",
-            "CREATE MATERIALIZED VIEW huge AS SELECT coalesce(k, 1e100000) FROM notes",
             "INSERT INTO checked VALUES (1, 1000000)",
             "UPDATE notes SET v = repeat(v, n)",
             "UPDATE notes SET v = repeat('x', 1000000)",

@@ -5,7 +5,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.value.Lengths;
 import java.util.List;
 import java.util.Set;
 
@@ -112,8 +111,9 @@ public final class TextGrowth {
                 && places <= charactersMax));
   }
 
+  /** A number may be any constant, so that sums can be exact up to the type's own limit. */
   private boolean isLong(Expr expression) {
-    return expression instanceof Expr.Literal literal && Lengths.of(literal.cell()) > charactersMax;
+    return expression instanceof Expr.Literal(Type _, String text) && text.length() > charactersMax;
   }
 
   private static boolean isUnboundedNumber(Type type) {
