@@ -41,13 +41,15 @@ CPU for each row of six columns, on one thread of a busy machine, as the best of
 
 | reader | ns |
 |---|---|
-| `COPY`, CSV | 190 to 239 |
+| `COPY`, CSV | 190 to 247 |
 | HTTP, CSV | 210 to 262 |
 | JSON, a mapper's parser for each line and a `String` for each value | 676 to 948 |
-| a plain parser, and ASCII copied from its buffer (kept) | 597 to 671 |
+| a plain parser, and ASCII copied from its buffer | 524 to 671 |
 | the same with a private buffer pool | 578 to 654 |
+| the reader that Kafka sources use: a plain parser of bytes, and a `String` for each value (kept) | 604 to 707 |
 
-The guess was that Jackson's shared pool cost much. It did not, so the private one was never committed. One parser for the whole body would save more, but cannot go on after a malformed line.
+The guess was that Jackson's shared pool cost much. It did not. Copying ASCII was 5 to 8% faster than the sources' reader in three paired runs, which does not pay for a second reader, so neither
+variant is in the history. The profile is flat: tokens take a third, and making a parser 7%. So JSON Lines still has half the rate of CSV. One parser for the whole body would save that 7%, but cannot go on after a malformed line.
 
 ## The cluster's load
 
