@@ -1,5 +1,7 @@
 package dev.dunlin.serve.monitor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
@@ -10,14 +12,15 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +70,8 @@ final class Traffic {
   final LongAdder subscriptions = new LongAdder();
 
   private final Database database;
-  private final List<Counter> writes;
-  private final List<Counter> reads;
+  private final Map<Ending, Counter> writes;
+  private final Map<Ending, Counter> reads;
   private final Timer writeTime;
   private final Timer readTime;
   private final Timer freshness;
@@ -114,7 +117,7 @@ final class Traffic {
 
   void wrote(@Nullable Throwable failure) {
     Ending ending = Ending.of(failure);
-    writes.get(ending.ordinal()).increment();
+    requireNonNull(writes.get(ending)).increment();
     if (ending != Ending.OK && ending != Ending.INVALID) {
       refusals.increment();
     }
@@ -125,7 +128,7 @@ final class Traffic {
     CompletableFuture<Database.Answer> reading = database.read(query, versionMin, latest);
     var _ =
         reading.whenComplete((_, failure) -> {
-          reads.get(Ending.of(failure).ordinal()).increment();
+          requireNonNull(reads.get(Ending.of(failure))).increment();
           readTime.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
         });
     return reading;
@@ -161,14 +164,16 @@ final class Traffic {
     }
   }
 
-  private static List<Counter> byEnding(String name, String help, MeterRegistry registry) {
+  private static Map<Ending, Counter> byEnding(String name, String help, MeterRegistry registry) {
     return Stream.of(Ending.values())
-        .map(ending ->
-            Counter.builder(name)
-                .description(help)
-                .tag("outcome", ending.name().toLowerCase(Locale.ROOT))
-                .register(registry))
-        .toList();
+        .collect(
+            Collectors.toMap(
+                ending -> ending,
+                ending ->
+                    Counter.builder(name)
+                        .description(help)
+                        .tag("outcome", ending.name().toLowerCase(Locale.ROOT))
+                        .register(registry)));
   }
 
   private static Timer timer(String name, String help, MeterRegistry registry) {
