@@ -3,7 +3,7 @@ package dev.dunlin.engine;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.log.InputLog;
-import dev.dunlin.membership.Membership;
+import dev.dunlin.membership.Sentry;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class Custody {
   private final Seat seat;
   private final InputLog log;
   private final Residents residents;
-  private final Membership membership;
+  private final Sentry membership;
 
   /** The safe cut that each chain reached first under this roster. */
   private final Map<ShardId, Long> chainsHeld = new HashMap<>();
@@ -42,7 +42,7 @@ final class Custody {
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
 
-  Custody(Seat seat, InputLog log, Residents residents, Membership membership) {
+  Custody(Seat seat, InputLog log, Residents residents, Sentry membership) {
     this.seat = seat;
     this.log = log;
     this.residents = residents;

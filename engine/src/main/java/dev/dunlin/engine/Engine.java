@@ -17,6 +17,7 @@ import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
+import dev.dunlin.membership.Sentry;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
@@ -31,14 +32,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node, with no I/O of its own. It is called on the hub.
+ * One node, with no I/O of its own. It is called on the hub, except where it says otherwise.
  *
  * <p>The node acts only while the newest roster that it knows names its process, and hears only the
  * messages of that roster. So adopting a roster fences everything that was begun under earlier
  * ones.
  */
 public final class Engine {
-  private static final long TICK_MILLIS = 100;
+  static final long TICK_MILLIS = 100;
   private static final int TICKS_PER_SWEEP = 100;
 
   /** Well under the time after which a gateway gives a write up. */
@@ -58,7 +59,7 @@ public final class Engine {
   private final Keeper keeper;
   private final Residents residents;
   private final Headroom headroom;
-  private final Membership membership;
+  private final Sentry membership;
   private final List<Early> early = new ArrayList<>();
   private long earlyBytes;
 
@@ -78,15 +79,15 @@ public final class Engine {
     address = origin.address();
     process = environment.random().nextLong() | 1;
     membership =
-        new Membership(
+        new Sentry(
             origin,
             process,
             environment.disks().roster(),
-            environment.hub(),
+            environment.control().loop(),
             environment.random(),
             new FromMembership());
     gateway = new Gateway(environment, membership);
-    health = new Health(environment.hub(), environment.workers());
+    health = new Health(environment, membership::setHealthy);
     logDisk = health.watching(environment.disks().log());
     log = new InputLog(logDisk, new FromLog(), settings.log());
     keeper =
@@ -128,11 +129,27 @@ public final class Engine {
 
   /** Lets others take over its shards, and runs {@code done} when the process may as well end. */
   public void handOver(Runnable done) {
-    membership.handOver(done);
+    membership.handOver(() -> environment.hub().execute(done));
   }
 
-  /** A message that cannot be read counts as lost. */
+  /** Takes a message of the control lane, on the sentry's thread. */
+  public void receiveControl(String from, byte[] message) {
+    try {
+      WireReader in = Envelope.open(message);
+      if (Envelope.of(message) != Envelope.MEMBERSHIP) {
+        throw new MalformedException("it does not belong on the control lane");
+      }
+      in.readLong();
+      membership.receive(from, in);
+    } catch (MalformedException malformed) {
+      environment.control().network().hangUp(from, malformed);
+      membership.linkBroken(from);
+    }
+  }
+
+  /** Takes a message of another lane. One that cannot be read counts as lost. */
   public void receive(String from, byte[] message) {
+    membership.hubMoved();
     try {
       take(from, message);
     } catch (MalformedException malformed) {
@@ -150,7 +167,7 @@ public final class Engine {
     Envelope envelope = Envelope.of(message);
     long theirs = in.readLong();
     if (envelope == Envelope.MEMBERSHIP) {
-      membership.receive(from, in);
+      throw new MalformedException("it belongs on the control lane");
     } else if (theirs > rosterNumber) {
       holdBack(from, message);
       membership.heardOf(from, theirs);
@@ -159,6 +176,7 @@ public final class Engine {
     }
   }
 
+  /** Any thread may call. */
   public void linkBroken(String peer) {
     membership.linkBroken(peer);
   }
@@ -260,7 +278,8 @@ public final class Engine {
   }
 
   private void tick() {
-    membership.setHealthy(health.probe(logDisk));
+    membership.hubMoved();
+    health.probe(logDisk);
     gateway.events().tick();
     standDownIfCutOff();
     if (custody != null) {
@@ -281,18 +300,17 @@ public final class Engine {
   private final class FromMembership implements Membership.Outbox {
     @Override
     public void send(String to, Consumer<WireWriter> message) {
-      environment.network().send(to, Envelope.MEMBERSHIP.seal(0, message));
+      environment.control().network().send(to, Envelope.MEMBERSHIP.seal(0, message));
     }
 
     @Override
     public void adopted(Roster roster) {
-      // Not at once: adopting calls back into the membership.
       environment.hub().execute(() -> adopt(roster));
     }
 
     @Override
     public void removed() {
-      environment.observer().removed();
+      environment.hub().execute(environment.observer()::removed);
     }
 
     @Override

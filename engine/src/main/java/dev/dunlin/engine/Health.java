@@ -3,14 +3,18 @@ package dev.dunlin.engine;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.core.disk.ForwardingDisk;
+import dev.dunlin.engine.api.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Watches the log's disk and the workers, which can hold up the whole cluster while the hub still
- * answers.
+ * answers. Their answers come by way of the hub, so time counts only while the hub keeps up: a busy
+ * hub, or a pause, is not held against them.
  */
 final class Health {
   private static final long SYNC_STUCK_MILLIS = 2_000;
@@ -26,13 +30,21 @@ final class Health {
   private final Loop hub;
   private final List<Executor> workers;
   private final Deque<Long> syncsAskedAtMillis = new ArrayDeque<>();
+  private final Environment.Observer observer;
+  private final Consumer<Boolean> setHealthy;
+  private long tickedMillis;
+  private long awakeAtTickMillis;
+  private boolean wasHealthy = true;
   private int slowSyncsInARow;
   private long probedAtMillis;
   private int probesOut;
 
-  Health(Loop hub, List<Executor> workers) {
-    this.hub = hub;
-    this.workers = workers;
+  Health(Environment environment, Consumer<Boolean> setHealthy) {
+    hub = environment.hub();
+    workers = environment.workers();
+    observer = environment.observer();
+    this.setHealthy = setHealthy;
+    tickedMillis = hub.nowMillis();
   }
 
   /** The same disk, with its syncs timed. */
@@ -40,10 +52,10 @@ final class Health {
     return new ForwardingDisk(disk) {
       @Override
       public void sync(Runnable done) {
-        syncsAskedAtMillis.add(hub.nowMillis());
+        syncsAskedAtMillis.add(awakeMillis());
         disk.sync(() -> {
           slowSyncsInARow =
-              hub.nowMillis() - syncsAskedAtMillis.removeFirst() > SYNC_SLOW_MILLIS
+              awakeMillis() - syncsAskedAtMillis.removeFirst() > SYNC_SLOW_MILLIS
                   ? slowSyncsInARow + 1
                   : 0;
           done.run();
@@ -53,11 +65,13 @@ final class Health {
   }
 
   /**
-   * Whether all is well. An idle disk is probed, so that a node which was slow can find that it no
+   * Call on each tick. An idle disk is probed, so that a node which was slow can find that it no
    * longer is.
    */
-  boolean probe(Disk watched) {
-    long now = hub.nowMillis();
+  void probe(Disk watched) {
+    long now = awakeMillis();
+    awakeAtTickMillis = now;
+    tickedMillis = hub.nowMillis();
     if (probesOut == 0 && now - probedAtMillis >= PROBE_MILLIS) {
       probedAtMillis = now;
       probesOut = workers.size();
@@ -67,9 +81,29 @@ final class Health {
         watched.sync(() -> watched.delete(PROBE_FILE));
       }
     }
-    return (probesOut == 0 || now - probedAtMillis < WORKER_STUCK_MILLIS)
-        && slowSyncsInARow < SLOW_SYNCS_MAX
-        && (syncsAskedAtMillis.isEmpty()
-            || now - syncsAskedAtMillis.getFirst() < SYNC_STUCK_MILLIS);
+    Optional<String> ailment = ailment(now);
+    if (ailment.isEmpty() != wasHealthy) {
+      wasHealthy = ailment.isEmpty();
+      setHealthy.accept(wasHealthy);
+      observer.log(ailment.map(why -> "this node asks to be voted out: " + why).orElse("this node's disk and workers answer again"));
+    }
+  }
+
+  private Optional<String> ailment(long now) {
+    if (probesOut > 0 && now - probedAtMillis >= WORKER_STUCK_MILLIS) {
+      return Optional.of("a worker has been on one task for " + WORKER_STUCK_MILLIS + " ms");
+    }
+    if (slowSyncsInARow >= SLOW_SYNCS_MAX) {
+      return Optional.of("%d syncs of its log in a row took over %d ms. Check its disk".formatted(SLOW_SYNCS_MAX, SYNC_SLOW_MILLIS));
+    }
+    if (!syncsAskedAtMillis.isEmpty() && now - syncsAskedAtMillis.getFirst() >= SYNC_STUCK_MILLIS) {
+      return Optional.of("a sync of its log has taken over " + SYNC_STUCK_MILLIS + " ms. Check its disk");
+    }
+    return Optional.empty();
+  }
+
+  /** A clock that stands still while a tick is overdue. */
+  private long awakeMillis() {
+    return awakeAtTickMillis + Math.clamp(hub.nowMillis() - tickedMillis, 0, Engine.TICK_MILLIS);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The line that the operator's log gets for each roster. */
 final class Bulletin {
-  private static final int CHANGES_SHOWN = 8;
+  static final int CHANGES_SHOWN = 8;
 
   private Bulletin() {}
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * the sender's ages, so a node that pings a few knows of a majority. No clocks are compared.
  */
 final class Contact {
-  private static final long IN_TOUCH_MILLIS = 2_500;
+  static final long IN_TOUCH_MILLIS = 2_500;
   private static final long AGE_UNIT_MILLIS = 25;
 
   private final View view;

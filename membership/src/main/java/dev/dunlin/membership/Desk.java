@@ -120,6 +120,16 @@ final class Desk {
         .map(next -> Amendment.between(view.roster, next));
   }
 
+  /** Why an amendment marks members down, as far as this desk knows. */
+  List<String> grounds(Amendment amendment) {
+    Evidence evidence = evidence();
+    return amendment.changed().members().stream()
+        .filter(member -> !member.isUp() && view.isUp(member.id()))
+        .limit(Bulletin.CHANGES_SHOWN)
+        .map(member -> member.address() + " is voted out: " + evidence.against(member))
+        .toList();
+  }
+
   private long dueMillis(Evidence evidence) {
     long due = Math.max(wantedMillis + GATHER_MILLIS, restedMillis());
     if (pressedMillis != Self.NEVER) {

@@ -20,6 +20,8 @@ final class Evidence {
   /** When more than one member in this many is unhealthy, the cause is load and not the nodes. */
   private static final int FEW = 4;
 
+  private static final int ACCUSERS_SHOWN = 5;
+
   final Verdict verdict;
 
   private final View view;
@@ -86,6 +88,29 @@ final class Evidence {
     boolean leavesAGroup =
         view.up.size() - verdict.down().size() - ailing.size() >= Founding.GROUP_SIZE;
     return areFew && leavesAGroup ? ailing : List.of();
+  }
+
+  /** Why a member that is up would be marked down, in words for the log. */
+  String against(Member member) {
+    NodeId node = member.id();
+    if (verdict.down().contains(node)) {
+      List<String> accusers =
+          seated.entrySet().stream()
+              .filter(entry -> entry.getValue().accuses(node))
+              .map(entry -> view.member(entry.getKey()).orElseThrow().address())
+              .limit(ACCUSERS_SHOWN)
+              .toList();
+      return accusers.isEmpty()
+          ? "it has lasting trouble with its links to others"
+          : "it did not answer the pings of, or kept losing its link to, " + String.join(", ", accusers);
+    }
+    if (unhealthy.contains(node)) {
+      return "it reports that its disk or a worker is stuck";
+    }
+    if (stop.contains(node) || view.member(node).orElseThrow().stopping()) {
+      return "it was told to stop";
+    }
+    return "it was absent from the vote, or another node began the vote";
   }
 
   /** Evicts those of the verdict and then the others given, as long as a majority stays up. */

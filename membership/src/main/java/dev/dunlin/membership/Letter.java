@@ -70,7 +70,10 @@ record Letter(long cluster, long rosterNumber, Message message) {
         out.writeEnum(accepted.memory());
       }
       case Message.Outbid outbid -> outbid.promised().write(out.writeEnum(Kind.OUTBID));
-      case Message.Chosen chosen -> chosen.amendment().write(out.writeEnum(Kind.CHOSEN));
+      case Message.Chosen chosen -> {
+chosen.amendment().write(out.writeEnum(Kind.CHOSEN));
+out.writeList(chosen.grounds(), (line, list) -> list.writeString(line));
+}
     }
   }
 
@@ -109,7 +112,7 @@ record Letter(long cluster, long rosterNumber, Message message) {
       case ACCEPT -> new Message.Accept(Pledge.Vote.read(in));
       case ACCEPTED -> new Message.Accepted(Ballot.read(in), in.readEnum(Memory.class));
       case OUTBID -> new Message.Outbid(Ballot.read(in));
-      case CHOSEN -> new Message.Chosen(Amendment.read(in));
+      case CHOSEN -> new Message.Chosen(Amendment.read(in), in.readList(WireReader::readString));
     };
   }
 }

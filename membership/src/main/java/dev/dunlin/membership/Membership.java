@@ -195,6 +195,11 @@ public final class Membership {
     return contact != null && !isRemoved && contact.isInTouch();
   }
 
+  /** The longest that it stays in touch with no more news. */
+  long touchMillisMax() {
+    return tempo.toRealMillis(Contact.IN_TOUCH_MILLIS);
+  }
+
   /** Keeps asking until a roster shows it. */
   public void drain(NodeId node) {
     petitioner.drain(node);
@@ -336,7 +341,7 @@ public final class Membership {
     absences.adopt(view);
     contact = new Contact(view, contact);
     sitting =
-        new Sitting(view, file, memory, petitioner, new Desk(view, drafter, absences), this::learn);
+        new Sitting(view, file, memory, petitioner, new Desk(view, drafter, absences), this::learn, out::log);
     if (isDropped) {
       sitting.end();
     } else {

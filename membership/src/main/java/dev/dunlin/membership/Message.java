@@ -47,5 +47,10 @@ sealed interface Message {
 
   record Outbid(Ballot promised) implements OfRoster {}
 
-  record Chosen(Amendment amendment) implements OfRoster {}
+  /**
+   * Announces the next roster.
+   *
+   * @param grounds why it marks members down, in lines for everyone's log
+   */
+  record Chosen(Amendment amendment, List<String> grounds) implements OfRoster {}
 }

@@ -57,6 +57,10 @@ record Petition(
     return seat.isPresent() || renew || !complaints.isEmpty();
   }
 
+  boolean accuses(NodeId node) {
+    return complaints.stream().anyMatch(it -> it.about().equals(node) && it.trouble() != Trouble.LATE);
+  }
+
   Petition numbered(long number) {
     return new Petition(
         process,

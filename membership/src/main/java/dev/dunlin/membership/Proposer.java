@@ -46,17 +46,17 @@ final class Proposer {
     }
   }
 
-  private record Accepting(Pledge.Vote vote, Quorum votes) implements Phase {}
+  private record Accepting(Pledge.Vote vote, Quorum votes, List<String> grounds) implements Phase {}
 
   private final View view;
   private final Desk desk;
-  private final Consumer<Amendment> chosen;
+  private final Consumer<Message.Chosen> chosen;
   private Phase phase = new Idle();
   private Ballot highestSeen;
   private long deferUntilMillis = Self.LONG_AGO;
   private long sentMillis;
 
-  Proposer(View view, Desk desk, Ballot promised, Consumer<Amendment> chosen) {
+  Proposer(View view, Desk desk, Ballot promised, Consumer<Message.Chosen> chosen) {
     this.view = view;
     this.desk = desk;
     this.chosen = chosen;
@@ -110,12 +110,12 @@ final class Proposer {
   }
 
   void accepted(String from, Message.Accepted accepted) {
-    if (phase instanceof Accepting(Pledge.Vote vote, Quorum votes)
+    if (phase instanceof Accepting(Pledge.Vote vote, Quorum votes, List<String> grounds)
         && vote.ballot().equals(accepted.ballot())
         && votes.add(from, accepted.memory())
         && votes.isEnough()) {
       phase = new Idle();
-      chosen.accept(vote.amendment());
+      chosen.accept(new Message.Chosen(vote.amendment(), grounds));
     }
   }
 
@@ -138,7 +138,7 @@ final class Proposer {
             .map(Pledge.Vote::amendment)
             .or(() -> desk.draft(address -> hasWaited && !promises.has(address)));
     if (amendment.isPresent()) {
-      enter(new Accepting(new Pledge.Vote(preparing.ballot, amendment.get()), new Quorum(view)));
+      enter(new Accepting(new Pledge.Vote(preparing.ballot, amendment.get()), new Quorum(view), desk.grounds(amendment.get())));
     } else {
       phase = new Idle();
       defer();

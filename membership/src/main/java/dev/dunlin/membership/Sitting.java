@@ -17,6 +17,7 @@ final class Sitting {
   private final Desk desk;
   private final Proposer proposer;
   private final Consumer<Message.Newest> decided;
+  private final Consumer<String> log;
   private boolean isReviewQueued;
   private boolean isOver;
   private long calledMillis;
@@ -27,7 +28,8 @@ final class Sitting {
       Memory memory,
       Petitioner petitioner,
       Desk desk,
-      Consumer<Message.Newest> decided) {
+      Consumer<Message.Newest> decided, Consumer<String> log) {
+ this.log = log;
     this.view = view;
     this.petitioner = petitioner;
     this.desk = desk;
@@ -109,7 +111,7 @@ final class Sitting {
       }
       case Message.Accepted accepted -> proposer.accepted(from, accepted);
       case Message.Outbid outbid -> proposer.saw(outbid.promised(), false);
-      case Message.Chosen chosen -> decide(chosen.amendment());
+      case Message.Chosen chosen -> decide(chosen);
     }
   }
 
@@ -124,16 +126,17 @@ final class Sitting {
     }
   }
 
-  private void announce(Amendment amendment) {
-    Message.Chosen chosen = new Message.Chosen(amendment);
+  private void announce(Message.Chosen chosen) {
     view.sendToAll(chosen);
-    amendment.changed().members().stream()
+    chosen.amendment().changed().members().stream()
         .filter(member -> view.member(member.id()).isEmpty())
         .forEach(joiner -> view.send(joiner.address(), chosen));
-    decide(amendment);
+    decide(chosen);
   }
 
-  private void decide(Amendment amendment) {
+  private void decide(Message.Chosen chosen) {
+ chosen.grounds().forEach(log);
+ Amendment amendment = chosen.amendment();
     decided.accept(new Message.Newest(amendment.applyTo(view.roster), !amendment.left().isEmpty()));
   }
 

@@ -26,6 +26,10 @@ final class Tempo implements Loop {
         : memberCount <= HALF_SPEED_MEMBERS_MAX ? 2 : 3;
   }
 
+  long toRealMillis(long millis) {
+    return millis * slowdown;
+  }
+
   void fitTo(int memberCount) {
     int wanted = slowdown(memberCount);
     if (wanted != slowdown) {
@@ -47,6 +51,6 @@ final class Tempo implements Loop {
 
   @Override
   public void schedule(long delayMillis, Runnable task) {
-    real.schedule(delayMillis * slowdown, task);
+    real.schedule(toRealMillis(delayMillis), task);
   }
 }

@@ -59,6 +59,20 @@ class DetectionTest {
   }
 
   @Test
+  void everyLogSaysWhyANodeWasVotedOut() {
+    inWorlds(
+        5,
+        world -> {
+          Host victim = world.any();
+          victim.pause(5_000);
+          assertOutInOneChange(world, List.of(victim), 1_300);
+          assertThat(world.hosts)
+              .filteredOn(host -> !host.equals(victim))
+              .allSatisfy(host -> assertThat(host.log).anyMatch(line -> line.contains(victim.address + " is voted out: it did not answer")));
+        });
+  }
+
+  @Test
   void aMinorityDecidesNothingAndIsEvictedInOneChange() {
     inWorlds(
         9,

@@ -48,7 +48,7 @@ final class Doorway implements AutoCloseable {
   private long refusalLoggedNanos = System.nanoTime() - REFUSAL_LOG_NANOS;
   private volatile @Nullable Services services;
 
-  private record Services(Links links, Consumer<ClientConnection> clients) {}
+  private record Services(Switchboard links, Consumer<ClientConnection> clients) {}
 
   /** What a connection has shown so far. */
   private enum Standing {
@@ -109,7 +109,7 @@ final class Doorway implements AutoCloseable {
   }
 
   /** {@code clients} is run on a virtual thread for each client, and may block. */
-  void serve(Links links, Consumer<ClientConnection> clients) {
+  void serve(Switchboard links, Consumer<ClientConnection> clients) {
     services = new Services(links, clients);
   }
 
@@ -226,14 +226,15 @@ final class Doorway implements AutoCloseable {
         answerAndClose(context, introduction.get());
         return;
       }
-      Optional<String> refusal = ready.links().refusal(link);
+      Links links = ready.links().of(link.lane());
+      Optional<String> refusal = links.refusal(link);
       if (refusal.isPresent()) {
         refuse(context, refusal.get());
       } else {
         // The caller sends nothing more until it is welcomed, so no byte is lost in the move.
         lobby.leave(context.channel());
         context.pipeline().remove(this);
-        context.deregister().addListener(_ -> ready.links().adopt(link.from(), context.channel()));
+        context.deregister().addListener(_ -> links.adopt(link.from(), context.channel()));
       }
     }
 

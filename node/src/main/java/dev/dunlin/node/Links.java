@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * A node's connections to its peers. Each carries one lane's messages one way, and is made by the
  * sender when it first has one. So a message has one possible path, and the end of that path is
  * always the sender's to report. What is sent in a turn of the hub leaves together at its end.
+ *
+ * <p>The control lane has an instance of its own, whose "hub" is the sentry's thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close ends in channelInactive.
 final class Links implements Environment.Network, OutLink.Listener {

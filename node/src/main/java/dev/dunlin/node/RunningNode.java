@@ -190,7 +190,7 @@ public final class RunningNode implements AutoCloseable {
     Memory memory =
         new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull)
             .spillingPast(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
-    Links links =
+    Switchboard links =
         startEngine(
             identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);
     Monitor monitor = new Monitor(database(), options.cores());
@@ -206,7 +206,7 @@ public final class RunningNode implements AutoCloseable {
     monitor.gauge(
         "dunlin.links.waiting.bytes",
         "Messages that wait to be sent to peers",
-        links::waitingBytes);
+        links.others()::waitingBytes);
     tls.ifPresent(own ->
         monitor.gauge(
             "dunlin.credentials.expiry.timestamp.seconds",
@@ -222,17 +222,18 @@ public final class RunningNode implements AutoCloseable {
     return known.number() > identity.first().number() ? known : identity.first();
   }
 
-  private Links startEngine(
+  private Switchboard startEngine(
       Origin origin, long cluster, Optional<Tls> tls, DataFolder folder, Memory memory)
       throws IOException, InterruptedException {
     LoopThread hub = new LoopThread("hub", guard);
+    LoopThread sentry = new LoopThread("sentry", guard);
     LoopThread keeper = new LoopThread("keeper", guard);
     Environment.Disks disks;
     try {
       FreeSpace space = keep(new FreeSpace(options.directory(), options.diskReserveBytes(), guard));
       disks =
           new Environment.Disks(
-              keep(new FileDisk(folder.roster(), hub, guard)),
+              keep(new FileDisk(folder.roster(), sentry, guard)),
               keep(new FileDisk(folder.inputs(), hub, guard)),
               keep(new FileDisk(folder.checkpoints(), keeper, guard)),
               keep(new FileScratch(folder.cold(), space::isFull)),
@@ -241,14 +242,17 @@ public final class RunningNode implements AutoCloseable {
       // Kept after the disks, so that they end before them.
       keep(keeper);
       keep(hub);
+      keep(sentry);
     }
     Workers workers = keep(new Workers(options.cores(), guard));
-    Links links =
-        new Links(origin.address(), cluster, tls, hub, Links.Limits.within(memory), new ToEngine());
+    Links.Limits limits = Links.Limits.within(memory);
+    Links links = new Links(origin.address(), cluster, tls, hub, limits, new ToEngine(false));
+    Links control = new Links(origin.address(), cluster, tls, sentry, limits, new ToEngine(true));
     Commentary commentary = new Commentary(() -> database().status(), hub);
     Environment environment =
         new Environment(
             hub,
+new Environment.Control(sentry, control),
             keeper,
             workers.forShards(),
             workers.forQueries(),
@@ -274,7 +278,7 @@ public final class RunningNode implements AutoCloseable {
     askHandover =
         done ->
             hub.execute(() -> engine.join().handOver(() -> hub.schedule(LAST_WORDS_MILLIS, done)));
-    return links;
+    return new Switchboard(control, links);
   }
 
   private <T extends AutoCloseable> T keep(T part) {
@@ -283,9 +287,19 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private final class ToEngine implements Links.Receiver {
+    private final boolean isControl;
+
+    ToEngine(boolean isControl) {
+      this.isControl = isControl;
+    }
+
     @Override
     public void receive(String from, byte[] message) {
-      engine.join().receive(from, message);
+if (isControl) {
+engine.join().receiveControl(from, message);
+} else {
+engine.join().receive(from, message);
+}
     }
 
     @Override

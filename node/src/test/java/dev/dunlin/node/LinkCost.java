@@ -46,7 +46,8 @@ final class LinkCost implements Links.Receiver {
 
   private void run(Optional<Tls> tls) throws Exception {
     try (Doorway doorway = new Doorway(address, tls, new Answer.Welcome())) {
-      doorway.serve(links(tls, receiving), _ -> {});
+      Links links = links(tls, receiving);
+doorway.serve(new Switchboard(links, links), _ -> {});
       report("start", 1, 0);
       List<Links> senders = List.of();
       for (int batch = 0; batch < 5; batch++) {

@@ -37,7 +37,7 @@ final class Peer implements Links.Receiver, AutoCloseable {
     doorway =
         new Doorway(
             address, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
-    doorway.serve(links, clients);
+    doorway.serve(new Switchboard(links, links), clients);
   }
 
   static Roster roster(List<Address> addresses) {

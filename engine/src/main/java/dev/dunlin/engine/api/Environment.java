@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
  * All that a node gets from outside: real threads, sockets and disks, or the simulator's.
  *
  * @param hub runs the node's protocols. The engine is called on it
+ * @param control runs the membership, so that no ping waits for the hub
  * @param keeper writes, copies and compacts checkpoints, so that the hub never waits for that
  * @param workers one for each core. Each runs its tasks one at a time, in order, and owns some
  *     shards
@@ -22,6 +23,7 @@ import java.util.random.RandomGenerator;
  */
 public record Environment(
     Loop hub,
+    Control control,
     Loop keeper,
     List<Executor> workers,
     Executor queries,
@@ -31,16 +33,19 @@ public record Environment(
     RandomGenerator random,
     InstantSource calendar,
     Observer observer) {
+  /** The sentry's thread, and the links of the control lane, which are used on it. */
+  public record Control(Loop loop, Network network) {}
+
   /**
    * Carries messages to other nodes, late, out of order or more than once, and connects when it
    * needs to. If it may have lost one, also because it could not connect, it tells the sender's
    * engine that the link broke.
    */
   public interface Network {
-    /** Called on the hub. Nobody changes {@code message} afterwards. */
+    /** Called on the thread that it belongs to. Nobody changes {@code message} afterwards. */
     void send(String address, byte[] message);
 
-    /** Closes the links from a peer that has sent what cannot be read. Called on the hub. */
+    /** Closes the links from a peer that has sent what cannot be read. Called on that thread too. */
     void hangUp(String address, MalformedException why);
 
     /** How much waits to be sent, to all peers together. Any thread may ask. */
@@ -50,7 +55,7 @@ public record Environment(
   /**
    * A node's folders.
    *
-   * @param roster used on the hub
+   * @param roster used on the sentry
    * @param log used on the hub
    * @param checkpoints used on the keeper
    * @param cold for the state that does not fit in memory. Used on the workers
@@ -60,11 +65,12 @@ public record Environment(
   public record Disks(
       Disk roster, Disk log, Disk checkpoints, Scratch cold, BooleanSupplier isNearlyFull) {}
 
-  /** Hears what the node's operator should know. Called on the hub. */
+  /** Hears what the node's operator should know. */
   public interface Observer {
+    /** Called on the hub or the sentry. */
     void log(String line);
 
-    /** The node has been drained or removed, and should stop. */
+    /** The node has been drained or removed, and should stop. Called on the hub. */
     void removed();
   }
 }

@@ -21,7 +21,7 @@ import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rulebook;
 import dev.dunlin.engine.rules.Rules;
-import dev.dunlin.membership.Membership;
+import dev.dunlin.membership.Sentry;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
@@ -47,7 +47,7 @@ public final class Gateway implements Database {
   private static final NodeStatus NO_MEMBER =
       new NodeStatus(new NodeId(-1), new Roster(0, 0, List.of(), List.of(), 0, false, 0), false, 0);
 
-  private final Membership membership;
+  private final Sentry membership;
   private final Desk desk;
   private final Gathers gathers;
   private final Writes writes;
@@ -63,7 +63,7 @@ public final class Gateway implements Database {
   private volatile boolean live;
   private volatile long finished;
 
-  public Gateway(Environment environment, Membership membership) {
+  public Gateway(Environment environment, Sentry membership) {
     this.membership = membership;
     desk = new Desk(environment);
     gathers = new Gathers(desk);
@@ -213,12 +213,12 @@ public final class Gateway implements Database {
 
   @Override
   public void drain(NodeId node) {
-    desk.hub.execute(() -> membership.drain(node));
+    membership.drain(node);
   }
 
   @Override
   public void remove(NodeId node) {
-    desk.hub.execute(() -> membership.remove(node));
+    membership.remove(node);
   }
 
   private WriteId name() {

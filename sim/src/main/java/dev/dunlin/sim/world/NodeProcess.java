@@ -42,6 +42,10 @@ public final class NodeProcess {
       after(lastMicros - scheduler.nowMicros(), task);
     }
 
+    void stall(long micros) {
+      lastMicros = Math.max(lastMicros, scheduler.nowMicros() + micros);
+    }
+
     @Override
     public long nowMillis() {
       return clockOffsetMillis + scheduler.nowMicros() / 1000;
@@ -61,6 +65,7 @@ public final class NodeProcess {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Lane hub;
+  private final Lane sentry;
   private final MemoryScratch cold;
   private final Engine engine;
   private final List<Lane> background = new ArrayList<>();
@@ -86,6 +91,7 @@ public final class NodeProcess {
     clockOffsetMillis = random.nextLong(1_000_000);
     Layout layout = cluster.layout();
     hub = thread();
+    sentry = thread();
     Lane keeper = thread();
     background.add(keeper);
     List<Executor> workers = new ArrayList<>();
@@ -94,12 +100,13 @@ public final class NodeProcess {
       workers.add(background.getLast());
     }
     cold = new MemoryScratch(machine::isNearlyFull);
-    mount(machine.roster(), hub);
+    mount(machine.roster(), sentry);
     mount(machine.log(), hub);
     mount(machine.checkpoints(), keeper);
     Environment environment =
         new Environment(
             hub,
+new Environment.Control(sentry, new Wires()),
             keeper,
             workers,
             task -> after(layout.task().draw(random), task),
@@ -167,8 +174,12 @@ public final class NodeProcess {
 
   /** A worker or the keeper takes no new task for a while, and the hub goes on. */
   public void stallOneThread(long micros) {
-    Lane lane = background.get(random.nextInt(background.size()));
-    lane.lastMicros = Math.max(lane.lastMicros, scheduler.nowMicros() + micros);
+    background.get(random.nextInt(background.size())).stall(micros);
+  }
+
+  /** As in one long task of the hub. The other threads go on. */
+  public void stallHub(long micros) {
+    hub.stall(micros);
   }
 
   /** Each task of a worker comes this much later, so work of many turns takes long. */
@@ -221,16 +232,15 @@ public final class NodeProcess {
   }
 
   void receive(Machine from, byte[] message) {
-    Runnable take = () -> hub.execute(() -> engine.receive(from.address(), message));
     if (message[0] == MEMBERSHIP_TAG) {
-      membershipMail.pass(take);
+      membershipMail.pass(() -> sentry.execute(() -> engine.receiveControl(from.address(), message)));
     } else {
-      take.run();
+      hub.execute(() -> engine.receive(from.address(), message));
     }
   }
 
   void linkBroken(Machine peer) {
-    hub.execute(() -> engine.linkBroken(peer.address()));
+    sentry.execute(() -> engine.linkBroken(peer.address()));
   }
 
   void die() {

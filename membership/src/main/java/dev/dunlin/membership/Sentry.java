@@ -1,0 +1,168 @@
+package dev.dunlin.membership;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.disk.Disk;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.overlay.Origin;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs the {@link Membership} on a loop of its own, so that no ping waits for the node's work on
+ * rows. Any thread may call, except where it says otherwise.
+ *
+ * <p>An answer to a ping then says nothing of the hub. So once the hub has made no progress for
+ * long, the sentry falls silent, and the node is voted out as a paused one is.
+ */
+public final class Sentry {
+  private static final long LOOK_MILLIS = 100;
+  private static final int STILL_LOOKS_MAX = 50;
+
+  /** A later look means that the whole process was paused. */
+  private static final long PAUSE_MILLIS_MIN = 500;
+
+  private final Loop loop;
+  private final Membership.Outbox out;
+  private final Membership membership;
+  private volatile long inTouchUntilMillis = Self.LONG_AGO;
+  private volatile boolean hasHubMoved;
+  private boolean hasStarted;
+  private long stillLooks;
+  private long lookedMillis;
+
+  /** {@code disk} and {@code out} are used on {@code loop}. */
+  public Sentry(
+      Origin origin,
+      long process,
+      Disk disk,
+      Loop loop,
+      RandomGenerator random,
+      Membership.Outbox out) {
+    this.loop = loop;
+    this.out = out;
+    membership = new Membership(origin, process, disk, loop, random, new FromMembership());
+  }
+
+  public void start() {
+    loop.execute(() -> {
+      hasStarted = true;
+      membership.start();
+      lookedMillis = loop.nowMillis();
+      look();
+    });
+  }
+
+  /** Call on the sentry's loop. It throws as {@link Membership#receive} does. */
+  public void receive(String fromAddress, WireReader message) {
+    if (hasStarted && !isHubStuck()) {
+      membership.receive(fromAddress, message);
+      publishTouch();
+    }
+  }
+
+  /** The hub calls this several times a second, and with each message that it takes. */
+  public void hubMoved() {
+    hasHubMoved = true;
+  }
+
+  public boolean isInTouch() {
+    return loop.nowMillis() < inTouchUntilMillis;
+  }
+
+  public void linkBroken(String address) {
+    loop.execute(() -> membership.linkBroken(address));
+  }
+
+  public void renew() {
+    loop.execute(membership::renew);
+  }
+
+  public void stillRecovering() {
+    loop.execute(membership::stillRecovering);
+  }
+
+  public void heardOf(String address, long rosterNumber) {
+    loop.execute(() -> membership.heardOf(address, rosterNumber));
+  }
+
+  /** Nobody may change the lists afterwards. */
+  public void report(long rosterNumber, List<ShardId> complete, List<ShardId> warm) {
+    loop.execute(() -> membership.report(rosterNumber, complete, warm));
+  }
+
+  public void setHealthy(boolean healthy) {
+    loop.execute(() -> membership.setHealthy(healthy));
+  }
+
+  public void drain(NodeId node) {
+    loop.execute(() -> membership.drain(node));
+  }
+
+  public void remove(NodeId node) {
+    loop.execute(() -> membership.remove(node));
+  }
+
+  /** {@code done} runs on the sentry's loop. */
+  public void handOver(Runnable done) {
+    loop.execute(() -> membership.handOver(done));
+  }
+
+  /** The hub's stillness is counted in looks, so that a pause of both is not held against it. */
+  private void look() {
+    long now = loop.nowMillis();
+    if (now - lookedMillis > LOOK_MILLIS + PAUSE_MILLIS_MIN) {
+      out.log(
+          "this node did not run for %d ms, which can get it voted out. Check its memory and its machine's load"
+              .formatted(now - lookedMillis - LOOK_MILLIS));
+    }
+    lookedMillis = now;
+    if (hasHubMoved) {
+      hasHubMoved = false;
+      stillLooks = 0;
+    } else if (++stillLooks == STILL_LOOKS_MAX) {
+      out.log("the thread 'hub' is stuck, so this node answers no pings until it moves again");
+    }
+    publishTouch();
+    loop.schedule(LOOK_MILLIS, this::look);
+  }
+
+  private boolean isHubStuck() {
+    return stillLooks >= STILL_LOOKS_MAX;
+  }
+
+  /** As a deadline, since after a pause the hub may ask before this loop has run. */
+  private void publishTouch() {
+    inTouchUntilMillis =
+        membership.isInTouch() ? loop.nowMillis() + membership.touchMillisMax() : Self.LONG_AGO;
+  }
+
+  private final class FromMembership implements Membership.Outbox {
+    @Override
+    public void send(String address, Consumer<WireWriter> message) {
+      if (!isHubStuck()) {
+        out.send(address, message);
+      }
+    }
+
+    @Override
+    public void adopted(Roster roster) {
+      publishTouch();
+      out.adopted(roster);
+    }
+
+    @Override
+    public void removed() {
+      out.removed();
+    }
+
+    @Override
+    public void log(String line) {
+      out.log(line);
+    }
+  }
+}
