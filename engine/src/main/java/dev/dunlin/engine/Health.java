@@ -85,7 +85,10 @@ final class Health {
     if (ailment.isEmpty() != wasHealthy) {
       wasHealthy = ailment.isEmpty();
       setHealthy.accept(wasHealthy);
-      observer.log(ailment.map(why -> "this node asks to be voted out: " + why).orElse("this node's disk and workers answer again"));
+      observer.log(
+          ailment
+              .map(why -> "this node asks to be voted out: " + why)
+              .orElse("this node's disk and workers answer again"));
     }
   }
 
@@ -94,10 +97,13 @@ final class Health {
       return Optional.of("a worker has been on one task for " + WORKER_STUCK_MILLIS + " ms");
     }
     if (slowSyncsInARow >= SLOW_SYNCS_MAX) {
-      return Optional.of("%d syncs of its log in a row took over %d ms. Check its disk".formatted(SLOW_SYNCS_MAX, SYNC_SLOW_MILLIS));
+      return Optional.of(
+          "%d syncs of its log in a row took over %d ms. Check its disk"
+              .formatted(SLOW_SYNCS_MAX, SYNC_SLOW_MILLIS));
     }
     if (!syncsAskedAtMillis.isEmpty() && now - syncsAskedAtMillis.getFirst() >= SYNC_STUCK_MILLIS) {
-      return Optional.of("a sync of its log has taken over " + SYNC_STUCK_MILLIS + " ms. Check its disk");
+      return Optional.of(
+          "a sync of its log has taken over " + SYNC_STUCK_MILLIS + " ms. Check its disk");
     }
     return Optional.empty();
   }

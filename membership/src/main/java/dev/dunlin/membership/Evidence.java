@@ -102,7 +102,8 @@ final class Evidence {
               .toList();
       return accusers.isEmpty()
           ? "it has lasting trouble with its links to others"
-          : "it did not answer the pings of, or kept losing its link to, " + String.join(", ", accusers);
+          : "it did not answer the pings of, or kept losing its link to, "
+              + String.join(", ", accusers);
     }
     if (unhealthy.contains(node)) {
       return "it reports that its disk or a worker is stuck";

@@ -71,9 +71,9 @@ record Letter(long cluster, long rosterNumber, Message message) {
       }
       case Message.Outbid outbid -> outbid.promised().write(out.writeEnum(Kind.OUTBID));
       case Message.Chosen chosen -> {
-chosen.amendment().write(out.writeEnum(Kind.CHOSEN));
-out.writeList(chosen.grounds(), (line, list) -> list.writeString(line));
-}
+        chosen.amendment().write(out.writeEnum(Kind.CHOSEN));
+        out.writeList(chosen.grounds(), (line, list) -> list.writeString(line));
+      }
     }
   }
 

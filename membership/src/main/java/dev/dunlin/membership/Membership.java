@@ -341,7 +341,14 @@ public final class Membership {
     absences.adopt(view);
     contact = new Contact(view, contact);
     sitting =
-        new Sitting(view, file, memory, petitioner, new Desk(view, drafter, absences), this::learn, out::log);
+        new Sitting(
+            view,
+            file,
+            memory,
+            petitioner,
+            new Desk(view, drafter, absences),
+            this::learn,
+            out::log);
     if (isDropped) {
       sitting.end();
     } else {

@@ -58,7 +58,8 @@ record Petition(
   }
 
   boolean accuses(NodeId node) {
-    return complaints.stream().anyMatch(it -> it.about().equals(node) && it.trouble() != Trouble.LATE);
+    return complaints.stream()
+        .anyMatch(it -> it.about().equals(node) && it.trouble() != Trouble.LATE);
   }
 
   Petition numbered(long number) {

@@ -138,7 +138,11 @@ final class Proposer {
             .map(Pledge.Vote::amendment)
             .or(() -> desk.draft(address -> hasWaited && !promises.has(address)));
     if (amendment.isPresent()) {
-      enter(new Accepting(new Pledge.Vote(preparing.ballot, amendment.get()), new Quorum(view), desk.grounds(amendment.get())));
+      enter(
+          new Accepting(
+              new Pledge.Vote(preparing.ballot, amendment.get()),
+              new Quorum(view),
+              desk.grounds(amendment.get())));
     } else {
       phase = new Idle();
       defer();

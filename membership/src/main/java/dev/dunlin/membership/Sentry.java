@@ -1,13 +1,13 @@
 package dev.dunlin.membership;
 
 import dev.dunlin.core.Loop;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
-import dev.dunlin.core.NodeId;
-import dev.dunlin.overlay.Roster;
-import dev.dunlin.core.ShardId;
 import dev.dunlin.overlay.Origin;
+import dev.dunlin.overlay.Roster;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

@@ -28,8 +28,9 @@ final class Sitting {
       Memory memory,
       Petitioner petitioner,
       Desk desk,
-      Consumer<Message.Newest> decided, Consumer<String> log) {
- this.log = log;
+      Consumer<Message.Newest> decided,
+      Consumer<String> log) {
+    this.log = log;
     this.view = view;
     this.petitioner = petitioner;
     this.desk = desk;
@@ -135,8 +136,8 @@ final class Sitting {
   }
 
   private void decide(Message.Chosen chosen) {
- chosen.grounds().forEach(log);
- Amendment amendment = chosen.amendment();
+    chosen.grounds().forEach(log);
+    Amendment amendment = chosen.amendment();
     decided.accept(new Message.Newest(amendment.applyTo(view.roster), !amendment.left().isEmpty()));
   }
 

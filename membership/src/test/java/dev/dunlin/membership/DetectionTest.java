@@ -68,7 +68,10 @@ class DetectionTest {
           assertOutInOneChange(world, List.of(victim), 1_300);
           assertThat(world.hosts)
               .filteredOn(host -> !host.equals(victim))
-              .allSatisfy(host -> assertThat(host.log).anyMatch(line -> line.contains(victim.address + " is voted out: it did not answer")));
+              .allSatisfy(host ->
+                  assertThat(host.log)
+                      .anyMatch(line ->
+                          line.contains(victim.address + " is voted out: it did not answer")));
         });
   }
 

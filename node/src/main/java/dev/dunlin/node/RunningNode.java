@@ -252,7 +252,7 @@ public final class RunningNode implements AutoCloseable {
     Environment environment =
         new Environment(
             hub,
-new Environment.Control(sentry, control),
+            new Environment.Control(sentry, control),
             keeper,
             workers.forShards(),
             workers.forQueries(),
@@ -295,11 +295,11 @@ new Environment.Control(sentry, control),
 
     @Override
     public void receive(String from, byte[] message) {
-if (isControl) {
-engine.join().receiveControl(from, message);
-} else {
-engine.join().receive(from, message);
-}
+      if (isControl) {
+        engine.join().receiveControl(from, message);
+      } else {
+        engine.join().receive(from, message);
+      }
     }
 
     @Override

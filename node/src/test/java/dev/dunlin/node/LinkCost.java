@@ -47,7 +47,7 @@ final class LinkCost implements Links.Receiver {
   private void run(Optional<Tls> tls) throws Exception {
     try (Doorway doorway = new Doorway(address, tls, new Answer.Welcome())) {
       Links links = links(tls, receiving);
-doorway.serve(new Switchboard(links, links), _ -> {});
+      doorway.serve(new Switchboard(links, links), _ -> {});
       report("start", 1, 0);
       List<Links> senders = List.of();
       for (int batch = 0; batch < 5; batch++) {

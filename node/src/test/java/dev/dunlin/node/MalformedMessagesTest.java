@@ -85,7 +85,7 @@ class MalformedMessagesTest {
       assertThat(lines)
           .anyMatch(line ->
               line.startsWith("closed the link from " + cluster.addresses().get(1))
-                  && line.endsWith("its checksum is wrong"));
+                  && line.contains("its checksum is wrong"));
     } finally {
       log.setFilter(null);
       log.setLevel(null);
@@ -96,9 +96,10 @@ class MalformedMessagesTest {
       throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
       List<String> addresses = cluster.addresses();
+      Lane lane = message[0] == MEMBERSHIP ? Lane.CONTROL : Lane.DATA;
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
       out.write(
-          new Greeting.Link(addresses.get(peer), addresses.getFirst(), roster.cluster(), Lane.DATA)
+          new Greeting.Link(addresses.get(peer), addresses.getFirst(), roster.cluster(), lane)
               .packet());
       DataInputStream in = new DataInputStream(socket.getInputStream());
       assertThat(Answer.read(in.readNBytes(in.readInt()))).isEqualTo(new Answer.Welcome());

@@ -45,7 +45,9 @@ public record Environment(
     /** Called on the thread that it belongs to. Nobody changes {@code message} afterwards. */
     void send(String address, byte[] message);
 
-    /** Closes the links from a peer that has sent what cannot be read. Called on that thread too. */
+    /**
+     * Closes the links from a peer that has sent what cannot be read. Called on that thread too.
+     */
     void hangUp(String address, MalformedException why);
 
     /** How much waits to be sent, to all peers together. Any thread may ask. */

@@ -106,7 +106,7 @@ public final class NodeProcess {
     Environment environment =
         new Environment(
             hub,
-new Environment.Control(sentry, new Wires()),
+            new Environment.Control(sentry, new Wires()),
             keeper,
             workers,
             task -> after(layout.task().draw(random), task),
@@ -233,7 +233,8 @@ new Environment.Control(sentry, new Wires()),
 
   void receive(Machine from, byte[] message) {
     if (message[0] == MEMBERSHIP_TAG) {
-      membershipMail.pass(() -> sentry.execute(() -> engine.receiveControl(from.address(), message)));
+      membershipMail.pass(
+          () -> sentry.execute(() -> engine.receiveControl(from.address(), message)));
     } else {
       hub.execute(() -> engine.receive(from.address(), message));
     }
