@@ -56,6 +56,15 @@ our expiry needs the earliest time of each block, and there it had to read every
 - **That the cold files would decide the disk.** They are a tenth of it. The first long run filled 24 GB with checkpoints, whose compaction on an eighth of a core only just matched the
   inflow. It now hurries, and starts sooner on a large chain.
 
+## Ten times the heap: a miss
+
+The [figures](../docs/memory.md#figures) miss the goal. The first run there, with 115 million payments, held only 47,000 events/s. A profile put half of the workers' time in reading
+back the joins' small sides, which every round of eviction had written out. With that fixed, 100,000 held for most of a minute, and then the rate collapsed. We did not profile that.
+The likely cause is the same: filters, block indexes and remembered outcomes had left the cards no room. If so, the filters must leave the heap.
+
+The first run with a retention, of 8 minutes at 60,000 events/s, was meant to last 45 minutes and filled its disk after 31. It refused writes cleanly, and its answers were right.
+Memory and cold files had levelled off, but p99 rose from 0.2 s to 0.8 s in 25 minutes, and then to 2.5 s. The run after the fixes to compaction lasted only 16 minutes.
+
 ## Failover
 
 A load of 22 million payments into a heap of 320 MB, with one worker on an overloaded machine, took 134 s and 180 s of CPU. Over half of some stack samples were merges.
