@@ -42,7 +42,7 @@ Both ran on 800 nodes with 1.5 million events/s offered. Neither sustained it, a
 | two hops: 20 inside a machine, then 40 | 58 | 40 | 100 ms | about 550 ms | 2,350, 8,008 | 4.7% | 8,406 |
 
 I had meant to try each at several epoch lengths. Neither reached the length that was set (186 and 350 ms), since the slowest machine set the pace.
-Two hops send each row over the network once and not twice, and three have under half the links. The two effects about cancelled.
+Two hops send each row over the network once and not twice, and three have under half the links. The runs cannot tell which weighs more.
 We kept two hops, and made the first stay inside a machine where all machines have as many nodes.
 
 ## Why 800 nodes on 320 cores fall short
