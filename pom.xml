@@ -217,7 +217,7 @@
       <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-nop</artifactId>
-        <version>1.7.36</version>
+        <version>2.0.19</version>
       </dependency>
       <dependency>
         <groupId>de.siegmar</groupId>

@@ -50,6 +50,8 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
+          <!-- Its manifest names the other jars, which can change while its classes do not. -->
+          <forceCreation>true</forceCreation>
           <archive>
             <manifest>
               <mainClass>dev.dunlin.cli.Main</mainClass>
