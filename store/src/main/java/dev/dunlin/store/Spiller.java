@@ -47,7 +47,7 @@ public final class Spiller {
   private boolean isWatching;
   private boolean wasUrgent;
 
-  /** Those that may have work. The others are passed over until the next input. */
+  /** Those that may have work. The others are passed over until the next input or weighing. */
   private final Deque<Tier> due = new ArrayDeque<>();
 
   /** {@code containers} gives the tiers of all the shard's state. */
@@ -72,6 +72,8 @@ public final class Spiller {
       Set<Tier> tiers = new LinkedHashSet<>();
       containers.accept(tiers::add);
       closeAllBut(tiers);
+      // Expiry may have begun to wait for old rows, with no input since.
+      wake();
       if (isOver) {
         halveAFilter();
         choose(tiers, budget.excess(bytes));
@@ -98,6 +100,10 @@ public final class Spiller {
     // A pass that went as fast as it could would take most of a core for seconds.
     double pace = WORK_FACTOR * Math.clamp(budget.lag(), EVICTION_PACE_MIN, 1);
     evictionCreditBytes = topUp(evictionCreditBytes, (long) (pace * (double) changeBytes));
+    wake();
+  }
+
+  private void wake() {
     if (due.isEmpty()) {
       due.addAll(spilled);
     }

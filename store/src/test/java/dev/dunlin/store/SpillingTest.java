@@ -213,6 +213,19 @@ class SpillingTest {
   }
 
   @Test
+  void coldRowsComeUpForExpiryWithNoInput() {
+    KeyedRows table = new KeyedRows(TYPES, KEY);
+    Spiller spiller = spiller(1, table.tier());
+    table.apply(rows(new Random(1), 1_000, Long.MAX_VALUE, 0));
+    work(spiller, table::bytes, 100_000);
+    table.ageBy(OptionalInt.of(TIME));
+    assertThat(table.earliest()).isEqualTo(Long.MIN_VALUE);
+
+    rest(spiller, table::bytes, 100_000);
+    assertThat(table.earliest()).isGreaterThan(Long.MIN_VALUE);
+  }
+
+  @Test
   void aDamagedBlockIsNeverTakenForAnAbsentRow() {
     KeyedRows table = new KeyedRows(TYPES, KEY);
     Spiller spiller = spiller(1, table.tier());
@@ -234,6 +247,10 @@ class SpillingTest {
 
   private static void work(Spiller spiller, LongSupplier bytes, int stepsMax) {
     spiller.credit(10 << 20);
+    rest(spiller, bytes, stepsMax);
+  }
+
+  private static void rest(Spiller spiller, LongSupplier bytes, int stepsMax) {
     spiller.weighed(bytes.getAsLong());
     int left = stepsMax;
     while (left > 0 && spiller.advance()) {

@@ -128,8 +128,9 @@ final class Grantor implements Client {
 
   private boolean isListed(String user) throws SQLException, InterruptedException {
     String sql =
-        "SELECT count(*) FROM dunlin.users JOIN dunlin.grants ON grantee = name WHERE login AND name = '%s' AND relation = '%s'";
-    return Jdbc.number(session.open(), sql.formatted(user, VIEW)) > 0;
+        "SELECT count(*) FROM dunlin.users JOIN dunlin.grants ON grantee = name WHERE login AND name = '%s' AND relation = '%s'"
+            .formatted(user, VIEW);
+    return Jdbc.number(session.open(), sql) > 0;
   }
 
   private boolean reads(String user) throws SQLException {
