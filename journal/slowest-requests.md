@@ -87,5 +87,4 @@ With TLS. Times are in ms. The rows of 120 s are at full scale, with seeds 31 an
 
 The goals of 5 ms for an `INSERT`, 10 ms for a lookup's p99, and 105,000 and 540,000 events per CPU-second are all missed. An `INSERT` makes three round trips and a sync.
 
-Not solved: twice, once before these changes and once after, a healthy node was voted out while the history was loaded at full speed under 3,000 queries.
-The second time no pause was over 150 ms, but its cores were nearly full, and the warmer took half of one. The cause was not found.
+Twice, a healthy node was voted out while the history was loaded at full speed. [Busy nodes](busy-nodes.md) has the cause, and later work on the heap.

@@ -168,6 +168,7 @@ public final class NodeProcess {
     command.addAll(standardJavaOptions());
     // Heaps start small, and grow and shrink as is usual, so that dozens fit on one machine.
     command.addAll(List.of("-Xms32m", "-XX:GCTimeRatio=12", "-XX:MaxHeapFreeRatio=70"));
+    command.addAll(List.of("-XX:G1NewSizePercent=5", "-XX:G1MaxNewSizePercent=60"));
     command.addAll(settings.javaOptions());
     command.addAll(javaOptions);
     command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));

@@ -25,7 +25,7 @@ final class HeapWatch implements AutoCloseable {
   private static final double FULL_SHARE = 0.75;
 
   /** Those where objects end up, as opposed to the nurseries. */
-  private final List<MemoryPoolMXBean> pools =
+  static final List<MemoryPoolMXBean> OLD_POOLS =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
@@ -72,7 +72,7 @@ final class HeapWatch implements AutoCloseable {
 
   private double usedShare() {
     double share = 0;
-    for (MemoryPoolMXBean pool : pools) {
+    for (MemoryPoolMXBean pool : OLD_POOLS) {
       MemoryUsage usage = pool.getUsage();
       share = Math.max(share, (double) usage.getUsed() / usage.getMax());
     }
