@@ -28,9 +28,7 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.store.Arc;
 import dev.dunlin.store.Spiller;
 import dev.dunlin.store.StateBudget;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,11 +45,6 @@ import org.jspecify.annotations.Nullable;
  * another, and then <em>runs</em> from its log. It lives across rosters, and connects under each.
  */
 public final class ShardWorker {
-  private static final int RESEND_TURN_ROWS = 32_768;
-
-  /** What a parcel costs before its first row, counted in rows. */
-  private static final int PARCEL_COST_ROWS = 64;
-
   /** What a shard tells the hub. */
   public interface Hub {
     void reply(NodeId gateway, Message.Reply reply);
@@ -73,17 +66,15 @@ public final class ShardWorker {
     void whenClear(Runnable task);
   }
 
-  private record Waiting(Message.Ask ask, Allowance allowance) {}
-
   private final Shard shard;
-  private final WorkerThread worker;
-  private final Executor hubThread;
+  private final Turns turns;
   private final Hub hub;
   private final Tables tables;
   private final History history;
 
   private final Deltas deltas = new Deltas();
   private final Sent sent = new Sent();
+  private final Sender sender;
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
   private final Outputs outputs;
   private final Switches switches = new Switches(flow);
@@ -91,10 +82,8 @@ public final class ShardWorker {
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Answers answers;
+  private final Questions questions;
   private final Map<Long, Rules> rulesOfOpenEpochs = new HashMap<>();
-  private final List<Waiting> waiting = new ArrayList<>();
-  private List<Runnable> forHub = new ArrayList<>();
-  private @Nullable Connection connection;
   private @Nullable Rules finishedRules;
   private long finished;
 
@@ -110,20 +99,15 @@ public final class ShardWorker {
   private boolean tidyQueued;
   private boolean sweepQueued;
   private boolean spillQueued;
-  private boolean readQueued;
-  private volatile boolean abandoned;
   private volatile long outcomeBytesMax = Long.MAX_VALUE;
   private volatile Optional<Command.Forget> excessOutcomes = Optional.empty();
-
-  /** The newest connection, as the hub knows it. The worker's may lag. */
-  private volatile @Nullable Connection newest;
 
   public ShardWorker(
       Shard shard, WorkerThread worker, StateBudget budget, Executor hubThread, Hub hub) {
     this.shard = shard;
-    this.worker = worker;
-    this.hubThread = hubThread;
     this.hub = hub;
+    turns = new Turns(worker, hubThread);
+    sender = new Sender(shard.id(), sent, turns);
     tables = new Tables(shard);
     spiller =
         new Spiller(
@@ -137,6 +121,7 @@ public final class ShardWorker {
     history = new History(shard.id());
     outputs = new Outputs(history);
     answers = new Answers(shard, tables, flow, history, samples);
+    questions = new Questions(answers, spiller, turns, this::reply);
   }
 
   /**
@@ -144,8 +129,8 @@ public final class ShardWorker {
    * until {@code done} has run, on the worker.
    */
   public void load(long through, Rules rules, List<Chunk> chunks, Runnable done) {
-    submit(() -> check(through > finished, "cut %d is loaded after %d", through, finished));
-    submit(() ->
+    turns.submit(() -> check(through > finished, "cut %d is loaded after %d", through, finished));
+    turns.submit(() ->
         queueLoad(
             new Restorer(tables, flow, history, new ShardSieve(shard, rules, 0, 0), chunks), done));
   }
@@ -155,7 +140,7 @@ public final class ShardWorker {
    * may follow, until the first {@link #apply} or {@link #close}.
    */
   public void loaded(long through, Rules rules) {
-    submit(() -> {
+    turns.submit(() -> {
       tables.loaded(rules.catalog());
       flow.loaded(rules.plan(), through);
       history.loaded(through);
@@ -166,6 +151,7 @@ public final class ShardWorker {
       flowedRules = rules;
       finished = through;
       finishedRules = rules;
+      questions.finished(through, rules);
       footprint.weighState();
     });
   }
@@ -179,12 +165,10 @@ public final class ShardWorker {
    */
   public void connect(Trunk trunk, Ring ring, long[] neededAfter, long firstFeedEpoch) {
     Connection next = new Connection(trunk, ring, neededAfter, firstFeedEpoch);
-    newest = next;
-    submit(() -> {
-      connection = next;
-      waiting.clear();
-      answers.dropLongReads();
-      resend(next, sent.after(next.noneNeedThrough).iterator());
+    sender.announce(next);
+    turns.submit(() -> {
+      questions.dropAll();
+      sender.connect(next);
     });
   }
 
@@ -193,7 +177,7 @@ public final class ShardWorker {
    * replayed}.
    */
   public void apply(byte[] command, long epoch, Rules rules, boolean replayed) {
-    submit(() -> {
+    turns.submit(() -> {
       if (!(readable(command) instanceof Command.OfPiece write)) {
         return;
       }
@@ -207,7 +191,7 @@ public final class ShardWorker {
 
   /** Applies a logged {@link Command.Tick}. */
   public void tick(byte[] command, Rules rules) {
-    submit(() -> tables.tick((Command.Tick) Command.decode(command), rules.catalog()));
+    turns.submit(() -> tables.tick((Command.Tick) Command.decode(command), rules.catalog()));
   }
 
   /** It queues nothing. */
@@ -216,7 +200,7 @@ public final class ShardWorker {
   }
 
   public void tryOut(long ticket, byte[] command, long clockMicros) {
-    submit(() -> {
+    turns.submit(() -> {
       if (readable(command) instanceof Command.Write write) {
         reply(write.gateway(), new Message.Written(ticket, tables.tryOut(write, clockMicros)));
       }
@@ -225,7 +209,7 @@ public final class ShardWorker {
 
   /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
   public void forgetOutcomes(Command.Forget forget) {
-    submit(() -> tables.producers.forget(forget));
+    turns.submit(() -> tables.producers.forget(forget));
   }
 
   /** How much the outcomes of writes may take. It queues nothing. */
@@ -240,7 +224,7 @@ public final class ShardWorker {
 
   /** Ends an epoch's inputs, and starts its operators. */
   public void close(long epoch, Rules rules, boolean isCut) {
-    submit(() -> {
+    turns.submit(() -> {
       rulesOfOpenEpochs.put(epoch, rules);
       enterNextEpoch(epoch);
       if (isCut) {
@@ -258,7 +242,7 @@ public final class ShardWorker {
 
   /** Takes a route's rows. A repeat is ignored, and so is anything for a finished epoch. */
   public void deliver(int route, long epoch, List<Section> sections) {
-    submit(() -> {
+    turns.submit(() -> {
       if (Routes.isOfSwitch(route)) {
         endSwitches(epoch, switches.receive(route, epoch, sections));
       } else {
@@ -270,44 +254,33 @@ public final class ShardWorker {
   }
 
   public void ask(Message.Ask ask, Allowance allowance) {
-    submit(() -> {
-      waiting.add(new Waiting(ask, allowance));
-      answerWaiting();
-    });
+    turns.submit(() -> questions.ask(ask, allowance));
   }
 
   /** As {@link #ask}, for a question that takes next to no time: it passes the queue if it can. */
   public void lookUp(Message.Ask ask, Allowance allowance) {
-    worker.executeNext(() ->
-        run(() -> {
-          Rules rules = finishedRules;
-          if (rules != null && ask.version() <= finished) {
-            reply(ask.gateway(), answers.answer(ask, rules, allowance));
-          } else {
-            ask(ask, allowance);
-          }
-        }));
+    turns.submitNext(() -> questions.lookUp(ask, allowance));
   }
 
   /** Tells the hub what the flow has found, and how many rows each table has here. */
   public void survey(boolean measure, BiConsumer<Survey, Map<RelationId, Long>> onHub) {
-    submit(() -> {
+    turns.submit(() -> {
       Survey survey = flow.survey(measure);
       Map<RelationId, Long> sizes = tables.sizes();
-      forHub.add(() -> onHub.accept(survey, sizes));
+      turns.tellHub(() -> onHub.accept(survey, sizes));
     });
   }
 
   /** Every shard has this cut on disk, so none can need what was sent up to it. */
   public void safe(long cut) {
-    submit(() -> sent.forgetThrough(cut));
+    turns.submit(() -> sent.forgetThrough(cut));
   }
 
   /**
    * Lets go of the versions below {@code readable}, and of watched changes up to {@code resumable}.
    */
   public void forget(long readable, long resumable) {
-    submit(() -> {
+    turns.submit(() -> {
       history.forgetThrough(resumable);
       footprint.flowed(flowed, flow.recentBytes());
       footprint.forgetBefore(answers.forgetBefore(readable));
@@ -339,8 +312,7 @@ public final class ShardWorker {
 
   /** Skips all work from now on. */
   public void abandon() {
-    abandoned = true;
-    worker.execute(spiller::close);
+    turns.abandon(spiller::close);
   }
 
   /** A piece that cannot be read is skipped, on every replay alike, and so never acknowledged. */
@@ -352,28 +324,8 @@ public final class ShardWorker {
     }
   }
 
-  private void submit(Runnable task) {
-    worker.execute(() -> run(task));
-  }
-
-  private void addSlice(Runnable slice) {
-    worker.addSlice(() -> run(slice));
-  }
-
-  private void run(Runnable task) {
-    if (abandoned) {
-      return;
-    }
-    task.run();
-    if (!forHub.isEmpty()) {
-      List<Runnable> results = forHub;
-      forHub = new ArrayList<>();
-      hubThread.execute(() -> results.forEach(Runnable::run));
-    }
-  }
-
   private void queueLoad(Restorer restorer, Runnable done) {
-    addSlice(() -> {
+    turns.addSlice(() -> {
       // What has come must find room before more does.
       if (spiller.advance() || restorer.advance(this::countLoaded)) {
         queueLoad(restorer, done);
@@ -388,13 +340,13 @@ public final class ShardWorker {
       return;
     }
     advanceQueued = true;
-    addSlice(() -> {
+    turns.addSlice(() -> {
       advanceQueued = false;
       boolean flows = flow.advance();
-      if (switches.advance(this::exchange) || flows) {
+      if (switches.advance(sender::exchange) || flows) {
         queueAdvance();
       }
-      answerWaiting();
+      questions.answerWaiting();
       queueTidy();
       queueSweep();
       queueSpill();
@@ -404,7 +356,7 @@ public final class ShardWorker {
   private void queueSweep() {
     if (!sweepQueued && flow.needsSweeping()) {
       sweepQueued = true;
-      worker.addChore(() -> run(this::sweep));
+      turns.addChore(this::sweep);
     }
   }
 
@@ -418,9 +370,9 @@ public final class ShardWorker {
     if (!spillQueued && spiller.hasWork()) {
       spillQueued = true;
       if (spiller.isBehind()) {
-        addSlice(this::spill);
+        turns.addSlice(this::spill);
       } else {
-        worker.addChore(() -> run(this::spill));
+        turns.addChore(this::spill);
       }
     }
   }
@@ -436,7 +388,7 @@ public final class ShardWorker {
   private void queueTidy() {
     if (!tidyQueued && (sent.hasWork() || deltas.busy() != null)) {
       tidyQueued = true;
-      worker.addChore(() -> run(this::tidy));
+      turns.addChore(this::tidy);
     }
   }
 
@@ -463,41 +415,15 @@ public final class ShardWorker {
   private void reportCuts() {
     for (Delta delta : deltas.removeEncoded(finished)) {
       List<Chunk> chunks = delta.chunks();
-      forHub.add(() -> hub.cut(shard.id(), delta.after, delta.through, chunks));
-    }
-  }
-
-  private void answerWaiting() {
-    Rules rules = finishedRules;
-    for (Iterator<Waiting> asks = waiting.iterator(); rules != null && asks.hasNext(); ) {
-      Waiting next = asks.next();
-      Message.Ask ask = next.ask();
-      if (ask.version() <= finished) {
-        asks.remove();
-        if (spiller.diskBytes() == 0) {
-          reply(ask.gateway(), answers.answer(ask, rules, next.allowance()));
-        } else {
-          answers.begin(ask, rules, next.allowance()).ifPresent(now -> reply(ask.gateway(), now));
-        }
-      }
-    }
-    if (answers.hasLongReads() && !readQueued) {
-      readQueued = true;
-      addSlice(() -> {
-        readQueued = false;
-        answers.advance(this::reply);
-        answerWaiting();
-      });
+      turns.tellHub(() -> hub.cut(shard.id(), delta.after, delta.through, chunks));
     }
   }
 
   private void feed(int stage, long epoch) {
     Watches watches = rulesOf(epoch).watches();
     List<Section> sections = outputs.finish(stage, epoch, watches, deltas.of(epoch));
-    if (connection != null
-        && epoch >= connection.firstFeedEpoch
-        && (stage == Routes.SWITCH_STAGE || watches.feeds().contains(Routes.feedOf(stage)))) {
-      send(connection, Routes.feedOf(stage), epoch, sections);
+    if (stage == Routes.SWITCH_STAGE || watches.feeds().contains(Routes.feedOf(stage))) {
+      sender.feed(Routes.feedOf(stage), epoch, sections);
     }
   }
 
@@ -532,6 +458,7 @@ public final class ShardWorker {
         footprint.weighState();
       }
       finishedRules = rules;
+      questions.finished(finished, rules);
       tables.removeDropped(rules.catalog());
       Delta delta = deltas.of(finished);
       if (delta.through == finished) {
@@ -539,41 +466,12 @@ public final class ShardWorker {
         reportCuts();
       }
       long epoch = finished;
-      forHub.add(() -> hub.finished(shard.id(), epoch));
+      turns.tellHub(() -> hub.finished(shard.id(), epoch));
     }
-  }
-
-  /** Sends to the other shards, and keeps it for those that may replay. */
-  private void exchange(int route, long epoch, List<Section> sections) {
-    sent.add(route, epoch, sections);
-    if (connection != null) {
-      send(connection, route, epoch, connection.needed(epoch, sections));
-    }
-  }
-
-  private void resend(Connection to, Iterator<Sent.Parcel> parcels) {
-    long workRows = 0;
-    while (workRows < RESEND_TURN_ROWS && parcels.hasNext()) {
-      Sent.Parcel parcel = parcels.next();
-      List<Section> sections = parcel.sections();
-      send(to, parcel.route, parcel.epoch, to.needed(parcel.epoch, sections));
-      workRows += PARCEL_COST_ROWS + sections.stream().mapToLong(each -> each.rows().size()).sum();
-    }
-    if (parcels.hasNext() && to.equals(newest)) {
-      forHub.add(() -> to.trunk.whenClear(() -> submit(() -> resend(to, parcels))));
-    }
-  }
-
-  private void send(Connection to, int route, long epoch, List<Section> sections) {
-    forHub.add(() -> {
-      if (to.equals(newest)) {
-        to.trunk.send(shard.id(), route, epoch, sections);
-      }
-    });
   }
 
   private void reply(NodeId gateway, Message.Reply reply) {
-    forHub.add(() -> hub.reply(gateway, reply));
+    turns.tellHub(() -> hub.reply(gateway, reply));
   }
 
   private final class FlowShard implements ShardFlow.Shard {
@@ -590,7 +488,7 @@ public final class ShardWorker {
     @Override
     public void send(int route, long epoch, List<Section> sections) {
       samples.add(route, epoch, sections, rulesOf(epoch).plan());
-      exchange(route, epoch, sections);
+      sender.exchange(route, epoch, sections);
     }
 
     @Override

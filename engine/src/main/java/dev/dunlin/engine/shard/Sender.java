@@ -1,0 +1,76 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Section;
+import dev.dunlin.core.ShardId;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a shard's rows over its {@link Connection}, and again over each later one. */
+final class Sender {
+  private static final int RESEND_TURN_ROWS = 32_768;
+
+  /** What a parcel costs before its first row, counted in rows. */
+  private static final int PARCEL_COST_ROWS = 64;
+
+  private final ShardId shard;
+  private final Sent sent;
+  private final Turns turns;
+  private @Nullable Connection connection;
+
+  /** The newest connection, as the hub knows it. The worker's may lag. */
+  private volatile @Nullable Connection newest;
+
+  Sender(ShardId shard, Sent sent, Turns turns) {
+    this.shard = shard;
+    this.sent = sent;
+    this.turns = turns;
+  }
+
+  /** Earlier connections get nothing more. Call on the hub, ahead of {@link #connect}. */
+  void announce(Connection next) {
+    newest = next;
+  }
+
+  /** Takes up a connection, and sends again what some shard lacks. */
+  void connect(Connection next) {
+    connection = next;
+    resend(next, sent.after(next.noneNeedThrough).iterator());
+  }
+
+  /** Sends to the other shards, and keeps it for those that may replay. */
+  void exchange(int route, long epoch, List<Section> sections) {
+    sent.add(route, epoch, sections);
+    if (connection != null) {
+      send(connection, route, epoch, connection.needed(epoch, sections));
+    }
+  }
+
+  /** Sends to subscribers' nodes, and keeps nothing. */
+  void feed(int route, long epoch, List<Section> sections) {
+    if (connection != null && epoch >= connection.firstFeedEpoch) {
+      send(connection, route, epoch, sections);
+    }
+  }
+
+  private void resend(Connection to, Iterator<Sent.Parcel> parcels) {
+    long workRows = 0;
+    while (workRows < RESEND_TURN_ROWS && parcels.hasNext()) {
+      Sent.Parcel parcel = parcels.next();
+      List<Section> sections = parcel.sections();
+      send(to, parcel.route, parcel.epoch, to.needed(parcel.epoch, sections));
+      workRows += PARCEL_COST_ROWS + sections.stream().mapToLong(each -> each.rows().size()).sum();
+    }
+    if (parcels.hasNext() && to.equals(newest)) {
+      turns.tellHub(() -> to.trunk.whenClear(() -> turns.submit(() -> resend(to, parcels))));
+    }
+  }
+
+  private void send(Connection to, int route, long epoch, List<Section> sections) {
+    turns.tellHub(() -> {
+      if (to.equals(newest)) {
+        to.trunk.send(shard, route, epoch, sections);
+      }
+    });
+  }
+}

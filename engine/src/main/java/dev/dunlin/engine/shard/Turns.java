@@ -1,0 +1,63 @@
+package dev.dunlin.engine.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * One shard's turns on its {@link WorkerThread}. What a turn has for the hub goes there in one task
+ * when the turn ends.
+ */
+final class Turns {
+  private final WorkerThread worker;
+  private final Executor hubThread;
+  private List<Runnable> forHub = new ArrayList<>();
+  private volatile boolean abandoned;
+
+  Turns(WorkerThread worker, Executor hubThread) {
+    this.worker = worker;
+    this.hubThread = hubThread;
+  }
+
+  void submit(Runnable task) {
+    worker.execute(() -> run(task));
+  }
+
+  /** Passes the tasks that wait. */
+  void submitNext(Runnable task) {
+    worker.executeNext(() -> run(task));
+  }
+
+  /** Queues work that somebody waits for. Call in a turn. */
+  void addSlice(Runnable slice) {
+    worker.addSlice(() -> run(slice));
+  }
+
+  /** Queues work that can wait for a pause. Call in a turn. */
+  void addChore(Runnable chore) {
+    worker.addChore(() -> run(chore));
+  }
+
+  /** Call in a turn. */
+  void tellHub(Runnable result) {
+    forHub.add(result);
+  }
+
+  /** Skips every turn that has not begun, and then runs {@code last} on the worker. */
+  void abandon(Runnable last) {
+    abandoned = true;
+    worker.execute(last);
+  }
+
+  private void run(Runnable task) {
+    if (abandoned) {
+      return;
+    }
+    task.run();
+    if (!forHub.isEmpty()) {
+      List<Runnable> results = forHub;
+      forHub = new ArrayList<>();
+      hubThread.execute(() -> results.forEach(Runnable::run));
+    }
+  }
+}
