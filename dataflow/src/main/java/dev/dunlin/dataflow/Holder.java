@@ -253,7 +253,7 @@ interface Holder {
   }
 
   /** The partitions of a rank or of window functions. */
-  final class Partitions extends Buffered {
+  final class Partitions extends Buffered implements PartitionedHolder {
     private final PartitionedState state;
 
     Partitions(PartitionedState state) {
@@ -276,23 +276,8 @@ interface Holder {
     }
 
     @Override
-    public void load(int part, Batch rows) {
-      state.load(rows);
-    }
-
-    @Override
-    public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
-      state.snapshot(arc, rows);
-    }
-
-    @Override
-    public void tiers(Consumer<Tier> out) {
-      state.tiers(out);
-    }
-
-    @Override
-    public long bytes() {
-      return state.bytes();
+    public PartitionedState state() {
+      return state;
     }
   }
 

@@ -3,14 +3,12 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Batch;
 import dev.dunlin.operators.RepeatState;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.store.Arc;
-import dev.dunlin.store.Tier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 
 /** The rows of a series or of sliding windows. Each copy of a row counts as a pair. */
-final class RepeatHolder implements Multiplier {
+final class RepeatHolder implements Multiplier, PartitionedHolder {
   /** A new row counts as this many, so that a burst into overlapping windows blows no fuse. */
   private static final int NEW_ROW_WORTH = 32;
 
@@ -46,23 +44,8 @@ final class RepeatHolder implements Multiplier {
   }
 
   @Override
-  public void load(int part, Batch rows) {
-    state.load(rows);
-  }
-
-  @Override
-  public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
-    state.snapshot(arc, rows);
-  }
-
-  @Override
-  public void tiers(Consumer<Tier> out) {
-    state.tiers(out);
-  }
-
-  @Override
-  public long bytes() {
-    return state.bytes();
+  public RepeatState state() {
+    return state;
   }
 
   @Override
