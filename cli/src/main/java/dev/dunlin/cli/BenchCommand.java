@@ -24,7 +24,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /**
@@ -169,9 +168,9 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Bench bench = readOptions();
-    Churn churn = readChurn();
-    Rig alone = readRig();
+    Bench bench = Usage.check(spec, this::readOptions);
+    Churn churn = Usage.check(spec, () -> new Churn(changeGap, killGap, Optional.empty()));
+    Rig alone = Usage.check(spec, () -> rigOptions.read(connect != null, findRate));
     Report report;
     try (Crew crew = rigOptions.gather(bench.terms());
         Scratch scratch = new Scratch(cluster.directory, this::log)) {
@@ -218,48 +217,28 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Bench readOptions() throws IOException {
-    try {
-      Workload workload =
-          new Workload(
-              readQueries(),
-              Scenario.named(scenario),
-              (fleetPayments == null
-                      ? new Scale(cards, history)
-                      : new Scale(cards, history, fleetPayments))
-                  .keeping(Optional.ofNullable(retention)),
-              seed);
-      if (rate == null && !findRate) {
-        throw new IllegalArgumentException("give a --rate, or --find-rate");
-      }
-      if (probe && (findRate || workload.scenario() == Scenario.CHURN)) {
-        throw new IllegalArgumentException(
-            "--probe needs a fixed --rate, and a scenario other than churn");
-      }
-      return new Bench(
-          workload,
-          new Trial(rate == null ? SEARCH_START_RATE : rate, warmUp, length, limit, false),
-          findRate,
-          probe,
-          Optional.ofNullable(trace));
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    Workload workload =
+        new Workload(
+            readQueries(),
+            Scenario.named(scenario),
+            (fleetPayments == null
+                    ? new Scale(cards, history)
+                    : new Scale(cards, history, fleetPayments))
+                .keeping(Optional.ofNullable(retention)),
+            seed);
+    if (rate == null && !findRate) {
+      throw new IllegalArgumentException("give a --rate, or --find-rate");
     }
-  }
-
-  private Rig readRig() {
-    try {
-      return rigOptions.read(connect != null, findRate);
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    if (probe && (findRate || workload.scenario() == Scenario.CHURN)) {
+      throw new IllegalArgumentException(
+          "--probe needs a fixed --rate, and a scenario other than churn");
     }
-  }
-
-  private Churn readChurn() {
-    try {
-      return new Churn(changeGap, killGap, Optional.empty());
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
-    }
+    return new Bench(
+        workload,
+        new Trial(rate == null ? SEARCH_START_RATE : rate, warmUp, length, limit, false),
+        findRate,
+        probe,
+        Optional.ofNullable(trace));
   }
 
   private QuerySet readQueries() throws IOException {

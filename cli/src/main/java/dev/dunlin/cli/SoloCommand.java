@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
@@ -76,8 +75,8 @@ abstract class SoloCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<StandingQuery> queries = readQueries();
-    SoloRun solo = new SoloRun(suite(), readBeside(), warmUp, length);
+    List<StandingQuery> queries = Usage.check(spec, this::readQueries);
+    SoloRun solo = new SoloRun(suite(), Usage.check(spec, this::readBeside), warmUp, length);
     PrintWriter out = spec.commandLine().getOut();
     boolean isRight = true;
     try (Scratch scratch = new Scratch(cluster.directory, spec.commandLine().getErr()::println)) {
@@ -96,22 +95,13 @@ abstract class SoloCommand implements Callable<Integer> {
   }
 
   private List<StandingQuery> readBeside() throws IOException {
-    try {
-      return beside == null ? List.of() : QuerySet.read(beside).queries();
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
-    }
+    return beside == null ? List.of() : QuerySet.read(beside).queries();
   }
 
   private List<StandingQuery> readQueries() {
     if (rate < 1 || rounds < 1) {
-      throw new ParameterException(
-          spec.commandLine(), "the rate must be above zero, and so must the rounds");
+      throw new IllegalArgumentException("the rate must be above zero, and so must the rounds");
     }
-    try {
-      return suite().queries(names);
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
-    }
+    return suite().queries(names);
   }
 }
