@@ -2,8 +2,8 @@
 
 ## The problem
 
-The customer asks for two things that come from separate lines of research: reducer trees rooted by a peer-to-peer
-overlay, and streams whose past can be revised. Their brief says little about either. We found no system that has both
+Dunlin needs two things that come from separate lines of research: reducer trees rooted by a peer-to-peer
+overlay, and streams whose past can be revised. We found no system that has both
 and is also exact, so we had to know which parts of each survive the promise that every version equals a recomputation.
 
 ## What was opened
