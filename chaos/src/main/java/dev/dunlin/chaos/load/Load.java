@@ -181,6 +181,7 @@ public final class Load implements AutoCloseable {
     clients.put("straggler", new Straggler(stage, new Session(stage, "straggler", nextRandom())));
     clients.put("definer", new Definer(stage, patient, nextRandom()));
     clients.put("grantor", new Grantor(stage, nextRandom()));
+    clients.put("visitors", new Visitors(stage, nextRandom()));
     for (String name : List.of("replacer-0", "replacer-1")) {
       clients.put(name, new Replacer(stage, new Session(stage, name, nextRandom()), nextRandom()));
     }

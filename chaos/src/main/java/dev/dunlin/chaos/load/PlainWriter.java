@@ -64,13 +64,4 @@ final class PlainWriter extends SqlWriter {
     }
     rows.giveBack(row);
   }
-
-  private Attempt send(String sql, List<List<Long>> values, String expectedState)
-      throws InterruptedException {
-    session.open();
-    long sent = stage.recorder.now();
-    Attempt attempt = attempt(sql, null, expectedState);
-    record(values, sent, attempt.node(), attempt.outcome(), attempt.version());
-    return attempt;
-  }
 }

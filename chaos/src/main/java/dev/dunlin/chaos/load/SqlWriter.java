@@ -99,6 +99,16 @@ abstract class SqlWriter implements Client {
     }
   }
 
+  /** Sends a write once with no name, and records it. */
+  Attempt send(String sql, List<List<Long>> values, String expectedState)
+      throws InterruptedException {
+    session.open();
+    long sent = stage.recorder.now();
+    Attempt attempt = attempt(sql, null, expectedState);
+    record(values, sent, attempt.node(), attempt.outcome(), attempt.version());
+    return attempt;
+  }
+
   /** Gives the write's number. */
   long record(List<List<Long>> values, long sent, int node, Outcome outcome, long version) {
     long number = stage.nextNumber();
