@@ -148,7 +148,10 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
 
   /** Runs on the loop alone, so that a stale decision never overtakes a newer one. */
   private synchronized void adjustReading() {
-    channel.config().setAutoRead(waitingBytes < waitingBytesMax);
+    // Reading again after the end would fail, and close the channel with answers still to send.
+    if (!ended) {
+      channel.config().setAutoRead(waitingBytes < waitingBytesMax);
+    }
   }
 
   private synchronized void end() {
