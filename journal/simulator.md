@@ -134,3 +134,18 @@ Each was planted alone, and run from seed 0.
 The last four are the lesson. A deposed owner that can reach its replicas also hears of the new roster within a round trip, so
 random faults almost never lean on the fence. An unsynced vote matters only if power goes within a millisecond or so of a decision.
 Both needed a script: one keeps rosters from an owner while its data flows, and one cuts the power in the very event that decides.
+
+## Three runs of 20,000 seeds
+
+A few hundred seeds before each change were not enough: most of these faults showed in one seed of thousands.
+
+| commit | failed | cause |
+|---|---|---|
+| 2a9dbb4 | 2 | A tombstone was dated by a clock in doubt, and a deleted row came back. See [retention](retention.md#tombstones) |
+| | 1 | Nodes acted on a roster with a new member before it was on disk. A power cut then left three nodes, one dead, with no majority |
+| | 2 | The check took the pause between two steps of a split for rest. It now waits for the split to end |
+| | 4 | The model could not tell which of two keyless rows had expired |
+| 83514a1, stopped before its end | about 1% | The release of a reserved epoch overtook its request, and every epoch waited for 10 s |
+| | 2 | A failed trial of a voted-out owner was kept across a roster, and gave a wrong `23505` |
+| | 1 | Cold rows expired only on a shard that had input |
+| ed1931b8 | 0 | |
