@@ -5,7 +5,7 @@ workload on separate processes with checked answers. Later versions are measured
 command line. Its Java is that of `88b848f`, where its figures were taken. They are in its own `docs/performance.md`:
 
 ```sh
-git show baseline:docs/performance.md
+git show 2d14ecd:docs/performance.md
 ```
 
 When comparing, remember what it leaves out. It has a fixed roster and writes no checkpoints, so it pays only for three
