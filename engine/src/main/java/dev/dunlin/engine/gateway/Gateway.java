@@ -110,7 +110,11 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<List<HotKey>> hotKeys() {
-    return request(result -> desk.hub.execute(() -> reads.hotKeys(result)));
+    // A read waits out a change of roster. If it fails, so will this.
+    return request(result -> {
+      var _ =
+          confirmCatalog().whenComplete((_, _) -> desk.hub.execute(() -> reads.hotKeys(result)));
+    });
   }
 
   @Override
