@@ -31,6 +31,8 @@ class SinkTest {
     try (SinkReader reader = new SinkReader(rig, "totals", "read_committed")) {
       Rig.await(reader::rows, List.of("1|10", "2|5"));
       String version = rig.sql("UPDATE sales SET n = 0 WHERE id = 1 RETURNING _version").getFirst();
+      // A fresh read ends the epoch, so the next update cannot cancel this one within it.
+      assertThat(rig.sql("SELECT n FROM sales WHERE id = 1")).containsExactly("0");
       rig.sql("UPDATE sales SET n = 50 WHERE id = 1");
       rig.sql("DELETE FROM sales WHERE id = 2");
       Rig.await(reader::rows, List.of("1|2"));
