@@ -47,11 +47,26 @@ public final class TestCluster implements AutoCloseable {
   private Optional<Path> credentials = Optional.empty();
 
   private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
+    this(directory, Address.freeLoopbackRange(count), layout, builds);
+  }
+
+  private TestCluster(
+      Path directory, List<Address> addresses, Layout layout, BuildSettings builds) {
     this.builds = builds;
     this.directory = directory;
     this.layout = layout;
-    addresses = Address.freeLoopbackRange(count);
-    nodes = new RunningNode[count];
+    this.addresses = addresses;
+    nodes = new RunningNode[addresses.size()];
+  }
+
+  /** Starts the nodes of folders that exist, at the addresses that those were made for. */
+  public static TestCluster open(Path directory, List<Address> addresses) {
+    return start(
+        new TestCluster(
+            directory,
+            addresses,
+            new Layout(3, Layout.GRID_WIDTH_DEFAULT, false),
+            BuildSettings.DEFAULT));
   }
 
   /** Starts nodes with their folders in {@code directory}, and waits until they take writes. */

@@ -1,0 +1,173 @@
+package dev.dunlin.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens the folders of three nodes that commit 5bce8da wrote in format 4, before they were killed.
+ * The scripts beside them made the data, and {@code answers.txt} is what that commit answered.
+ * Those files must never change.
+ */
+final class ReleasedFormatTest {
+  /** A folder names its node's address. */
+  private static final List<Address> ADDRESSES = Address.loopbackRange(14_441, 3);
+
+  /** Lets test runs on one machine take turns at those ports. */
+  private static final Path PORTS_LOCK =
+      Path.of(System.getProperty("java.io.tmpdir"), "dunlin-format-4.lock");
+
+  private static final long LAST_VERSION_READ = 190;
+
+  @TempDir Path directory;
+
+  @Test
+  void format4OpensWholeAndCarriesOn() throws IOException, SQLException {
+    unzip("folders.zip");
+    try (FileChannel ports = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
+        FileLock _ = ports.lock();
+        TestCluster cluster = TestCluster.open(directory, ADDRESSES)) {
+      try (Connection connection = cluster.connect(0);
+          Statement sql = connection.createStatement()) {
+        checkReleasedAnswers(sql);
+        checkNamedWritesAreRemembered(sql);
+        checkRulesOfTables(sql);
+        checkReleasedAnswers(sql);
+        reviseEveryTable(sql);
+        checkViewsEqualTheirQueries(sql);
+      }
+      cluster.stopAll();
+      cluster.startStopped();
+      try (Connection connection = cluster.connect(1);
+          Statement sql = connection.createStatement()) {
+        checkNamedWritesAreRemembered(sql);
+        checkViewsEqualTheirQueries(sql);
+      }
+    }
+  }
+
+  private static void checkReleasedAnswers(Statement sql) throws IOException, SQLException {
+    String answers;
+    try (InputStream in = resource("answers.txt")) {
+      answers = new String(in.readAllBytes(), UTF_8);
+    }
+    for (String section : answers.substring("# ".length()).split("\n# ", -1)) {
+      List<String> lines = section.lines().toList();
+      assertThat(rows(sql, lines.getFirst()))
+          .as(lines.getFirst())
+          .containsExactlyInAnyOrderElementsOf(lines.subList(1, lines.size()));
+    }
+    assertThat(Long.parseLong(rows(sql, "SELECT max(_version) FROM late").getFirst()))
+        .isGreaterThanOrEqualTo(LAST_VERSION_READ);
+  }
+
+  private static void checkNamedWritesAreRemembered(Statement sql) throws SQLException {
+    String amounts = "SELECT id, amount FROM payments WHERE id IN (1, 2) ORDER BY id";
+    List<String> before = rows(sql, amounts);
+    assertThat(repeat(sql, "till:1", "UPDATE payments SET amount = amount + 1 WHERE id = 1"))
+        .isEqualTo("102");
+    repeat(sql, "till:2", "INSERT INTO visits VALUES ('named', 1), ('named', 1)");
+    assertThat(repeat(sql, "till:3", "UPDATE payments SET amount = amount + 1 WHERE id = 2"))
+        .isEqualTo("155");
+    assertThat(rows(sql, amounts)).isEqualTo(before);
+    assertThat(rows(sql, "SELECT count(*) FROM visits WHERE page = 'named'")).containsExactly("2");
+  }
+
+  /** Gives the first version that holds all of the session's writes. */
+  private static String repeat(Statement sql, String name, String write) throws SQLException {
+    sql.execute("SET write_id = '" + name + "'");
+    sql.execute(write);
+    return rows(sql, "SHOW last_version").getFirst();
+  }
+
+  /** None of these writes may change anything. */
+  private static void checkRulesOfTables(Statement sql) throws SQLException {
+    assertThat(
+            sql.executeUpdate("INSERT INTO orders VALUES (20, 6, 'x'), (3, 4, 'x'), (4, 4, 'x')"))
+        .isZero();
+    for (String refused :
+        List.of(
+            "INSERT INTO clicks VALUES (99, '1900-01-01')",
+            "UPDATE payments SET amount = -1 WHERE id = 1")) {
+      assertThatThrownBy(() -> sql.execute(refused))
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("23514"));
+    }
+  }
+
+  private static void reviseEveryTable(Statement sql) throws SQLException {
+    sql.execute("DELETE FROM payments WHERE amount > 95 OR merchant = 4");
+    sql.execute("UPDATE payments SET card = card % 5, amount = amount + 9 WHERE id % 3 = 0");
+    sql.execute("INSERT INTO payments VALUES (999, 13, 1, 91, '2027-01-04 10:30')");
+    sql.execute("UPDATE merchants SET tier = tier + 1 WHERE id % 2 = 0");
+    sql.execute("DELETE FROM visits WHERE seconds = 2 AND page <> 'start'");
+    sql.execute("INSERT INTO orders VALUES (11, 1, 'new'), (5, 9, 'paid')");
+    sql.execute("DELETE FROM clicks WHERE id < 4");
+    sql.execute("INSERT INTO late VALUES (3)");
+  }
+
+  private static void checkViewsEqualTheirQueries(Statement sql) throws SQLException {
+    List<String> views = rows(sql, "SELECT name FROM dunlin.queries");
+    assertThat(views).hasSize(18);
+    for (String view : views) {
+      String query =
+          rows(sql, "SELECT sql FROM dunlin.queries WHERE name = '" + view + "'").getFirst();
+      assertThat(rows(sql, "SELECT * FROM " + view))
+          .as(view)
+          .containsExactlyInAnyOrderElementsOf(rows(sql, query));
+    }
+  }
+
+  /** Each row as {@code psql -At} prints it. */
+  private static List<String> rows(Statement sql, String query) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (ResultSet result = sql.executeQuery(query)) {
+      while (result.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(Objects.toString(result.getString(column), ""));
+        }
+        rows.add(row.toString());
+      }
+    }
+    return rows;
+  }
+
+  private void unzip(String name) throws IOException {
+    try (ZipInputStream zip = new ZipInputStream(resource(name))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path path = directory.resolve(entry.getName());
+        if (entry.isDirectory()) {
+          Files.createDirectories(path);
+        } else {
+          Files.copy(zip, path);
+        }
+      }
+    }
+  }
+
+  private static InputStream resource(String name) {
+    return ReleasedFormatTest.class.getResourceAsStream("format-4/" + name);
+  }
+}
