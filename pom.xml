@@ -8,28 +8,28 @@
   <description>A streaming SQL engine with no master node</description>
 
   <modules>
-    <module>testkit</module>
+    <module>testing/testkit</module>
     <module>core</module>
-    <module>expr</module>
-    <module>plan</module>
-    <module>sql</module>
-    <module>store</module>
-    <module>operators</module>
-    <module>dataflow</module>
-    <module>overlay</module>
-    <module>log</module>
-    <module>membership</module>
-    <module>checkpoint</module>
-    <module>tree</module>
+    <module>sql/expr</module>
+    <module>sql/plan</module>
+    <module>sql/frontend</module>
+    <module>storage/store</module>
+    <module>dataflow/operators</module>
+    <module>dataflow/runtime</module>
+    <module>cluster/overlay</module>
+    <module>cluster/log</module>
+    <module>cluster/membership</module>
+    <module>storage/checkpoint</module>
+    <module>cluster/tree</module>
     <module>engine</module>
     <module>client</module>
-    <module>serve</module>
-    <module>node</module>
-    <module>sim</module>
+    <module>server/serve</module>
+    <module>server/node</module>
+    <module>testing/sim</module>
     <module>bench</module>
-    <module>chaos</module>
-    <module>cli</module>
-    <module>brokers</module>
+    <module>testing/chaos</module>
+    <module>server/cli</module>
+    <module>testing/brokers</module>
     <module>examples</module>
     <module>dist</module>
   </modules>

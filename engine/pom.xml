@@ -46,7 +46,7 @@
             <configuration>
               <compileSourceRoots>
                 <root>${project.basedir}/src/test/java</root>
-                <root>${project.basedir}/../dataflow/src/test/java</root>
+                <root>${project.basedir}/../dataflow/runtime/src/test/java</root>
               </compileSourceRoots>
               <testIncludes>
                 <include>dev/dunlin/engine/**/*.java</include>

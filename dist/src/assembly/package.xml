@@ -14,7 +14,7 @@
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
-      <source>../cli/src/main/resources/dev/dunlin/cli/node-jvm.options</source>
+      <source>../server/cli/src/main/resources/dev/dunlin/cli/node-jvm.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>
