@@ -1,0 +1,79 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.sim.world.Layout;
+import dev.dunlin.sim.world.NodeProcess;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An owner that does not know it was voted out judges a trial by its old rows. Its verdict must not
+ * stand under the next roster.
+ */
+class StaleTrialTest {
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final Console console = new Console(Layout.draw(5, random), random);
+  private final NodeProcess deposed = console.cluster.processes().getFirst();
+  private final Database other = console.cluster.processes().getLast().database();
+
+  /** Two keys that the deposed node can try without asking any other. */
+  private final long[] keys = keysOf(deposed.database().status());
+
+  @Test
+  void aKeyThatWasDeletedMeanwhileIsNoDuplicate() {
+    console.define(other, "CREATE TABLE t (k BIGINT PRIMARY KEY, v INT)");
+    console.write(other, 1, "INSERT INTO t VALUES (%d, 0)".formatted(keys[0]));
+
+    assertThat(insertBothAfter("DELETE FROM t WHERE k = " + keys[0])).isEqualTo(Console.DONE);
+    assertThat(console.countRows(other, "SELECT * FROM t WHERE v = 1")).isEqualTo(2);
+  }
+
+  @Test
+  void aKeyThatWasTakenMeanwhileRefusesTheWholeStatement() {
+    console.define(other, "CREATE TABLE t (k BIGINT PRIMARY KEY, v INT)");
+
+    assertThat(insertBothAfter("INSERT INTO t VALUES (%d, 0)".formatted(keys[0])))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(console.countRows(other, "SELECT * FROM t WHERE v = 1")).isZero();
+  }
+
+  /** Gives the outcome of an insert on the deposed node, which has missed another write. */
+  private String insertBothAfter(String missed) {
+    console.awaitUntil(() -> deposed.database().catalog().find("t").isPresent());
+    deposed.membershipMail().shut();
+    console.awaitUntil(
+        () -> !console.cluster.isSeated(deposed.machine()) && console.cluster.isServing());
+    console.write(other, 2, missed);
+    assertThat(deposed.isReady()).isTrue();
+
+    CompletableFuture<Database.Saved> insert =
+        console.startWrite(
+            deposed.database(),
+            3,
+            "INSERT INTO t VALUES (%d, 1), (%d, 1)".formatted(keys[0], keys[1]));
+    console.scheduler.runFor(200_000);
+    deposed.membershipMail().open();
+    return console.outcome(insert);
+  }
+
+  private static long[] keysOf(NodeStatus node) {
+    Shard shard = new Ring(node.roster()).ownedBy(node.node()).getFirst();
+    return LongStream.iterate(0, key -> key + 1)
+        .filter(
+            key -> shard.holds(Hashing.hash(List.<Column>of(new LongColumn(new long[] {key})), 1)[0]))
+        .limit(2)
+        .toArray();
+  }
+}
