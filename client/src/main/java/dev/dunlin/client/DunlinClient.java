@@ -112,7 +112,7 @@ public final class DunlinClient implements AutoCloseable {
    * @throws SqlException at once, if the rows do not fit the table's types
    */
   public CompletableFuture<Saved> write(RelationInfo table, Batch rows) {
-    return producer.write(table, rows, 1);
+    return write(table, rows, 1);
   }
 
   /**
@@ -120,7 +120,13 @@ public final class DunlinClient implements AutoCloseable {
    * differs. For testing a cluster.
    */
   public CompletableFuture<Saved> writeTwice(RelationInfo table, Batch rows) {
-    return producer.write(table, rows, 2);
+    return write(table, rows, 2);
+  }
+
+  /** Rows that the table's writer is still gathering came from earlier calls, so they go first. */
+  private CompletableFuture<Saved> write(RelationInfo table, Batch rows, int times) {
+    Optional.ofNullable(writers.get(table.id())).ifPresent(TableWriter::send);
+    return producer.write(table, rows, times);
   }
 
   /**

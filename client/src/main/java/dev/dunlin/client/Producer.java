@@ -144,7 +144,12 @@ final class Producer {
   private CompletableFuture<Saved> start(
       RelationInfo table, WriteOrder.Turn turn, Supplier<Bytes> rows, int times) {
     Delivery delivery =
-        new Delivery(order, turn, new Retries(nodes, options.deadline()), this::countAttempt);
+        new Delivery(
+            order,
+            turn,
+            new Retries(nodes, options.deadline()),
+            this::countAttempt,
+            bytes -> giveRoom(-bytes));
     return CompletableFuture.supplyAsync(
         () ->
             delivery.run(

@@ -6,6 +6,7 @@ import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -19,6 +20,7 @@ final class Retries {
   private static final long PAUSE_NANOS_MAX = Duration.ofMillis(500).toNanos();
 
   private final Nodes nodes;
+  private final Duration patience;
   private final long deadlineNanos;
   private int turn;
   private long pauseNanos = FIRST_PAUSE_NANOS;
@@ -29,6 +31,7 @@ final class Retries {
 
   Retries(Nodes nodes, Duration patience, int firstTurn) {
     this.nodes = nodes;
+    this.patience = patience;
     deadlineNanos = System.nanoTime() + patience.toNanos();
     turn = firstTurn;
   }
@@ -62,8 +65,23 @@ final class Retries {
     return new SqlException(SqlState.CANCELED, "the thread was interrupted");
   }
 
+  /** Whether another attempt could end in another way. */
+  static boolean isPassing(SqlException error) {
+    return isRefusal(error)
+        || (leavesDoubt(error) && !error.getMessage().endsWith(WriteId.SETTLED_IN_PART));
+  }
+
+  /** The same again, with a new deadline. */
+  Retries renewed() {
+    return new Retries(nodes, patience, turn);
+  }
+
+  long nanosLeft() {
+    return deadlineNanos - System.nanoTime();
+  }
+
   boolean isPastDeadline() {
-    return System.nanoTime() - deadlineNanos >= 0;
+    return nanosLeft() <= 0;
   }
 
   Connection nextConnection() {
@@ -72,14 +90,14 @@ final class Retries {
 
   /** Makes one attempt, and waits for its answer. */
   Response attempt(Request request) {
-    return await(nextConnection().ask(request), deadlineNanos - System.nanoTime());
+    return await(nextConnection().ask(request), nanosLeft());
   }
 
   /** Pauses and gives true if another attempt after this error makes sense. */
   boolean pauseAfter(SqlException error) {
     // The pause is random, so that writes refused together do not return together.
     long nanos = ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos);
-    if (!(isRefusal(error) || leavesDoubt(error)) || nanos >= deadlineNanos - System.nanoTime()) {
+    if (!isPassing(error) || nanos >= nanosLeft()) {
       return false;
     }
     pauseNanos = Math.min(PAUSE_NANOS_MAX, 2 * pauseNanos);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,15 @@ final class WriteOrder {
     /** Waits until the write may be sent, and gives its sequence number. */
     long await() {
       return sequence.join();
+    }
+
+    /** Waits for at most this long, and says whether the write may be sent. */
+    boolean becomesDueIn(long nanos) {
+      return isDue()
+          || sequence
+              .thenApply(_ -> true)
+              .completeOnTimeout(false, nanos, TimeUnit.NANOSECONDS)
+              .join();
     }
 
     boolean isDue() {
@@ -102,6 +112,11 @@ final class WriteOrder {
       }
     }
     release();
+  }
+
+  /** Ends a turn whose write will not be sent. Its followers still wait for what it waits for. */
+  void skip(Turn turn) {
+    var _ = turn.sequence.thenRunAsync(() -> leave(turn, false), Producer.VIRTUAL_THREADS);
   }
 
   private static void follow(@Nullable Turn earlier, Turn later) {

@@ -15,6 +15,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WriteId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -93,6 +94,51 @@ class ClientFaultsTest {
   void theDeadlineEndsAWriteThatGetsNoAnswer() {
     connect(PATIENT.withDeadline(Duration.ofSeconds(2)));
     assertThat(stateOf(write(1))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aWriteThatWasGivenUpIsSettledBeforeItsKeyIsWrittenAgain() throws Exception {
+    connect(PATIENT.withDeadline(Duration.ofSeconds(1)));
+    assertThat(stateOf(write(1))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+    Request givenUp = calls.take().request();
+    assertThat(stateOf(write(1))).isEqualTo(SqlState.UNAVAILABLE);
+    assertThat(calls).extracting(Call::request).containsOnly(givenUp);
+
+    CompletableFuture<Saved> later;
+    do {
+      later = write(1);
+      while (!later.isDone()) {
+        Call call = calls.poll(10, TimeUnit.MILLISECONDS);
+        if (call != null) {
+          call.save(call.request().equals(givenUp) ? 5 : 6);
+        }
+      }
+    } while (later.isCompletedExceptionally());
+    assertThat(later.get().version()).isEqualTo(6);
+  }
+
+  @Test
+  void aWriteThatIsSettledInPartIsNotSentAgain() throws Exception {
+    connect(PATIENT);
+    CompletableFuture<Saved> write = write(1);
+    calls
+        .take()
+        .answer(
+            new Response.Failed(
+                new SqlException(SqlState.OUTCOME_UNKNOWN, WriteId.SETTLED_IN_PART)));
+    assertThat(stateOf(write)).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+    assertThat(calls).isEmpty();
+  }
+
+  @Test
+  void aGatheredRowGoesBeforeALaterBatchWithItsKey() throws Exception {
+    connect(PATIENT.withLinger(Duration.ofMinutes(5)));
+    CompletableFuture<Long> gathered = client.table("t").delete(1L);
+    CompletableFuture<Saved> batch = write(1);
+    calls.take().save(5);
+    assertThat(batch).isNotDone();
+    calls.take().save(6);
+    assertThat(List.of(gathered.get(), batch.get().version())).containsExactly(5L, 6L);
   }
 
   @Test

@@ -12,6 +12,10 @@ import java.util.regex.Pattern;
  * even after it has forgotten older ones.
  */
 public record WriteId(String producer, long sequence) {
+  /** Ends the message of a {@code 40003} that is final: every shard has settled the write. */
+  public static final String SETTLED_IN_PART =
+      "Rows that were rejected can never be saved under this name";
+
   private static final String DATE_MARK = "@v";
   private static final Pattern DATED =
       Pattern.compile(".*" + DATE_MARK + "(\\d{1,18})", Pattern.DOTALL);

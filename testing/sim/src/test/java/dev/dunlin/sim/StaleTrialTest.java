@@ -71,8 +71,8 @@ class StaleTrialTest {
   private static long[] keysOf(NodeStatus node) {
     Shard shard = new Ring(node.roster()).ownedBy(node.node()).getFirst();
     return LongStream.iterate(0, key -> key + 1)
-        .filter(
-            key -> shard.holds(Hashing.hash(List.<Column>of(new LongColumn(new long[] {key})), 1)[0]))
+        .filter(key ->
+            shard.holds(Hashing.hash(List.<Column>of(new LongColumn(new long[] {key})), 1)[0]))
         .limit(2)
         .toArray();
   }
