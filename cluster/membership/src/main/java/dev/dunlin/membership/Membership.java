@@ -195,6 +195,11 @@ public final class Membership {
     return contact != null && !isRemoved && contact.isInTouch();
   }
 
+  /** Whether a roster has named this process, and the newest does not. */
+  boolean isVotedOut() {
+    return wasNamed && sitting != null && sitting.view.seat.isEmpty();
+  }
+
   /** The longest that it stays in touch with no more news. */
   long touchMillisMax() {
     return tempo.toRealMillis(Contact.IN_TOUCH_MILLIS);

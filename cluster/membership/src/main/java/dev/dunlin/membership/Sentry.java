@@ -26,6 +26,9 @@ public final class Sentry {
   /** A later look means that the whole process was paused. */
   private static final long PAUSE_MILLIS_MIN = 500;
 
+  /** With no majority running, nobody can vote a paused node out. So it counts itself out. */
+  private static final long TENURE_PAUSE_MILLIS_MAX = 5_000;
+
   private final Loop loop;
   private final Membership.Outbox out;
   private final Membership membership;
@@ -33,7 +36,9 @@ public final class Sentry {
   private volatile boolean hasHubMoved;
   private boolean hasStarted;
   private long stillLooks;
-  private long lookedMillis;
+  private volatile long lookedMillis;
+  private Tenure lastTenure = Tenure.FIRST;
+  private volatile Tenure tenure = Tenure.FIRST;
 
   /** {@code disk} and {@code out} are used on {@code loop}. */
   public Sentry(
@@ -45,6 +50,7 @@ public final class Sentry {
       Membership.Outbox out) {
     this.loop = loop;
     this.out = out;
+    lookedMillis = loop.nowMillis();
     membership = new Membership(origin, process, disk, loop, random, new FromMembership());
   }
 
@@ -72,6 +78,11 @@ public final class Sentry {
 
   public boolean isInTouch() {
     return loop.nowMillis() < inTouchUntilMillis;
+  }
+
+  /** After a pause, others may ask before this loop has run, so the pause is checked here too. */
+  public Tenure tenure() {
+    return loop.nowMillis() - lookedMillis > TENURE_PAUSE_MILLIS_MAX ? Tenure.OUT : tenure;
   }
 
   public void linkBroken(String address) {
@@ -120,6 +131,9 @@ public final class Sentry {
           "this node did not run for %d ms, which can get it voted out. Check its memory and its machine's load"
               .formatted(now - lookedMillis - LOOK_MILLIS));
     }
+    if (now - lookedMillis > TENURE_PAUSE_MILLIS_MAX) {
+      tenure = Tenure.OUT;
+    }
     lookedMillis = now;
     if (hasHubMoved) {
       hasHubMoved = false;
@@ -137,6 +151,12 @@ public final class Sentry {
 
   /** As a deadline, since after a pause the hub may ask before this loop has run. */
   private void publishTouch() {
+    if (membership.isVotedOut()) {
+      tenure = Tenure.OUT;
+    } else if (tenure.equals(Tenure.OUT) && membership.isInTouch()) {
+      lastTenure = lastTenure.next();
+      tenure = lastTenure;
+    }
     inTouchUntilMillis =
         membership.isInTouch() ? loop.nowMillis() + membership.touchMillisMax() : Self.LONG_AGO;
   }

@@ -5,6 +5,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
@@ -35,6 +36,11 @@ public interface Database {
    */
   CompletableFuture<Defined> define(Definition definition, long author);
 
+  /** The same, for a client that connected in that tenure. It is refused if that has ended. */
+  default CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
+    return define(definition, author);
+  }
+
   /** The same, by the administrator. */
   default CompletableFuture<Defined> define(Definition definition) {
     return define(definition, User.ADMIN.id());
@@ -57,6 +63,16 @@ public interface Database {
 
   /** Completes once all of the write is saved. */
   CompletableFuture<Saved> write(Write write);
+
+  /** The same, for a client that connected in that tenure. It is refused if that has ended. */
+  default CompletableFuture<Saved> write(Write write, Tenure sentIn) {
+    return write(write);
+  }
+
+  /** This node's present tenure. */
+  default Tenure tenure() {
+    return Tenure.FIRST;
+  }
 
   /**
    * Reads one version, no lower than {@code versionMin}. Unless {@code latest}, it sees every write

@@ -128,6 +128,10 @@ final class Definitions {
     pending.values().forEach(this::send);
   }
 
+  void giveUpAll() {
+    List.copyOf(pending.keySet()).forEach(ticket -> rejected(ticket, unknown()));
+  }
+
   void defined(long ticket, long version, boolean changed) {
     Pending entry = pending.remove(ticket);
     if (entry != null) {

@@ -116,6 +116,12 @@ final class Desk {
         .withDetail("Delete rows, drop tables or views, or add nodes.");
   }
 
+  static SqlException wasOut() {
+    return new SqlException(
+            SqlState.UNAVAILABLE, "this node was out of the cluster, and the request was not run")
+        .withDetail("It may be older than what was saved meanwhile. Send it on a new connection.");
+  }
+
   static SqlException unavailable() {
     return new SqlException(SqlState.UNAVAILABLE, "the cluster is not available")
         .withDetail("This node is cut off or catching up, or some shard lacks three replicas.");

@@ -22,6 +22,7 @@ import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rulebook;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.membership.Sentry;
+import dev.dunlin.membership.Tenure;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
@@ -63,6 +64,9 @@ public final class Gateway implements Database {
   private volatile boolean live;
   private volatile long finished;
 
+  /** The tenure in which the pending writes and definitions were taken. For the hub. */
+  private Tenure pendingIn = Tenure.FIRST;
+
   public Gateway(Environment environment, Sentry membership) {
     this.membership = membership;
     desk = new Desk(environment);
@@ -94,12 +98,17 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Defined> define(Definition definition, long author) {
+    return define(definition, author, tenure());
+  }
+
+  @Override
+  public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
     return request(result -> {
       Authorship.check(definition, author, rules().catalog());
       Definitions.vet(definition, rules());
       long ticket = desk.newTicket();
       Bytes command = new Bytes(new Command.Define(ticket, author, definition).encode());
-      desk.hub.execute(() -> definitions.start(ticket, definition, command, result));
+      startIn(sentIn, result, () -> definitions.start(ticket, definition, command, result));
     });
   }
 
@@ -129,6 +138,11 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Saved> write(Write write) {
+    return write(write, tenure());
+  }
+
+  @Override
+  public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
     return request(result -> {
       checkRoomForWrite();
       Batch rows = write.mutation().rows();
@@ -143,7 +157,7 @@ public final class Gateway implements Database {
               write.mutation().onlyDeletes(),
               desk,
               result);
-      desk.hub.execute(() -> writes.start(pending));
+      startIn(sentIn, result, () -> writes.start(pending));
     });
   }
 
@@ -225,6 +239,35 @@ public final class Gateway implements Database {
     membership.remove(node);
   }
 
+  @Override
+  public Tenure tenure() {
+    return membership.tenure();
+  }
+
+  private void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start) {
+    desk.hub.execute(() -> {
+      if (sentIn.lastsInto(reviewTenure())) {
+        start.run();
+      } else {
+        result.completeExceptionally(Desk.wasOut());
+      }
+    });
+  }
+
+  /**
+   * Gives up what was taken in an earlier tenure, and returns the present one. That waits for the
+   * node's return, since only the roster that takes it back fences the pieces that are under way.
+   */
+  private Tenure reviewTenure() {
+    Tenure present = tenure();
+    if (!present.equals(Tenure.OUT) && !present.equals(pendingIn)) {
+      pendingIn = present;
+      writes.giveUpAll();
+      definitions.giveUpAll();
+    }
+    return present;
+  }
+
   private WriteId name() {
     return new WriteId(WriteId.dated(producer, finished), sequences.incrementAndGet());
   }
@@ -256,6 +299,9 @@ public final class Gateway implements Database {
     /** The cluster is live, and this node may have finished more of it. */
     public void advanced(Cluster cluster) {
       if (desk.cluster() == null ? !membership.isInTouch() : finished == cluster.finished()) {
+        return;
+      }
+      if (reviewTenure().equals(Tenure.OUT)) {
         return;
       }
       finished = cluster.finished();
@@ -336,6 +382,7 @@ public final class Gateway implements Database {
       }
       desk.obstacle =
           isInTouch ? rosterObstacle : "This node cannot reach a majority of the members.";
+      var _ = reviewTenure();
       writes.tick();
       reads.advance();
       gathers.tick();

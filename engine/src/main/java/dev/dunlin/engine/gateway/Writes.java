@@ -91,6 +91,16 @@ final class Writes {
     admit();
   }
 
+  void giveUpAll() {
+    for (PendingWrite write : List.copyOf(pending)) {
+      fail(
+          write,
+          write.mayBeLogged
+              ? Violations.unknownOutcome("this node was out of the cluster")
+              : Desk.wasOut());
+    }
+  }
+
   void finished(long version) {
     budget.finished(version, desk.nowMillis(), graceMillis());
     admit();

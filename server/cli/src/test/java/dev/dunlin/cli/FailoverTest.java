@@ -72,12 +72,12 @@ class FailoverTest {
   @Test
   void aPausedNodeIsLeftBehindAndTakenBack() throws Exception {
     start(4, "--standby");
-    signal("STOP", 0);
+    Run.signal("STOP", cluster.nodes().getFirst());
     try {
       traffic.check(address(1));
       awaitSettled(1, 3);
     } finally {
-      signal("CONT", 0);
+      Run.signal("CONT", cluster.nodes().getFirst());
     }
     awaitSettled(1, 4);
     traffic.check(address(0));
@@ -203,12 +203,6 @@ class FailoverTest {
     ProcessHandle process = cluster.nodes().get(node).process().orElseThrow();
     process.destroyForcibly();
     process.onExit().get();
-  }
-
-  private void signal(String name, int node) throws Exception {
-    long pid = cluster.nodes().get(node).process().orElseThrow().pid();
-    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor())
-        .isZero();
   }
 
   private void loseFolder(int node) throws IOException {

@@ -53,4 +53,10 @@ record Run(int status, String out, String errors) {
     assertThat(errors).contains(reason).doesNotContain("\tat ");
     assertThat(status).isNotZero();
   }
+
+  static void signal(String name, NodeProcess node) throws Exception {
+    long pid = node.process().orElseThrow().pid();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor())
+        .isZero();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import dev.dunlin.membership.Tenure;
 import dev.dunlin.serve.ClientConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -39,6 +40,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private final InputStream input = new Input();
   private final Optional<byte[]> certificateHash;
   private final Lobby lobby;
+  private final Tenure tenure;
   private final Buffer output = new Buffer();
 
   // Guarded by this.
@@ -47,7 +49,8 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private int waitingBytesMax = WAITING_BYTES_MAX_BEFORE_LOGIN;
   private boolean ended;
 
-  ClientChannel(Channel channel, Optional<byte[]> certificateHash, Lobby lobby) {
+  ClientChannel(Channel channel, Optional<byte[]> certificateHash, Lobby lobby, Tenure tenure) {
+    this.tenure = tenure;
     this.certificateHash = certificateHash;
     this.lobby = lobby;
     this.channel = channel;
@@ -87,6 +90,11 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   }
 
   @Override
+  public Tenure tenure() {
+    return tenure;
+  }
+
+  @Override
   public void admit() {
     synchronized (this) {
       waitingBytesMax = WAITING_BYTES_MAX;
@@ -100,7 +108,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   @Override
   public synchronized void close() {
     waiting.clear();
-    end();
+    endInput();
     if (channel.isOpen()) {
       channel.close();
     }
@@ -117,13 +125,13 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      end();
+      endInput();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    end();
+    endInput();
   }
 
   @Override
@@ -154,7 +162,8 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     }
   }
 
-  private synchronized void end() {
+  @Override
+  public synchronized void endInput() {
     ended = true;
     notifyAll();
   }

@@ -2,6 +2,7 @@ package dev.dunlin.node;
 
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.membership.Tenure;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.postgres.PostgresServer;
 import io.netty.bootstrap.ServerBootstrap;
@@ -43,6 +44,7 @@ final class Doorway implements AutoCloseable {
 
   private final EventLoop loop = Transport.newLoop("clients");
   private final Lobby lobby = new Lobby(LOBBY_PLACES, LOGIN_TIME_MAX);
+  private final AcceptQueue acceptQueue = new AcceptQueue();
   private final Optional<Tls> tls;
   private volatile Supplier<Answer> introduction;
   private long refusalLoggedNanos = System.nanoTime() - REFUSAL_LOG_NANOS;
@@ -75,6 +77,7 @@ final class Doorway implements AutoCloseable {
             .group(loop)
             .channelFactory(Transport::newServerChannel)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, AcceptQueue.acceptingAll())
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -82,7 +85,7 @@ final class Doorway implements AutoCloseable {
                   protected void initChannel(Channel channel) {
                     if (channel.remoteAddress() instanceof InetSocketAddress caller) {
                       lobby.enter(channel, caller.getAddress());
-                      channel.pipeline().addLast(new Sorter(Standing.PLAIN));
+                      channel.pipeline().addLast(new Sorter(Standing.PLAIN, acceptQueue.tenure()));
                     } else {
                       channel.close();
                     }
@@ -108,6 +111,10 @@ final class Doorway implements AutoCloseable {
     introduction = answer;
   }
 
+  void dateConnectionsBy(Supplier<Tenure> present) {
+    acceptQueue.follow(present, loop);
+  }
+
   /** {@code clients} is run on a virtual thread for each client, and may block. */
   void serve(Switchboard links, Consumer<ClientConnection> clients) {
     services = new Services(links, clients);
@@ -121,10 +128,12 @@ final class Doorway implements AutoCloseable {
   /** Tells peers from clients by their first 8 bytes, and then leaves the pipeline. */
   private final class Sorter extends ByteToMessageDecoder {
     private final Standing standing;
+    private final Tenure tenure;
     private boolean answered;
     private boolean hasDeclined;
 
-    Sorter(Standing standing) {
+    Sorter(Standing standing, Tenure tenure) {
+      this.tenure = tenure;
       this.standing = standing;
     }
 
@@ -184,7 +193,7 @@ final class Doorway implements AutoCloseable {
 
     /** What has come already goes through TLS too, so no plain byte passes for a protected one. */
     private void startTls(ChannelHandlerContext context, SslHandler handler, Standing next) {
-      context.pipeline().addLast(handler, new Sorter(next)).remove(this);
+      context.pipeline().addLast(handler, new Sorter(next, tenure)).remove(this);
     }
 
     @Override
@@ -207,7 +216,8 @@ final class Doorway implements AutoCloseable {
           new ClientChannel(
               context.channel(),
               tls.filter(_ -> standing != Standing.PLAIN).map(Tls::certificateHash),
-              lobby);
+              lobby,
+              tenure);
       // The bytes read so far go on to the next handler.
       context.pipeline().addLast(client).remove(this);
       Thread.ofVirtual().name("client").start(() -> client.serveWith(ready.clients()));

@@ -212,6 +212,7 @@ public final class RunningNode implements AutoCloseable {
             "dunlin.credentials.expiry.timestamp.seconds",
             "When the credentials end",
             own.end()::getEpochSecond));
+    doorway.dateConnectionsBy(database()::tenure);
     doorway.serve(links, new ClientServer(monitor, memory, admin, options.hosts())::serve);
     keep(new ConnectorHost(monitor.database()));
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve;
 
+import dev.dunlin.membership.Tenure;
 import java.io.Closeable;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,6 +19,14 @@ public interface ClientConnection extends Closeable {
   default Optional<byte[]> certificateHash() {
     return Optional.empty();
   }
+
+  /** The node's tenure when the client connected, which may be long before it was accepted. */
+  default Tenure tenure() {
+    return Tenure.FIRST;
+  }
+
+  /** Takes no more from the client. What has come can still be read and answered. */
+  default void endInput() {}
 
   /** Lifts the bounds on time and memory, once the client has logged in and has a seat. */
   default void admit() {}

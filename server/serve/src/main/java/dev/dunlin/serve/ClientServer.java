@@ -44,7 +44,7 @@ public final class ClientServer {
     logins = new Logins(database, admin);
     clientMemory = new ClientMemory(memory.clientBytesMax());
     directSeats = new Seats(memory.clientsMax());
-    postgres = new PostgresServer(database, logins, clientMemory, new Seats(memory.clientsMax()));
+    postgres = new PostgresServer(logins, clientMemory, new Seats(memory.clientsMax()));
     http = new HttpServer(monitor, logins, clientMemory, new Seats(memory.clientsMax()), hosts);
   }
 
@@ -55,13 +55,14 @@ public final class ClientServer {
       int length = input.readInt();
       int code = input.readInt();
       byte[] start = ByteBuffer.allocate(Long.BYTES).putInt(length).putInt(code).array();
+      Database own = new ConnectionDatabase(database, connection);
       if (HttpServer.isRequest(start)) {
-        http.serve(start, connection);
+        http.serve(start, connection, own);
       } else if (code == Frames.START_CODE) {
         Principal principal = DirectLogin.run(connection, logins);
-        DirectSession.serve(database, principal, connection, clientMemory, directSeats);
+        DirectSession.serve(own, principal, connection, clientMemory, directSeats);
       } else {
-        postgres.serve(length, code, connection);
+        postgres.serve(length, code, connection, own);
       }
     } catch (IOException | SqlException gone) {
       LOG.log(Level.DEBUG, "a client has gone, or was refused", gone);

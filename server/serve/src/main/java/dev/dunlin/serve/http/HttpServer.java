@@ -31,7 +31,6 @@ public final class HttpServer {
   private static final Pattern SUBSCRIBE = Pattern.compile("/v1/subscribe/(.+)");
   private static final String TEXT = "text/plain; charset=utf-8";
 
-  private final Database database;
   private final Logins logins;
   private final ClientMemory memory;
   private final Seats seats;
@@ -43,7 +42,6 @@ public final class HttpServer {
   public HttpServer(
       Monitor monitor, Logins logins, ClientMemory memory, Seats seats, List<String> hosts) {
     this.monitor = monitor;
-    database = monitor.database();
     console = new ConsoleEndpoint(monitor);
     this.logins = logins;
     this.memory = memory;
@@ -57,9 +55,10 @@ public final class HttpServer {
   }
 
   /** Serves a client whose first bytes have been read, until it leaves. */
-  public void serve(byte[] start, ClientConnection connection) throws IOException {
+  public void serve(byte[] start, ClientConnection connection, Database database)
+      throws IOException {
     try (Wire wire = new Wire(connection, start);
-        Visit visit = new Visit(connection)) {
+        Visit visit = new Visit(connection, database)) {
       Exchange exchange;
       do {
         exchange = new Exchange(wire);
@@ -68,7 +67,7 @@ public final class HttpServer {
     }
   }
 
-  private void route(Exchange exchange, Principal principal) throws IOException {
+  private void route(Exchange exchange, Principal principal, Database database) throws IOException {
     Sessions sessions = new Sessions(database, memory, principal);
     String path = exchange.path();
     Matcher rows = ROWS.matcher(path);
@@ -111,10 +110,12 @@ public final class HttpServer {
   /** One connection. It keeps the bounds of a stranger until a request has logged in. */
   private final class Visit implements AutoCloseable {
     private final ClientConnection connection;
+    private final Database database;
     private final boolean hasTls;
     private Seats.@Nullable Seat seat;
 
-    Visit(ClientConnection connection) {
+    Visit(ClientConnection connection, Database database) {
+      this.database = database;
       this.connection = connection;
       hasTls = connection.certificateHash().isPresent();
     }
@@ -133,6 +134,10 @@ public final class HttpServer {
 
     private void checkAndRoute(Exchange exchange) throws IOException {
       exchange.checkWellFormed();
+      if (!connection.tenure().lastsInto(monitor.database().tenure())) {
+        // It can no longer write, so the client's next request should come on a new one.
+        exchange.beLast();
+      }
       Origins.checkOrigin(exchange);
       if (exchange.path().equals("/healthz") || exchange.path().equals("/readyz")) {
         endIfStranger(exchange);
@@ -148,7 +153,7 @@ public final class HttpServer {
         seat = seats.take();
         connection.admit();
       }
-      route(exchange, principal);
+      route(exchange, principal, database);
     }
 
     private void endIfStranger(Exchange exchange) {

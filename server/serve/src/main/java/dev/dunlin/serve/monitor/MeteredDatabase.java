@@ -1,70 +1,30 @@
 package dev.dunlin.serve.monitor;
 
 import dev.dunlin.core.Changes;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.NodeId;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.api.HotKey;
-import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Subscription;
-import dev.dunlin.engine.api.ViewState;
-import dev.dunlin.engine.api.Workings;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.Definition;
+import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
-import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A database whose writes, reads and subscriptions are counted. */
-final class MeteredDatabase implements Database {
-  private final Database inner;
+final class MeteredDatabase extends ForwardingDatabase {
   private final Traffic traffic;
 
   MeteredDatabase(Database inner, Traffic traffic) {
-    this.inner = inner;
+    super(inner);
     this.traffic = traffic;
-  }
-
-  @Override
-  public Catalog catalog() {
-    return inner.catalog();
-  }
-
-  @Override
-  public CompletableFuture<Catalog> confirmCatalog() {
-    return inner.confirmCatalog();
-  }
-
-  @Override
-  public CompletableFuture<Defined> define(Definition definition, long author) {
-    return inner.define(definition, author);
-  }
-
-  @Override
-  public void cancel(CompletableFuture<Defined> definition) {
-    inner.cancel(definition);
-  }
-
-  @Override
-  public List<ViewState> viewStates() {
-    return inner.viewStates();
-  }
-
-  @Override
-  public CompletableFuture<List<HotKey>> hotKeys() {
-    return inner.hotKeys();
   }
 
   @Override
   public void checkRoomForWrite() {
     try {
-      inner.checkRoomForWrite();
+      super.checkRoomForWrite();
     } catch (SqlException refusal) {
       traffic.wrote(refusal);
       throw refusal;
@@ -72,8 +32,8 @@ final class MeteredDatabase implements Database {
   }
 
   @Override
-  public CompletableFuture<Saved> write(Write write) {
-    return traffic.write(write);
+  public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
+    return traffic.write(write, sentIn);
   }
 
   @Override
@@ -84,47 +44,7 @@ final class MeteredDatabase implements Database {
   @Override
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
-    return new Counted(inner.subscribe(relation, after, snapshot, versionMin));
-  }
-
-  @Override
-  public List<String> explain(RelationId view) {
-    return inner.explain(view);
-  }
-
-  @Override
-  public NodeStatus status() {
-    return inner.status();
-  }
-
-  @Override
-  public long clockMicros() {
-    return inner.clockMicros();
-  }
-
-  @Override
-  public void drain(NodeId node) {
-    inner.drain(node);
-  }
-
-  @Override
-  public void remove(NodeId node) {
-    inner.remove(node);
-  }
-
-  @Override
-  public void post(LongColumn note) {
-    inner.post(note);
-  }
-
-  @Override
-  public CompletableFuture<Map<NodeId, LongColumn>> notes() {
-    return inner.notes();
-  }
-
-  @Override
-  public CompletableFuture<Workings> workings() {
-    return inner.workings();
+    return new Counted(super.subscribe(relation, after, snapshot, versionMin));
   }
 
   private final class Counted implements Subscription {

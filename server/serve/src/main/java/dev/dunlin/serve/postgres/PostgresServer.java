@@ -33,22 +33,21 @@ public final class PostgresServer {
   private static final int HEAD_BYTES = 8;
   private static final int START_UP_BYTES_MAX = 10_000;
 
-  private final Database database;
   private final Logins logins;
   private final ClientMemory memory;
   private final Seats seats;
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
 
-  public PostgresServer(Database database, Logins logins, ClientMemory memory, Seats seats) {
+  public PostgresServer(Logins logins, ClientMemory memory, Seats seats) {
     this.logins = logins;
     this.memory = memory;
     this.seats = seats;
-    this.database = database;
   }
 
   /** Serves a client whose first length and code have been read, until it leaves. */
-  public void serve(int length, int code, ClientConnection connection) throws IOException {
+  public void serve(int length, int code, ClientConnection connection, Database database)
+      throws IOException {
     DataInputStream input = new DataInputStream(connection.input());
     Backend backend = new Backend(connection.output());
     try {
@@ -72,7 +71,7 @@ public final class PostgresServer {
         try (Seats.Seat _ = seats.take();
             Frontend frontend = new Frontend(input, memory)) {
           connection.admit();
-          converse(principal, parameters, frontend, backend);
+          converse(database, principal, parameters, frontend, backend);
         }
       }
     } catch (SqlException error) {
@@ -113,7 +112,11 @@ public final class PostgresServer {
   }
 
   private void converse(
-      Principal principal, Map<String, String> parameters, Frontend frontend, Backend backend)
+      Database database,
+      Principal principal,
+      Map<String, String> parameters,
+      Frontend frontend,
+      Backend backend)
       throws IOException {
     long key = random.nextLong() & Long.MAX_VALUE;
     backend.authenticationOk();

@@ -1,0 +1,129 @@
+package dev.dunlin.engine.api;
+
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.membership.Tenure;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Relation;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** Passes every call on, for a subclass that changes a few. */
+public abstract class ForwardingDatabase implements Database {
+  private final Database inner;
+
+  protected ForwardingDatabase(Database inner) {
+    this.inner = inner;
+  }
+
+  @Override
+  public Catalog catalog() {
+    return inner.catalog();
+  }
+
+  @Override
+  public CompletableFuture<Catalog> confirmCatalog() {
+    return inner.confirmCatalog();
+  }
+
+  @Override
+  public final CompletableFuture<Defined> define(Definition definition, long author) {
+    return define(definition, author, tenure());
+  }
+
+  @Override
+  public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
+    return inner.define(definition, author, sentIn);
+  }
+
+  @Override
+  public void cancel(CompletableFuture<Defined> definition) {
+    inner.cancel(definition);
+  }
+
+  @Override
+  public List<ViewState> viewStates() {
+    return inner.viewStates();
+  }
+
+  @Override
+  public CompletableFuture<List<HotKey>> hotKeys() {
+    return inner.hotKeys();
+  }
+
+  @Override
+  public void checkRoomForWrite() {
+    inner.checkRoomForWrite();
+  }
+
+  @Override
+  public Tenure tenure() {
+    return inner.tenure();
+  }
+
+  @Override
+  public final CompletableFuture<Saved> write(Write write) {
+    return write(write, tenure());
+  }
+
+  @Override
+  public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
+    return inner.write(write, sentIn);
+  }
+
+  @Override
+  public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
+    return inner.read(query, versionMin, latest);
+  }
+
+  @Override
+  public Subscription subscribe(
+      Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
+    return inner.subscribe(relation, after, snapshot, versionMin);
+  }
+
+  @Override
+  public List<String> explain(RelationId view) {
+    return inner.explain(view);
+  }
+
+  @Override
+  public NodeStatus status() {
+    return inner.status();
+  }
+
+  @Override
+  public long clockMicros() {
+    return inner.clockMicros();
+  }
+
+  @Override
+  public void drain(NodeId node) {
+    inner.drain(node);
+  }
+
+  @Override
+  public void remove(NodeId node) {
+    inner.remove(node);
+  }
+
+  @Override
+  public void post(LongColumn note) {
+    inner.post(note);
+  }
+
+  @Override
+  public CompletableFuture<Map<NodeId, LongColumn>> notes() {
+    return inner.notes();
+  }
+
+  @Override
+  public CompletableFuture<Workings> workings() {
+    return inner.workings();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.dunlin.serve;
+
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.membership.Tenure;
+import dev.dunlin.plan.Definition;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The database as one connection sees it: all that it sends counts as sent in the tenure in which
+ * it was made. Nothing tells how long its bytes have waited, in this kernel or in the client's. So
+ * once that tenure is over it may still read, but a write is refused, and ends the connection.
+ */
+final class ConnectionDatabase extends ForwardingDatabase {
+  private final ClientConnection connection;
+
+  ConnectionDatabase(Database inner, ClientConnection connection) {
+    super(inner);
+    this.connection = connection;
+  }
+
+  @Override
+  public Tenure tenure() {
+    return connection.tenure();
+  }
+
+  @Override
+  public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
+    return endingIfOutdated(super.write(write, sentIn));
+  }
+
+  @Override
+  public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
+    return endingIfOutdated(super.define(definition, author, sentIn));
+  }
+
+  /** A pool would otherwise keep a connection on which no write can ever succeed. */
+  private <T> CompletableFuture<T> endingIfOutdated(CompletableFuture<T> request) {
+    var _ =
+        request.whenComplete((_, failure) -> {
+          if (failure != null && !tenure().lastsInto(super.tenure())) {
+            connection.endInput();
+          }
+        });
+    return request;
+  }
+}
