@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import java.util.regex.Pattern;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
@@ -34,6 +35,15 @@ record TableSettings(Map<String, TableOptionContext> byName) {
   static final String RETENTION = "retention";
 
   private static final long RETENTION_MAX = 100 * 366 * Timestamps.DAY;
+
+  /**
+   * Numbers with units, hours:minutes:seconds, or ISO 8601. An interval also takes "6m" as minutes,
+   * "6" as seconds and "1:30" as hours, and whoever meant something longer would lose rows.
+   */
+  private static final Pattern PLAIN_LENGTH =
+      Pattern.compile(
+          "(?i)P.*|[@\\s]*+([-+]?(\\d++:\\d++:[\\d.]++|[\\d.]++\\s*+(?!m(?![a-z]))[a-z]++)[\\s,]*+)++");
+
   private static final Set<Type.Kind> REVISION_KINDS =
       EnumSet.of(
           Type.Kind.SMALLINT,
@@ -107,9 +117,12 @@ record TableSettings(Map<String, TableOptionContext> byName) {
   private static long micros(String text) {
     Interval span = (Interval) TextFormat.parse(Type.INTERVAL, text);
     BigInteger micros = Intervals.length(span);
-    // A bare number would be seconds, and whoever meant hours would lose rows.
-    if (text.strip().matches("[\\d.+]+")
-        || micros.compareTo(BigInteger.valueOf(Timestamps.SECOND)) < 0
+    if (!PLAIN_LENGTH.matcher(text).matches()) {
+      throw new SqlException(
+              SqlState.INVALID_PARAMETER, "ambiguous value for option \"retention\": " + text)
+          .withDetail("Give each number its unit in full, as in '6 minutes' or '6 months'.");
+    }
+    if (micros.compareTo(BigInteger.valueOf(Timestamps.SECOND)) < 0
         || micros.compareTo(BigInteger.valueOf(RETENTION_MAX)) > 0) {
       throw new SqlException(
               SqlState.INVALID_PARAMETER, "invalid value for option \"retention\": " + text)
