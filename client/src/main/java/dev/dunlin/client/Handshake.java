@@ -41,7 +41,8 @@ public final class Handshake {
   public static Streams open(Socket socket, Optional<Login> login) throws IOException {
     Streams streams =
         login.isPresent() ? logIn(secure(socket, login.get()), login.get()) : start(socket);
-    Frames.write(new Request.Hello(Frames.VERSION).encode(0), streams.output());
+    Optional<String> user = login.isPresent() ? Optional.empty() : Login.namedUser();
+    Frames.write(new Request.Hello(Frames.VERSION, user).encode(0), streams.output());
     return streams;
   }
 

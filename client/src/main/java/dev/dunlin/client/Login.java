@@ -61,8 +61,17 @@ public final class Login {
 
   /** The login that this process's environment names for any of these nodes, if it names one. */
   public static Optional<Login> find(List<String> addresses) {
+    return find(addresses, environment());
+  }
+
+  /** The user that the environment names, for a cluster that asks for no password. */
+  static Optional<String> namedUser() {
+    return Optional.ofNullable(environment().get("PGUSER")).filter(name -> !name.isEmpty());
+  }
+
+  private static Map<String, String> environment() {
     String folder = System.getProperty(FOLDER_PROPERTY);
-    return find(addresses, folder == null ? System.getenv() : Map.of("DUNLIN_CREDENTIALS", folder));
+    return folder == null ? System.getenv() : Map.of("DUNLIN_CREDENTIALS", folder);
   }
 
   static Optional<Login> find(List<String> addresses, Map<String, String> environment) {
@@ -102,7 +111,7 @@ public final class Login {
   /** What PostgreSQL's JDBC driver needs in order to log in as {@link #find} says. */
   public static Properties jdbcProperties(List<String> addresses) {
     Properties properties = new Properties();
-    properties.setProperty("user", "dunlin");
+    properties.setProperty("user", namedUser().orElse(ADMIN));
     properties.setProperty("sslmode", "disable");
     find(addresses).ifPresent(login -> properties.putAll(login.jdbcProperties()));
     return properties;

@@ -1,5 +1,6 @@
 package dev.dunlin.client.protocol;
 
+import java.util.Optional;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -13,8 +14,14 @@ import dev.dunlin.core.WriteId;
  * number, and come in any order.
  */
 public sealed interface Request {
-  /** Always first, as call 0. It is answered only if the node does not speak this version. */
-  record Hello(int version) implements Request {}
+  /** Always first, as call 0. It is answered only if the node does not speak this version.
+   * A client that has not logged in may name its user.
+   */
+  record Hello(int version, Optional<String> user) implements Request {
+    public Hello(int version) {
+      this(version, Optional.empty());
+    }
+  }
 
   /** One of the two steps of SCRAM, which over TLS come before the hello. */
   record LogIn(String user, String text) implements Request {}
@@ -53,7 +60,10 @@ public sealed interface Request {
   default byte[] encode(long call) {
     WireWriter out = new WireWriter().writeLong(call);
     switch (this) {
-      case Hello hello -> out.writeByte('H').writeInt(hello.version());
+      case Hello hello -> {
+ out.writeByte('H').writeInt(hello.version());
+ hello.user().ifPresent(out::writeString);
+}
       case LogIn step -> out.writeByte('U').writeString(step.user()).writeString(step.text());
       case Status _ -> out.writeByte('T');
       case Members _ -> out.writeByte('M');
@@ -82,7 +92,7 @@ public sealed interface Request {
     byte tag = in.readByte();
     Request request =
         switch (tag) {
-          case 'H' -> new Hello(in.readInt());
+          case 'H' -> new Hello(in.readInt(), in.remaining() > 0 ? Optional.of(in.readString()) : Optional.empty());
           case 'U' -> new LogIn(in.readString(), in.readString());
           case 'T' -> new Status();
           case 'M' -> new Members();

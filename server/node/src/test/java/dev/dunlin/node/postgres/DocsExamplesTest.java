@@ -62,7 +62,7 @@ class DocsExamplesTest {
   @ParameterizedTest
   @MethodSource("pages")
   void examplesGiveWhatThePageSays(Path page) throws Exception {
-    try (Connection db = CLUSTER.connect(0, "&preferQueryMode=extendedForPrepared")) {
+    try (Connection db = CLUSTER.connect(0, "&user=admin&preferQueryMode=extendedForPrepared")) {
       for (Relation relation : CLUSTER.catalog().relations()) {
         run(
             db,

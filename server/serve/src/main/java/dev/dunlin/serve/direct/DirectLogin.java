@@ -23,7 +23,7 @@ public final class DirectLogin {
     try {
       Optional<byte[]> certificateHash = connection.certificateHash();
       if (certificateHash.isEmpty()) {
-        return logins.unchecked("dunlin");
+        return logins.anonymous();
       }
       Request.LogIn first = next(connection);
       ScramExchange scram =

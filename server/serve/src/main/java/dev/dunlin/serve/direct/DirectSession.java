@@ -176,7 +176,8 @@ public final class DirectSession {
                   + ", and this node "
                   + Frames.VERSION);
         }
-        if (first) {
+        if (request instanceof Request.Hello hello) {
+          hello.user().ifPresent(name -> principal.takeName(name, () -> database.status().ready()));
           connection.admit();
         }
         Optional<SqlException> shutOut = principal.whyEnded();

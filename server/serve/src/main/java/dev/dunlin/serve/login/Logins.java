@@ -42,8 +42,7 @@ public final class Logins {
             SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
       }
       if (!user.get().has(Power.LOGIN)) {
-        throw new SqlException(
-            SqlState.LOGIN_REFUSED, "role \"" + name + "\" is not permitted to log in");
+        throw mayNotLogIn(name);
       }
       return new Principal(name, user.get(), database::catalog);
     }
@@ -56,13 +55,28 @@ public final class Logins {
   }
 
   /** For a connection without TLS, which only a node without credentials serves. */
-  public Principal unchecked(String name) {
+  public Principal anonymous() {
     if (admin.isPresent()) {
       throw new SqlException(
           SqlState.LOGIN_REFUSED,
           "this cluster needs TLS and a password: set PGUSER, PGPASSWORD and PGSSLROOTCERT, or for dunlin's own commands DUNLIN_CREDENTIALS");
     }
-    return new Principal(name, User.ADMIN, database::catalog);
+    return Principal.anonymous(database::catalog);
+  }
+
+  /** The same, for a client that says who it is. It has only the rights of a user of that name. */
+  public Principal unchecked(String name) {
+    Principal principal = anonymous();
+    principal.takeName(name, () -> database.status().ready());
+    if (principal.whyEnded().isPresent()) {
+      throw mayNotLogIn(name);
+    }
+    return principal;
+  }
+
+  private static SqlException mayNotLogIn(String name) {
+    return new SqlException(
+        SqlState.LOGIN_REFUSED, "role \"" + name + "\" is not permitted to log in");
   }
 
   /** Starts SCRAM on a TLS connection, with the client's first message. */

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.login;
 
+import java.util.function.BooleanSupplier;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
@@ -27,9 +28,15 @@ public final class Principal {
 
   private static final String SCOPE_MARK = "\0";
 
-  private final String name;
-  private final long id;
   private final Supplier<Catalog> catalog;
+  private volatile String name;
+  private volatile long id;
+
+  /** On a cluster without credentials, until the client says who it is. */
+  private volatile boolean isAnonymous;
+
+  /** Set until the name that it took has been looked up on a node that knows all users. */
+  private volatile @Nullable BooleanSupplier knowsAllUsers;
 
   /** Of the password that it logged in with. */
   private volatile String verifier;
@@ -41,11 +48,55 @@ public final class Principal {
     verifier = user.verifier();
   }
 
+  /** For a cluster without credentials. It is an administrator, unless it takes a user's name. */
+  static Principal anonymous(Supplier<Catalog> catalog) {
+    Principal principal = new Principal("dunlin", User.ADMIN, catalog);
+    principal.isAnonymous = true;
+    return principal;
+  }
+
+  /**
+   * Makes an anonymous client the user of this name, if there is one. A node that is not ready may
+   * not know that user yet. It lets the client in, so that operators can look at it, and each check
+   * looks again until the node is ready.
+   */
+  public void takeName(String claimed, BooleanSupplier isNodeReady) {
+    if (isAnonymous) {
+      isAnonymous = false;
+      name = claimed;
+      knowsAllUsers = claimed.equals(User.ADMIN.name()) ? null : isNodeReady;
+      lookUpName();
+    }
+  }
+
+  private void lookUpName() {
+    BooleanSupplier isNodeReady = knowsAllUsers;
+    if (isNodeReady == null) {
+      return;
+    }
+    boolean isFinal = isNodeReady.getAsBoolean();
+    Optional<User> user;
+    try {
+      user = catalog.get().access().user(name);
+    } catch (SqlException _) {
+      // A node that is starting has no catalog, and so no table to protect.
+      return;
+    }
+    if (user.isPresent()) {
+      verifier = user.get().verifier();
+      id = user.get().id();
+    }
+    if (isFinal || user.isPresent()) {
+      knowsAllUsers = null;
+    }
+  }
+
   public String name() {
     return name;
   }
 
   public long id() {
+    lookUpName();
     return id;
   }
 
@@ -106,7 +157,7 @@ public final class Principal {
   public WriteId scoped(WriteId given) {
     return isAdmin() && !given.producer().startsWith(SCOPE_MARK)
         ? given
-        : new WriteId(SCOPE_MARK + id + "/" + given.producer(), given.sequence());
+        : new WriteId(SCOPE_MARK + id() + "/" + given.producer(), given.sequence());
   }
 
   /** A session that changes its own user's password goes on. */
@@ -117,12 +168,12 @@ public final class Principal {
   }
 
   private boolean isAdmin() {
-    return id == User.ADMIN.id();
+    return id() == User.ADMIN.id();
   }
 
   private User user(Catalog now) {
     return now.access()
-        .user(id)
+        .user(id())
         .filter(user -> isAdmin() || (user.has(Power.LOGIN) && user.verifier().equals(verifier)))
         .orElseThrow(() ->
             new SqlException(
