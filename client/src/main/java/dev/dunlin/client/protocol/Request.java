@@ -1,6 +1,5 @@
 package dev.dunlin.client.protocol;
 
-import java.util.Optional;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -8,14 +7,16 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import java.util.Optional;
 
 /**
  * What a client asks. A frame holds a call number and then the request. Answers carry the same
  * number, and come in any order.
  */
 public sealed interface Request {
-  /** Always first, as call 0. It is answered only if the node does not speak this version.
-   * A client that has not logged in may name its user.
+  /**
+   * Always first, as call 0. It is answered only if the node does not speak this version. A client
+   * that has not logged in may name its user.
    */
   record Hello(int version, Optional<String> user) implements Request {
     public Hello(int version) {
@@ -61,9 +62,9 @@ public sealed interface Request {
     WireWriter out = new WireWriter().writeLong(call);
     switch (this) {
       case Hello hello -> {
- out.writeByte('H').writeInt(hello.version());
- hello.user().ifPresent(out::writeString);
-}
+        out.writeByte('H').writeInt(hello.version());
+        hello.user().ifPresent(out::writeString);
+      }
       case LogIn step -> out.writeByte('U').writeString(step.user()).writeString(step.text());
       case Status _ -> out.writeByte('T');
       case Members _ -> out.writeByte('M');
@@ -92,7 +93,10 @@ public sealed interface Request {
     byte tag = in.readByte();
     Request request =
         switch (tag) {
-          case 'H' -> new Hello(in.readInt(), in.remaining() > 0 ? Optional.of(in.readString()) : Optional.empty());
+          case 'H' ->
+              new Hello(
+                  in.readInt(),
+                  in.remaining() > 0 ? Optional.of(in.readString()) : Optional.empty());
           case 'U' -> new LogIn(in.readString(), in.readString());
           case 'T' -> new Status();
           case 'M' -> new Members();

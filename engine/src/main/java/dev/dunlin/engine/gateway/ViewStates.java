@@ -56,7 +56,7 @@ final class ViewStates {
           throw error;
         } else if (!latest) {
           throw error.withDetail(
-              "After SET read_mode = 'latest', its rows at that version can be read. "
+              "After SET read_mode = 'latest', a query that selects _version can read its rows. "
                   + Suspension.REMEDY);
         }
         return Optional.of(suspension);

@@ -1,6 +1,5 @@
 package dev.dunlin.sql;
 
-import java.util.regex.Pattern;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The options of a WITH, a SET or a RESET on a table, each with the place where it is written. */
 record TableSettings(Map<String, TableOptionContext> byName) {

@@ -129,7 +129,11 @@ class BuildsTest {
       assertThat(stateOf(reader, "CREATE MATERIALIZED VIEW more AS SELECT x FROM pairs"))
           .isEqualTo("55000");
       run(reader, "SET read_mode = 'latest'");
-      assertThat(rows(reader, "SELECT * FROM pairs")).containsExactly("-1|-2");
+      assertThat(stateOf(reader, "SELECT * FROM pairs")).isEqualTo("55000");
+      assertThat(rows(reader, "SELECT *, _version FROM pairs"))
+          .singleElement()
+          .asString()
+          .matches("-1\\|-2\\|\\d+");
       assertThat(stateOf(reader, "SELECT * FROM pairs, calm")).isEqualTo("55000");
 
       run(author, "CREATE OR REPLACE " + pairs + "a.id = b.id");

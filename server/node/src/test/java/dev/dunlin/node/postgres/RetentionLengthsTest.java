@@ -26,7 +26,8 @@ class RetentionLengthsTest {
             .isEqualTo("ambiguous value for option \"retention\": " + length);
       }
       for (String length :
-          List.of("6 mon", "600min", "1.5 days", "36h", "1 day 12:00:00", "P6M", "1 day, 2 hours")) {
+          List.of(
+              "6 mon", "600min", "1.5 days", "36h", "1 day 12:00:00", "P6M", "1 day, 2 hours")) {
         run(db, alter.formatted(length));
       }
       assertThat(rows(db, "SELECT k FROM t")).containsExactly("1");

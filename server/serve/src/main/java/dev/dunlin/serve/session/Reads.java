@@ -62,12 +62,8 @@ record Reads(Session session) {
     boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
     Database.Answer answer = read(query, latest);
     if (answer.stale()) {
-      session.warn(
-          new SqlException(Session.WARNING, "stale answer, from version " + answer.version())
-              .withDetail(
-                  latest
-                      ? "The view is suspended, and that is its last version."
-                      : "The cluster did not reach a version with every saved write in time."));
+      // Under "latest", only a suspended view gives a stale answer.
+      session.warn(StaleAnswers.warningOrThrow(query, answer, latest));
     }
     return answer.rows();
   }

@@ -68,6 +68,7 @@ class TroubledClusterTest {
   private final List<Integer> writeSizes = Collections.synchronizedList(new ArrayList<>());
   private volatile Relation.Table table = TABLE;
   private volatile Relation.Table tableAfterRead = TABLE;
+  private volatile boolean isStale = true;
   private Connection connection;
   private Statement statement;
 
@@ -79,7 +80,7 @@ class TroubledClusterTest {
           DriverManager.getConnection(
               "jdbc:postgresql://127.0.0.1:"
                   + listener.getLocalPort()
-                  + "/d?user=u&sslmode=disable");
+                  + "/d?user=admin&sslmode=disable");
       statement = connection.createStatement();
     }
   }
@@ -90,9 +91,10 @@ class TroubledClusterTest {
   }
 
   @Test
-  void aStaleAnswerNamesItsVersion() throws Exception {
-    statement.execute("SELECT * FROM t");
-    assertThat(statement.getWarnings().getMessage()).isEqualTo("stale answer, from version 41");
+  void aStaleAnswerIsAnErrorThatNamesItsVersion() {
+    assertThatThrownBy(() -> statement.execute("SELECT * FROM t"))
+        .hasMessageContaining("its newest version is 41");
+    assertThat(stateOf("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM t")).isEqualTo("57P03");
   }
 
   @Test
@@ -104,6 +106,7 @@ class TroubledClusterTest {
         .unwrap(BaseConnection.class)
         .getQueryExecutor()
         .setPreferQueryMode(PreferQueryMode.SIMPLE);
+    isStale = false;
     assertThat(statement.executeQuery("SELECT * FROM t").getMetaData().getColumnCount())
         .isEqualTo(2);
   }
@@ -198,7 +201,7 @@ class TroubledClusterTest {
     public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
       table = tableAfterRead;
       return CompletableFuture.completedFuture(
-          new Answer(41, true, Batch.empty(Field.types(query.fields()))));
+          new Answer(41, isStale, Batch.empty(Field.types(query.fields()))));
     }
 
     @Override

@@ -112,14 +112,13 @@ final class Grantor implements Client {
         if (hasLogins && !standing.mayRead()) {
           keep(standing, "a login", reads(standing.user()));
         }
+        // This fails on a node that is behind.
         statement.execute("SELECT * FROM " + Query.TOTALS.sqlName());
-        if (statement.getWarnings() == null) {
-          keep(standing, "its tables", isListed(standing.user()));
-          if (hasLogins && standing.mayRead()) {
-            keep(standing, "a login", reads(standing.user()));
-          }
-          return;
+        keep(standing, "its tables", isListed(standing.user()));
+        if (hasLogins && standing.mayRead()) {
+          keep(standing, "a login", reads(standing.user()));
         }
+        return;
       } catch (SQLException e) {
         session.failed("read", e);
       }
