@@ -147,6 +147,10 @@ class CopyTest {
     assertThat(error(() -> load("", "\"1\"\ta\t1\n")).getDetail()).contains("FORMAT csv");
     assertThat(error(() -> load("CSV HEADER", "Note,ID,amount\n1,2,3\n")).getMessage())
         .contains("another order");
+    assertThat(error(() -> load("CSV HEADER", "id,Amount ,remark\n1,2,3\n")).getMessage())
+        .contains("would go into \"note\"");
+    assertThat(error(() -> load("CSV HEADER", "1,a,3\n2,b,4\n")).getMessage())
+        .contains("HEADER would drop it");
   }
 
   @Test

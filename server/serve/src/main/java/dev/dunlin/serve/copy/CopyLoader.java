@@ -1,7 +1,5 @@
 package dev.dunlin.serve.copy;
 
-import static dev.dunlin.serve.copy.CopyInput.badFormat;
-
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
@@ -16,11 +14,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Turns the data of one COPY FROM into checked rows of its table. The caller's thread finds the
@@ -55,13 +50,12 @@ public final class CopyLoader {
   }
 
   /** Reads to the end of the data. An error says on which line, and in which column, it arose. */
-  public Batch load(CopyInput input, ClientMemory.Share memory, Consumer<SqlException> warnings)
-      throws IOException {
+  public Batch load(CopyInput input, ClientMemory.Share memory) throws IOException {
     RowReader reader =
         isBinary() ? new TupleReader(input) : new LineReader(input, options, columns.size());
     try {
       if (options.header() != CopyOptions.Header.NONE && reader.next(row)) {
-        checkHeader(warnings);
+        new CopyHeader(table, columns, options).check(row);
       }
       while (fillChunk(reader, memory)) {
         converting.add(
@@ -123,31 +117,5 @@ public final class CopyLoader {
   private void add(CopyChunk.Converted chunk, ClientMemory.Share memory) {
     chunks.add(toTableRow.apply(chunk.rows()));
     chunk.cells().pay(chunks.getLast(), memory);
-  }
-
-  private void checkHeader(Consumer<SqlException> warnings) {
-    List<String> found =
-        IntStream.range(0, row.count())
-            .mapToObj(field -> row.text(field, options.encoding()))
-            .toList();
-    List<String> expected = columns.stream().map(Field::name).toList();
-    String detail = "It has %s, and the columns are %s.".formatted(Cells.shorten(found), expected);
-    if (options.header() == CopyOptions.Header.MATCH && !found.equals(expected)) {
-      throw badFormat("the header line does not match the columns").withDetail(detail);
-    }
-    List<String> names =
-        found.stream()
-            .map(name -> expected.contains(name) ? name : name.strip().toLowerCase(Locale.ROOT))
-            .toList();
-    if (IntStream.range(0, names.size())
-        .anyMatch(c -> expected.contains(names.get(c)) && expected.indexOf(names.get(c)) != c)) {
-      String problem = "the header names the columns in another order";
-      String advice = detail + " COPY goes by place, so list the columns after the table.";
-      // With other names in it, the header may mean something else, and is only doubted.
-      if (names.size() == expected.size() && names.containsAll(expected)) {
-        throw badFormat(problem).withDetail(advice);
-      }
-      warnings.accept(new SqlException("01000", problem).withDetail(advice));
-    }
   }
 }

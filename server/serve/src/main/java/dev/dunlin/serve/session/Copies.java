@@ -25,7 +25,7 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
     session.backend().copyInResponse(loader.isBinary(), copy.columns().size());
     session.backend().flush();
     try (ClientMemory.Share share = memory.open("this COPY")) {
-      Batch rows = loader.load(new CopyInput(this::nextPiece), share, session::warn);
+      Batch rows = loader.load(new CopyInput(this::nextPiece), share);
       Database.Saved saved = writes.save(copy.table(), new Mutation.Insert(rows, false), false);
       return Result.done("COPY " + saved.rowCount());
     }

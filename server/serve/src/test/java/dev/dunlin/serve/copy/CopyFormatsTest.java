@@ -178,8 +178,7 @@ class CopyFormatsTest {
     return new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), options), ZoneOffset.UTC)
         .load(
             new CopyInput(() -> rest.hasRemaining() ? new byte[] {rest.get()} : null),
-            new ClientMemory(bytesMax).open("this COPY"),
-            _ -> {});
+            new ClientMemory(bytesMax).open("this COPY"));
   }
 
   private static byte[] write(Batch rows, List<CopyOption> options) throws IOException {
