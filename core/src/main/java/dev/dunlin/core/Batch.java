@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,12 @@ public final class Batch {
   /** The rows from {@code from} up to {@code to - 1}. */
   public Batch slice(int from, int to) {
     return to - from == size() ? this : gather(IntStream.range(from, to).toArray(), 0, to - from);
+  }
+
+  /** The rows whose numbers pass a test. */
+  public Batch where(IntPredicate test) {
+    int[] kept = IntStream.range(0, size()).filter(test).toArray();
+    return kept.length == size() ? this : gather(kept, 0, kept.length);
   }
 
   public boolean hasDeletes() {

@@ -11,11 +11,14 @@ import dev.dunlin.operators.rewrite.ColumnPruning;
 import dev.dunlin.operators.rewrite.ErrorExprs;
 import dev.dunlin.operators.rewrite.FilterPushdown;
 import dev.dunlin.operators.rewrite.Fragments;
+import dev.dunlin.plan.Overlay;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -62,7 +65,23 @@ public final class SplitQuery {
 
   /** What to run on every shard. Each reads one Scan. */
   public List<Rel> fragments() {
-    return split.fragments();
+    return split.fragments().stream().map(this::lessOverlaid).toList();
+  }
+
+  private Rel lessOverlaid(Rel rel) {
+    if (rel instanceof Rel.Scan scan) {
+      Overlay overlay = query.overlays().get(scan.relation());
+      return overlay == null ? scan : overlay.unchanged(scan);
+    }
+    return query.overlays().isEmpty() ? rel : Rels.map(rel, this::lessOverlaid, expr -> expr);
+  }
+
+  /** An overlay answers a fragment as one more shard would. */
+  private void answerFromOverlay(Rel fragment, Quota quota, Consumer<Batch> out) {
+    Overlay overlay = query.overlays().get(Rels.relations(fragment).getFirst());
+    if (overlay != null) {
+      Batches.slices(new OneOff(overlay::scan, quota).collect(fragment), Batches.ROWS_MAX, out);
+    }
   }
 
   /**
@@ -77,7 +96,10 @@ public final class SplitQuery {
 
   Batch finish(List<List<Batch>> resultsByFragment, Quota quota) {
     OneOff.Source source =
-        (scan, out) -> resultsByFragment.get(scan.relation().number()).forEach(out);
+        (scan, out) -> {
+          resultsByFragment.get(scan.relation().number()).forEach(out);
+          answerFromOverlay(split.fragments().get(scan.relation().number()), quota, out);
+        };
     Batch rows = Batches.withSign(new OneOff(source, quota).collect(split.rest()), 1);
     int[] sorted = inOrder(rows);
     int width = query.fields().size();

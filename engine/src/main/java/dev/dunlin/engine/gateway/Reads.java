@@ -258,7 +258,8 @@ final class Reads {
             query.fields(),
             query.order().stream().map(key -> key.map(withVersion)).toList(),
             query.offset(),
-            query.limit()));
+            query.limit(),
+            query.overlays()));
   }
 
   static Batch finish(SplitQuery split, List<Tagged> parts) {

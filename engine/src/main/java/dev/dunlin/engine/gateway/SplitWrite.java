@@ -65,7 +65,9 @@ record SplitWrite(
   }
 
   private static boolean findsItsKeys(Mutation mutation) {
-    return mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete;
+    return mutation instanceof Mutation.Update
+        || mutation instanceof Mutation.Delete
+        || mutation instanceof Mutation.CompareAndSet;
   }
 
   /**
@@ -120,7 +122,7 @@ record SplitWrite(
       case Mutation.Put _, Mutation.Sourced _ -> false;
       case Mutation.Insert insert -> !insert.skipConflicts();
       case Mutation.Delete delete -> Failures.mayFail(delete.condition());
-      case Mutation.Upsert _, Mutation.Update _ -> true;
+      case Mutation.Upsert _, Mutation.Update _, Mutation.CompareAndSet _ -> true;
     };
   }
 }

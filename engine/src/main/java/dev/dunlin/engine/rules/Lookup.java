@@ -8,17 +8,20 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.ViewIndex;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.KeyLists;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Pins;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.RowIds;
 import dev.dunlin.store.Probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The keys that a fragment of a read pins, in the table or view that it scans. Only their shards
@@ -38,7 +41,7 @@ public record Lookup(LongColumn homes, LongColumn hashes) {
       condition =
           switch (step) {
             case Rel.Filter filter -> Ops.and(List.of(condition, filter.condition()));
-            case Rel.Project project when project.input() instanceof Rel.Scan ->
+            case Rel.Project project when isScan(project.input()) ->
                 condition.through(project.columns());
             default -> Ops.TRUE;
           };
@@ -78,8 +81,26 @@ public record Lookup(LongColumn homes, LongColumn hashes) {
     return table
         .key()
         .flatMap(key -> Pins.of(condition, key, scan.types()))
-        .map(keys -> new LongColumn(Hashing.hash(keys.columns(table.primaryKey()), keys.size())))
+        .map(rows -> rows.withColumns(rows.columns(table.primaryKey())))
+        .or(() -> listedKeys(condition, RowIds.keyOf(table, scan)))
+        .map(keys -> new LongColumn(Hashing.hash(keys.columns(), keys.size())))
         .map(hashes -> new Lookup(hashes, hashes));
+  }
+
+  private static Optional<Batch> listedKeys(Expr condition, List<Expr> key) {
+    return Ops.conjuncts(condition).stream()
+        .flatMap(part ->
+            part instanceof Expr.Call call
+                    && call.function().equals(Ops.KEY_AMONG)
+                    && KeyLists.key(call).equals(key)
+                ? Stream.of(KeyLists.keys(call))
+                : Stream.empty())
+        .findFirst();
+  }
+
+  /** An overlay puts a filter on its table's scan. */
+  private static boolean isScan(Rel rel) {
+    return (rel instanceof Rel.Filter filter ? filter.input() : rel) instanceof Rel.Scan;
   }
 
   private static Optional<Lookup> inView(Optional<ViewIndex> found, Expr condition, Rel.Scan scan) {

@@ -32,6 +32,10 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
           case Mutation.Put _ -> rows;
           case Mutation.Sourced _ ->
               throw new IllegalArgumentException("a source's rows must be sifted first");
+          case Mutation.CompareAndSet change -> {
+            Conflicts.check(change, table, stored);
+            yield change.puts();
+          }
           case Mutation.Insert insert -> insert(insert, table, stored.lookup(rows));
           case Mutation.Upsert upsert -> upsert(upsert, table, stored.lookup(rows));
           case Mutation.Update update ->

@@ -73,7 +73,9 @@ final class Table {
   /** What a mutation would do to the rows as they are now. Throws if it must be rejected. */
   Effects effectsOf(Mutation asSent, long clockMicros) {
     Mutation mutation = AddedColumns.fit(asSent, definition);
-    if (!(mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete)) {
+    if (mutation instanceof Mutation.CompareAndSet change) {
+      Conflicts.checkAge(change, definition, clockMicros);
+    } else if (!(mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete)) {
       Violations.checkAge(definition, mutation.rows(), clockMicros);
     }
     Effects effects =
@@ -229,7 +231,11 @@ final class Table {
         switch (mutation) {
           case Mutation.Update update -> update.newRow();
           case Mutation.Upsert upsert -> upsert.newRow();
-          case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _, Mutation.Delete _ ->
+          case Mutation.Put _,
+              Mutation.Sourced _,
+              Mutation.Insert _,
+              Mutation.Delete _,
+              Mutation.CompareAndSet _ ->
               List.of();
         };
     return !newRow.isEmpty()

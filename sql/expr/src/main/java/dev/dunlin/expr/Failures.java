@@ -29,6 +29,7 @@ public final class Failures {
           Ops.LEAST,
           Ops.UNLESS_ERROR,
           Ops.KEY_HASH,
+          Ops.KEY_AMONG,
           Ops.CANONICAL ->
           false;
       case Ops.LIMIT_GROWTH -> true;

@@ -60,6 +60,9 @@ public final class Ops {
   /** The point on the ring of a key whose cells are its arguments, as a BIGINT. */
   public static final String KEY_HASH = "key_hash";
 
+  /** Whether a key is in a list: see {@link KeyLists}. */
+  public static final String KEY_AMONG = "key_among";
+
   /**
    * Its first argument, which is a call of a function, or an error if that makes a text or a number
    * which is longer than twice those that it reads from the row by more than the second, a

@@ -111,7 +111,7 @@ final class TestDatabase {
       case Mutation.Upsert upsert -> ifTrue(upsert.condition(), upsert.newRow(), both);
       case Mutation.Update update -> ifTrue(update.condition(), update.newRow(), both);
       case Mutation.Delete delete -> ifTrue(delete.condition(), Ops.identity(types), both);
-      case Mutation.Insert _, Mutation.Put _, Mutation.Sourced _ -> null;
+      case Mutation.Insert _, Mutation.Put _, Mutation.Sourced _, Mutation.CompareAndSet _ -> null;
     };
   }
 

@@ -62,6 +62,8 @@ public final class AddedColumns {
     return switch (mutation) {
       case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _, Mutation.Delete _ ->
           mutation.withRows(rows);
+      case Mutation.CompareAndSet change ->
+          Mutation.CompareAndSet.of(filled, change.expectations(), fit(change.read(), table));
       case Mutation.Update update ->
           new Mutation.Update(
               rows,

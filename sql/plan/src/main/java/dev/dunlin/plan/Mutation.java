@@ -2,6 +2,7 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.expr.Expr;
 import java.util.Arrays;
@@ -41,6 +42,43 @@ public sealed interface Mutation {
   record Delete(Batch rows, Expr condition) implements Mutation {}
 
   /**
+   * A {@link Put} of each row whose key still has the row that was read, and an error for any
+   * other. After the table's columns, each row has what it expects, as a BIGINT, and then the
+   * columns of the row that was read. No key comes twice, and rows are in their {@link
+   * RowIds#stored stored} form.
+   */
+  record CompareAndSet(Batch rows) implements Mutation {
+    public static final long NO_ROW = 0;
+    public static final long THE_ROW_READ = 1;
+
+    /** Nothing meets it, so the write can only succeed as the repeat of one that was saved. */
+    public static final long IMPOSSIBLE = 2;
+
+    public static CompareAndSet of(Batch puts, Column expectations, Batch read) {
+      return new CompareAndSet(
+          puts.withColumns(
+              Lists.concat(puts.columns(), Lists.concat(List.of(expectations), read.columns()))));
+    }
+
+    @Override
+    public int width() {
+      return rows.width() / 2;
+    }
+
+    public Batch puts() {
+      return rows.withColumns(rows.columns().subList(0, width()));
+    }
+
+    public LongColumn expectations() {
+      return (LongColumn) rows.column(width());
+    }
+
+    public Batch read() {
+      return rows.withColumns(rows.columns().subList(width() + 1, rows.width()));
+    }
+  }
+
+  /**
    * A {@link Put} of a source's records. After the table's columns, each row has its partition and
    * its <em>place</em> there, which rises from row to row. A shard skips each row whose place it
    * has passed. So a row may be sent any number of times and by any node, but only along with, or
@@ -66,7 +104,7 @@ public sealed interface Mutation {
 
   default boolean onlyDeletes() {
     return this instanceof Delete
-        || ((this instanceof Put || this instanceof Sourced)
+        || ((this instanceof Put || this instanceof Sourced || this instanceof CompareAndSet)
             && Arrays.stream(rows().weights()).allMatch(weight -> weight < 0));
   }
 
@@ -83,6 +121,7 @@ public sealed interface Mutation {
   default Mutation withRows(Batch others) {
     return switch (this) {
       case Put _ -> new Put(others);
+      case CompareAndSet _ -> new CompareAndSet(others);
       case Sourced sourced -> new Sourced(others, sourced.source(), sourced.passes());
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());

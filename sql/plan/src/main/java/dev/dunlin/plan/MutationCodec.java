@@ -15,6 +15,7 @@ public final class MutationCodec {
   private static final byte UPDATE = 4;
   private static final byte DELETE = 5;
   private static final byte SOURCED = 6;
+  private static final byte COMPARE_AND_SET = 16;
 
   private MutationCodec() {}
 
@@ -22,6 +23,7 @@ public final class MutationCodec {
     BatchCodec.write(mutation.rows(), out);
     switch (mutation) {
       case Mutation.Put _ -> out.writeByte(PUT);
+      case Mutation.CompareAndSet _ -> out.writeByte(COMPARE_AND_SET);
       case Mutation.Sourced sourced ->
           out.writeByte(SOURCED).writeInt(sourced.source()).writeBoolean(sourced.passes());
       case Mutation.Insert insert -> out.writeByte(INSERT).writeBoolean(insert.skipConflicts());
@@ -42,6 +44,7 @@ public final class MutationCodec {
     byte tag = in.readByte();
     return switch (tag) {
       case PUT -> new Mutation.Put(rows);
+      case COMPARE_AND_SET -> new Mutation.CompareAndSet(rows);
       case SOURCED -> new Mutation.Sourced(rows, in.readInt(), in.readBoolean());
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));

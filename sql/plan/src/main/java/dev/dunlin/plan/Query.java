@@ -1,10 +1,22 @@
 package dev.dunlin.plan;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A one-off SELECT. The result is the first {@code fields.size()} columns of {@code rows}; any more
  * are there to sort by. {@code limit} is {@link Long#MAX_VALUE} if there is none.
  */
-public record Query(Rel rows, List<Field> fields, List<SortKey> order, long offset, long limit) {}
+public record Query(
+    Rel rows,
+    List<Field> fields,
+    List<SortKey> order,
+    long offset,
+    long limit,
+    Map<RelationId, Overlay> overlays) {
+  public Query(Rel rows, List<Field> fields, List<SortKey> order, long offset, long limit) {
+    this(rows, fields, order, offset, limit, Map.of());
+  }
+}

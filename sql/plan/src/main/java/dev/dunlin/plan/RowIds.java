@@ -69,6 +69,7 @@ public final class RowIds {
         }
         yield new Mutation.Put(withIds(mutation.rows(), id));
       }
+      case Mutation.CompareAndSet _ -> mutation;
       case Mutation.Sourced sourced -> sourced.withRows(withIds(sourced));
       case Mutation.Update update ->
           new Mutation.Update(
@@ -120,6 +121,16 @@ public final class RowIds {
   /** A scan of a table with no key that gives each row's id after its columns. */
   public static Rel.Scan scan(Relation.Table table) {
     return new Rel.Scan(table.id(), Lists.concat(table.types(), TYPES));
+  }
+
+  /** The stored key, over the rows of a scan. That of a table with no key must give the ids. */
+  public static List<Expr> keyOf(Relation.Table table, Rel.Scan scan) {
+    int width = scan.types().size();
+    return table.key().isPresent()
+        ? table.primaryKey().stream()
+            .<Expr>map(c -> new Expr.Input(c, table.types().get(c)))
+            .toList()
+        : List.of(new Expr.Input(width - WIDTH, TYPE), new Expr.Input(width - 1, TYPE));
   }
 
   /** Stored rows with the columns of a scan, which may be older than the table's last ones. */

@@ -54,7 +54,8 @@ public final class TextGrowth {
     long share = CHARACTERS_PER_UPDATE / Math.max(1, mutation.rows().size());
     TextGrowth growth = new TextGrowth(Math.max(CHARACTERS_PER_ROW, share));
     return switch (mutation) {
-      case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _ -> mutation;
+      case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _, Mutation.CompareAndSet _ ->
+          mutation;
       case Mutation.Delete delete ->
           new Mutation.Delete(delete.rows(), growth.value(delete.condition()));
       case Mutation.Update update ->

@@ -149,7 +149,8 @@ final class InsertRun {
         && switch (write.mutation()) {
           case Mutation.Put _, Mutation.Insert _ -> true;
           case Mutation.Upsert upsert -> upsert.condition().equals(Ops.TRUE);
-          case Mutation.Update _, Mutation.Delete _, Mutation.Sourced _ -> false;
+          case Mutation.Update _, Mutation.Delete _, Mutation.Sourced _, Mutation.CompareAndSet _ ->
+              false;
         };
   }
 

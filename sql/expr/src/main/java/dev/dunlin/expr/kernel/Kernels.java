@@ -5,6 +5,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.KeyLists;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.FunctionTable;
 import dev.dunlin.expr.value.Conversions;
@@ -62,6 +63,7 @@ public final class Kernels {
         Kernel[] key = compileAll(arguments);
         yield rows -> new LongColumn(Hashing.hash(List.of(evaluateAll(key, rows)), rows.count()));
       }
+      case Ops.KEY_AMONG -> new KeyAmong(compileAll(KeyLists.key(call)), KeyLists.keys(call));
       case Ops.CANONICAL ->
           Boxed.strict(call, row -> Conversions.canonical(call.type(), row.cell(0)));
       default -> FunctionTable.overloadOf(call).compile(call);

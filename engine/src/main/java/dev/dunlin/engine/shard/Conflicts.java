@@ -1,0 +1,61 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.store.KeyedRows;
+import java.util.stream.IntStream;
+
+/** Judges a {@link Mutation.CompareAndSet}. Tables are given in their stored form. */
+public final class Conflicts {
+  private static final String SERIALIZATION_FAILURE = "40001";
+  private static final String MESSAGE = "could not serialize access due to concurrent update";
+
+  private Conflicts() {}
+
+  /** Throws unless each key holds what the change expects. */
+  public static void check(Mutation.CompareAndSet change, Relation.Table table, KeyedRows stored) {
+    Batch read = change.read();
+    KeyedRows.Found found = stored.lookup(change.puts());
+    long[] expectations = change.expectations().values();
+    int next = 0;
+    for (int row = 0; row < expectations.length; row++) {
+      boolean isStored = next < found.places().length && found.places()[next] == row;
+      long met = isStored ? Mutation.CompareAndSet.THE_ROW_READ : Mutation.CompareAndSet.NO_ROW;
+      if (expectations[row] != met || (isStored && !read.sameRow(row, found.stored(), next++))) {
+        throw new SqlException(SERIALIZATION_FAILURE, MESSAGE)
+            .withDetail(
+                "A row of \"%s\" has changed since the transaction read it."
+                    .formatted(table.name()));
+      }
+    }
+  }
+
+  /** As in an UPDATE, a row that keeps its event time may be changed until it has expired. */
+  public static void checkAge(
+      Mutation.CompareAndSet change, Relation.Table table, long clockMicros) {
+    table
+        .options()
+        .retention()
+        .ifPresent(retention -> {
+          Column before = change.read().column(retention.column());
+          Column after = change.rows().column(retention.column());
+          long[] expectations = change.expectations().values();
+          int[] dated =
+              IntStream.range(0, expectations.length)
+                  .filter(row ->
+                      expectations[row] == Mutation.CompareAndSet.NO_ROW
+                          || !after.sameCell(row, before, row))
+                  .toArray();
+          Violations.checkAge(table, change.puts().gather(dated, 0, dated.length), clockMicros);
+        });
+  }
+
+  /** An outdated plan has the same SQLSTATE, but binding again cures only that. */
+  public static boolean isConflict(SqlException error) {
+    return error.getMessage().equals(MESSAGE);
+  }
+}
