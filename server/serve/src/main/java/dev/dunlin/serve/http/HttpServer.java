@@ -168,10 +168,21 @@ public final class HttpServer {
             SqlState.LOGIN_REFUSED, "this cluster needs TLS and a password: use https");
       }
       origins.checkHost(exchange);
-      return logins.unchecked("dunlin");
+      String[] login = basicLogin(exchange);
+      return login.length < 2 ? logins.anonymous() : logins.unchecked(login[0]);
     }
 
     private Principal logIn(Exchange exchange) {
+      String[] login = basicLogin(exchange);
+      if (login.length < 2) {
+        throw new SqlException(
+            SqlState.INVALID_PASSWORD, "give a user and a password, by Basic authentication");
+      }
+      return logins.withPassword(login[0], login[1]);
+    }
+
+    /** The user and the password, or fewer than two parts if the request has no such login. */
+    private static String[] basicLogin(Exchange exchange) {
       String[] header = exchange.header(HttpHeaderNames.AUTHORIZATION).orElse("").split(" +", 2);
       String[] login = {};
       if (header.length == 2 && header[0].equalsIgnoreCase("basic")) {
@@ -181,11 +192,7 @@ public final class HttpServer {
           // It gets the same answer as no header.
         }
       }
-      if (login.length < 2) {
-        throw new SqlException(
-            SqlState.INVALID_PASSWORD, "give a user and a password, by Basic authentication");
-      }
-      return logins.withPassword(login[0], login[1]);
+      return login;
     }
 
     @Override

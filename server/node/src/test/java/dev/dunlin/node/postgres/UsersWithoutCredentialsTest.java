@@ -1,0 +1,95 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.error;
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.client.protocol.Frames;
+import dev.dunlin.client.protocol.Request;
+import dev.dunlin.client.protocol.Response;
+import dev.dunlin.core.WireReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.sql.Connection;
+import java.util.Base64;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** With no credentials, a client that names a user has only that user's rights. */
+@Timeout(120)
+class UsersWithoutCredentialsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  @BeforeAll
+  static void define() throws Exception {
+    try (Connection admin = CLUSTER.connect(0)) {
+      run(admin, "CREATE TABLE t (k INT PRIMARY KEY)");
+      run(admin, "CREATE USER bob");
+      run(admin, "CREATE USER eve");
+    }
+  }
+
+  @Test
+  void aRevokeReachesAnOpenSession() throws Exception {
+    try (Connection stranger = CLUSTER.connect(0);
+        Connection bob = CLUSTER.connect(1, "&user=bob")) {
+      run(stranger, "GRANT SELECT ON t TO bob");
+      assertThat(rows(bob, "SELECT count(*) FROM t")).containsExactly("0");
+      assertThat(stateOf(bob, "DROP TABLE t")).isEqualTo("42501");
+      run(stranger, "REVOKE SELECT ON t FROM bob");
+      assertThat(stateOf(bob, "SELECT count(*) FROM t")).isEqualTo("42501");
+      run(stranger, "ALTER USER bob NOLOGIN");
+      assertThat(error(() -> CLUSTER.connect(2, "&user=bob")).getSQLState()).isEqualTo("28000");
+    }
+  }
+
+  @Test
+  void httpNamesItsUserByBasicAuthentication() throws Exception {
+    assertThat(statusOfSelect("eve")).isEqualTo(403);
+    assertThat(statusOfSelect("admin")).isEqualTo(200);
+  }
+
+  @Test
+  void theJavaClientNamesItsUserInItsHello() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(0))) {
+      Frames.writeStart(socket.getOutputStream());
+      Frames.write(
+          new Request.Hello(Frames.VERSION, Optional.of("eve")).encode(0),
+          socket.getOutputStream());
+      Frames.write(new Request.Status().encode(1), socket.getOutputStream());
+      WireReader frame;
+      do {
+        frame = new WireReader(Frames.read(socket.getInputStream(), Frames.RESPONSE_BYTES_MAX));
+      } while (frame.readLong() != 1);
+      assertThat(Response.decode(frame))
+          .isInstanceOfSatisfying(
+              Response.Failed.class,
+              failed -> assertThat(failed.error().state()).isEqualTo("42501"));
+    }
+  }
+
+  private static int statusOfSelect(String user) throws Exception {
+    String login = Base64.getEncoder().encodeToString((user + ":").getBytes(UTF_8));
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .send(
+              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + CLUSTER.port(0) + "/v1/sql"))
+                  .header("Authorization", "Basic " + login)
+                  .header("Content-Type", "application/sql")
+                  .POST(HttpRequest.BodyPublishers.ofString("SELECT * FROM t"))
+                  .build(),
+              HttpResponse.BodyHandlers.discarding())
+          .statusCode();
+    }
+  }
+}
