@@ -209,11 +209,11 @@ public final class Functions {
 
   private static Expr formatting(List<Expr> arguments) {
     Expr value = arguments.getFirst();
-    if (Types.isExact(value.type()) || Floats.isFloat(value.type())) {
+    if (Types.isExact(value.type())) {
       return Resolution.call(
           "to_char", List.of(Casts.explicit(value, Type.NUMERIC), arguments.getLast()));
     }
-    if (Types.preferred(value.type()) != Type.Kind.TIMESTAMPTZ) {
+    if (!Floats.isFloat(value.type()) && Types.preferred(value.type()) != Type.Kind.TIMESTAMPTZ) {
       throw SqlException.notSupported("to_char of " + value.type().sqlName());
     }
     return Resolution.call("to_char", arguments);
@@ -223,7 +223,7 @@ public final class Functions {
     Expr reading = call("make_timestamp", arguments.subList(0, 6));
     return arguments.size() == 6
         ? Casts.implicit(reading, Type.TIMESTAMPTZ)
-        : call("timezone", List.of(arguments.getLast(), reading));
+        : call(CalendarFunctions.IN_ZONE, List.of(arguments.getLast(), reading));
   }
 
   private static Expr age(List<Expr> arguments) {

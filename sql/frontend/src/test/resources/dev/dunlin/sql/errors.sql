@@ -172,3 +172,9 @@ SELECT percentile_cont(2) WITHIN GROUP (ORDER BY x) FROM a
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY t) FROM a
 SELECT string_agg(x, ',') FROM a
 SELECT string_agg(DISTINCT t, ',' ORDER BY x) FROM a
+SELECT to_date('2027-03-Aug-09', 'YYYY-MM-Mon-DD')
+SELECT to_timestamp('2027 10 11', 'YYYY HH24 HH24')
+SELECT make_timestamptz(2027, 1, 1, 12, 0, 0, '5')
+SELECT make_timestamptz(2027, 1, 1, 12, 0, 0, '+16')
+SELECT 1 FROM a JOIN b USING (x) AS a
+SELECT x IS odd FROM a

@@ -241,3 +241,42 @@ SELECT string_agg(id || ':' || y, ' ' ORDER BY n - 2, id, y), string_agg(t, ' ' 
 SELECT y, percentile_cont(0.5) WITHIN GROUP (ORDER BY n), percentile_disc(0.5) WITHIN GROUP (ORDER BY t), percentile_disc(0) WITHIN GROUP (ORDER BY ts DESC) FROM a GROUP BY y
 SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY n DESC), percentile_cont(0.33) WITHIN GROUP (ORDER BY ts - TIMESTAMP '2027-01-01') FILTER (WHERE id > 1), percentile_disc(0.34) WITHIN GROUP (ORDER BY x), percentile_disc(NULL) WITHIN GROUP (ORDER BY x) FROM a
 SELECT percentile_cont(1) WITHIN GROUP (ORDER BY x), string_agg(x::text, ',') FROM nothing
+-- Values that are equal but not alike.
+SELECT id, (SELECT count(*) FROM (VALUES (DATE '2027-03-02')) h (day) WHERE day < DATE '2027-02-01' + term) FROM (VALUES (1, INTERVAL '1 mon'), (2, '30 days'), (3, '720 hours'), (4, NULL)) l (id, term)
+SELECT id, (SELECT max(a.id) FROM a WHERE a.id < scale(v) + 2) FROM (VALUES (1, 1.0), (2, 1.00), (3, 1)) l (id, v)
+SELECT id, (SELECT a.id FROM a WHERE a.id > length(v::text) ORDER BY 1 LIMIT 1) FROM (VALUES (1, 0::float8), (2, '-0')) l (id, v)
+SELECT id, (SELECT count(*) FROM a WHERE a.id < length(v::text)) FROM (VALUES (1, '1'::jsonb), (2, '1.00')) l (id, v)
+SELECT sum(DISTINCT n)::text, avg(DISTINCT n)::text, (sum(DISTINCT n) FILTER (WHERE id = 1))::text FROM c
+SELECT k, sum(DISTINCT v)::text, avg(DISTINCT v)::text, (sum(DISTINCT v) FILTER (WHERE k > 1))::text FROM (VALUES (1, INTERVAL '30 days'), (1, '30 days'), (1, '25 hours'), (2, '30 days'), (2, NULL)) l (k, v) GROUP BY ROLLUP (k)
+SELECT var_pop(v), var_samp(DISTINCT v) FROM (VALUES (1e15::float8 + 0.25), (1e15::float8 + 0.5)) l (v)
+SELECT k, stddev(v * k % 1009)::text, stddev_pop(v * 1.5 + k % v)::text FROM generate_series(1, 300) k, generate_series(1, 5) v GROUP BY k
+-- Precedence.
+SELECT ~6 & 3, ~6 + 1 & 3, 1 | ~6 # 3, 2 * ~3 + 1 & 7, - ~ 1 & 2, 4 OPERATOR(pg_catalog.+) 1 & 3, 6 OPERATOR(pg_catalog.&) 3 | 8, -2 ^ 2
+-- Outputs of one value are separate keys.
+SELECT g AS a, g AS b FROM generate_series(1, 1) g GROUP BY a, ROLLUP (b) ORDER BY 2
+SELECT x + 1, x + 1, count(*) FROM a GROUP BY CUBE (2, 1)
+SELECT y, y AS z, y + 1, GROUPING(y) FROM a GROUP BY GROUPING SETS (y, z)
+SELECT y AS p, y AS q, y FROM a GROUP BY ROLLUP (q)
+-- Rows with NULLs in NOT IN.
+SELECT a.id, b.id, (a.x, b.y) IN (SELECT x, nullif(y, 3) FROM c WHERE id > 1), (a.x, b.y, a.t) NOT IN (SELECT x, y, t FROM b) FROM a, b
+SELECT id FROM a WHERE (x, y, t, n) NOT IN (SELECT x, y, t, n FROM b WHERE b.id <> 4)
+SELECT id FROM a WHERE (x, t) NOT IN (SELECT x, t FROM b WHERE b.y = a.y)
+-- Zones, rounding and patterns.
+SELECT z, make_timestamptz(2027, 1, 1, 12, 0, 0, z) AT TIME ZONE 'UTC' FROM (VALUES ('+05:30'), ('-8'), ('+0530'), ('-01:02:03'), ('UTC+3'), ('EST'), ('Asia/Tokyo')) l (z)
+SELECT y, (y || '-06-09 12:00 MSK')::timestamptz AT TIME ZONE 'UTC', (y || '-06-09 12:00 SGT')::timestamptz AT TIME ZONE 'UTC', (y || '-06-09 12:00Z')::timestamptz AT TIME ZONE 'MSK' FROM generate_series(1950, 2030) y
+SELECT v, p, to_char(v::real, p), to_char(v::float8, p) FROM (VALUES ('1234567.891'), ('0.125'), ('2.5'), ('-0.001'), ('-0'), ('0'), ('99999.96'), ('1234.5678'), ('2.675'), ('12345.6'), ('1e15'), ('100000')) l (v), (VALUES ('9999999D99'), ('FM9999999.99'), ('FM9,999,990.000'), ('0.00000000'), ('99'), ('999.9999'), ('9999999999999999.99'), ('$9999999.00%'), ('FM99999.999%'), ('9.999999%')) m (p)
+SELECT interval '0:0:0.0000015'::text, interval '-0:0:0.0000035'::text, interval '0:0:0.0000025'::text, interval '0.0000015 s'::text
+SELECT to_date('2027-08-Aug-09', 'YYYY-MM-Mon-DD'), to_timestamp('2027 500 500', 'YYYY MS MS') AT TIME ZONE 'UTC'
+SELECT '-NaN'::float8, '+nan'::real
+-- Less common syntax.
+SELECT a FROM generate_series(1, 1) a LEFT JOIN generate_series(1, 1) b JOIN generate_series(1, 1) c ON b = c ON a = b
+SELECT a.id, b.id, c.id FROM a LEFT JOIN b JOIN c USING (y) ON a.x = b.x JOIN a d CROSS JOIN c e ON d.id = a.id AND e.x = 4
+SELECT count(t.*) FROM generate_series(1, 2) t
+SELECT count(a.*), count(b.*), count(*) FROM a FULL JOIN b USING (id)
+SELECT a.id, count(b.*) OVER (ORDER BY a.id) FROM a LEFT JOIN b USING (id)
+SELECT 'abc' LIKE ANY (ARRAY['a%']), t NOT LIKE ALL ('{a%,%e}'), t ILIKE SOME (ARRAY['c%', NULL]), t LIKE ALL ('{}'), t || 'x' ~ ANY ('{^a,ex}'), t NOT ILIKE ANY ('{c%}') FROM a
+SELECT id, t LIKE ANY (SELECT left(t, 1) || '%' FROM b), t NOT LIKE ALL (SELECT t FROM c) FROM a
+SELECT id, x > ANY ('{1,2}'), x <= ALL (ARRAY[2, y]), x = ALL ('{}'), x <> ANY (ARRAY[1, NULL]) FROM a
+SELECT make_interval(days := 3)::text, substring('abcdef' FOR 2 FROM 3)
+SELECT 1 FROM (VALUES (1)) a (k) JOIN (VALUES (1)) b (k) USING (k) AS j
+SELECT j.*, j.x + 1, a.x FROM a FULL JOIN b USING (x, y) AS j

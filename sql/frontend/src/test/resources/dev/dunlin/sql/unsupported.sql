@@ -57,7 +57,12 @@ SELECT * FROM a TABLESAMPLE SYSTEM (10) -- TABLESAMPLE
 SELECT * FROM a, LATERAL (SELECT a.x) s -- LATERAL
 SELECT x FROM a ORDER BY x FETCH FIRST 2 ROWS WITH TIES -- WITH TIES
 SELECT ARRAY[1, 2] -- an array
-SELECT x FROM a WHERE x > ANY ('{1,2}') -- an array
+SELECT overlay(t PLACING 'x' FROM 2 FOR 1) FROM a -- overlay
+SELECT t IS NOT NFC NORMALIZED FROM a -- IS NORMALIZED
+SELECT to_jsonb(a.*) FROM a -- a whole row
+SELECT (a).* FROM a -- a field of a row
+SELECT t[:2] FROM a -- an array
+SELECT count(s.*) FROM a LEFT JOIN (SELECT 1) s ON false -- whole rows with no primary key
 SELECT (x, y) FROM a -- a row
 SELECT a FROM a -- a whole row
 SELECT t SIMILAR TO 'a%' FROM a -- SIMILAR TO

@@ -31,7 +31,8 @@ public final class RandomQueries {
           new FramedForm(),
           new TimeWindowForm(),
           new BandForm(),
-          new RollupForm());
+          new RollupForm(),
+          new AlikeForm());
 
   final RandomValues values;
   private final Random random;

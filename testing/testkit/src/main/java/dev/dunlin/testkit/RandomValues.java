@@ -54,6 +54,10 @@ public final class RandomValues {
     if (random.nextInt(10) == 0) {
       return "CASE WHEN %s THEN %s END".formatted(comparison(seen), column(family, seen));
     }
+    if (random.nextInt(8) == 0 && (family == Family.INTEGER || family == Family.BOOLEAN)) {
+      OperatorChains chains = new OperatorChains(this, seen);
+      return "(" + (family == Family.INTEGER ? chains.number() : chains.condition()) + ")";
+    }
     return "(%s)"
         .formatted(
             mayFail && seen.stream().allMatch(RandomValues::canBeProbed) && random.nextInt(4) == 0

@@ -7,6 +7,7 @@ import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.inspect.Cells;
 import dev.dunlin.sql.inspect.Sort;
 import dev.dunlin.sql.inspect.SystemCatalog.Routine;
+import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +61,11 @@ record PgFunctions(PostgresCatalog of) {
           case "current_setting" ->
               unary(Sort.TEXT, setting -> of.session().settings().get(Cells.text(setting)));
           case "quote_literal" ->
-              unary(Sort.TEXT, text -> "'" + Cells.text(text).replace("'", "''") + "'");
+              unary(
+                  Sort.TEXT,
+                  value ->
+                      Literals.quote(
+                          value instanceof Boolean ? value.toString() : Cells.text(value)));
           case "quote_ident" -> unary(Sort.TEXT, text -> Names.quoteIfNeeded(Cells.text(text)));
           default -> null;
         });

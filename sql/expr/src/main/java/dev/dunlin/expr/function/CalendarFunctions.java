@@ -10,11 +10,13 @@ import static dev.dunlin.core.Type.TIMESTAMPTZ;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.kernel.Arguments;
+import dev.dunlin.expr.value.DateTimeParser;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Intervals;
 import dev.dunlin.expr.value.TimeReader;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.expr.value.Zones;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +25,11 @@ import java.util.List;
 public final class CalendarFunctions {
   /** What {@code to_date} and {@code to_timestamp} read, as a timestamp with no zone. */
   public static final String READ = "read_timestamp";
+
+  /**
+   * For a zone as {@code make_timestamptz} takes it, and a timestamp: when its clocks show that.
+   */
+  public static final String IN_ZONE = "made_in_zone";
 
   /** The parameters of {@code make_interval}, which are all zero unless they are given. */
   public static final List<String> INTERVAL_PARTS =
@@ -37,6 +44,10 @@ public final class CalendarFunctions {
     table
         .define("make_timestamp", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .returns(TIMESTAMP, CalendarFunctions::timestamp);
+    table
+        .define(IN_ZONE, TEXT, TIMESTAMP)
+        .returns(
+            TIMESTAMPTZ, row -> Zones.toInstant(DateTimeParser.zone(row.text(0)), row.whole(1)));
     Type[] parts = {INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE};
     for (int count = 0; count <= parts.length; count++) {
       table

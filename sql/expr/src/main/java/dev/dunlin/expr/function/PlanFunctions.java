@@ -14,9 +14,12 @@ import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.kernel.Kernel;
 import dev.dunlin.expr.kernel.TimeSteps;
 import dev.dunlin.expr.kernel.Windows;
+import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Series;
 import dev.dunlin.expr.value.SortText;
 import dev.dunlin.expr.value.Zones;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +43,17 @@ public final class PlanFunctions {
   /** For a value, whether it is descending and whether NULLs are first: its {@link SortText}. */
   public static final String SORT_TEXT = "sort_text";
 
+  /** A float as a NUMERIC, with every digit of its binary value. */
+  public static final String EXACT_VALUE = "exact_value";
+
+  /** The square root of a NUMERIC that is not negative, rounded once, to that number's scale. */
+  public static final String ROOT_AT_SCALE = "root_at_scale";
+
   private PlanFunctions() {}
 
   static void addTo(FunctionTable table) {
+    table.define(EXACT_VALUE, Type.DOUBLE).returns(NUMERIC, row -> Floats.exact(row.real(0)));
+    table.define(ROOT_AT_SCALE, NUMERIC).returns(NUMERIC, row -> rootAtScale(row.decimal(0)));
     table
         .define(SERIES_LENGTH, NUMERIC, NUMERIC, NUMERIC)
         .returns(BIGINT, row -> Series.length(row.decimal(0), row.decimal(1), row.decimal(2)));
@@ -103,5 +114,11 @@ public final class PlanFunctions {
             && arguments.get(2) instanceof Expr.Literal(Type _, Long origin)
         ? new Windows(width, origin).numbers(arguments.getFirst())
         : null;
+  }
+
+  private static BigDecimal rootAtScale(BigDecimal value) {
+    int scale = Math.max(0, value.scale());
+    BigInteger twice = value.abs().movePointRight(2 * scale).toBigInteger().shiftLeft(2).sqrt();
+    return new BigDecimal(twice.add(BigInteger.ONE).shiftRight(1), scale);
   }
 }

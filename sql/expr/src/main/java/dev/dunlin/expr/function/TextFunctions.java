@@ -16,6 +16,7 @@ import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.NumberPattern;
 import dev.dunlin.expr.value.Texts;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.BinaryOperator;
 
@@ -118,6 +119,11 @@ final class TextFunctions {
     table
         .define("to_char", NUMERIC, TEXT)
         .returns(TEXT, row -> NumberPattern.format(row.decimal(0), row.text(1)));
+    for (Type type : List.of(Type.REAL, Type.DOUBLE)) {
+      table
+          .define("to_char", type, TEXT)
+          .returns(TEXT, row -> NumberPattern.format(type, row.real(0), row.text(1)));
+    }
     table
         .define("format", TEXT)
         .compilesTo(TEXT, call -> Boxed.strict(call, TextFunctions::format));

@@ -134,12 +134,9 @@ public final class Conversions {
     return switch (to.kind()) {
       case REAL, DOUBLE -> Floats.cell(to, value);
       case NUMERIC -> {
-        if (!Double.isFinite(value)) {
-          throw DecimalText.notFinite();
-        }
         MathContext trusted =
             new MathContext(FloatText.trustedDigits(from), RoundingMode.HALF_EVEN);
-        yield Decimals.cell(to, Decimals.trimScale(new BigDecimal(value).round(trusted)));
+        yield Decimals.cell(to, Decimals.trimScale(Floats.exact(value).round(trusted)));
       }
       default -> Integers.fit(to, Floats.toLong(value));
     };

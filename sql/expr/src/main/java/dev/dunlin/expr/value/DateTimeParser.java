@@ -34,6 +34,22 @@ public final class DateTimeParser {
     return new DateTimeParser(type, text).read(assumed);
   }
 
+  /** A zone as {@code make_timestamptz} takes it, where a bare offset counts eastward. */
+  public static ZoneId zone(String text) {
+    if (text.matches("[+-]\\d+(:\\d+){0,2}")) {
+      try {
+        return new DateTimeParser(Type.TIMESTAMPTZ, text).readOffset();
+      } catch (SqlException _) {
+        throw Errors.invalidParameter("numeric time zone " + Errors.quote(text) + " out of range");
+      }
+    }
+    if (!text.isEmpty() && Texts.isDigit(text.charAt(0))) {
+      throw Errors.invalidParameter(
+          "numeric time zone " + Errors.quote(text) + " must start with + or -");
+    }
+    return Zones.named(text);
+  }
+
   private long read(ZoneId assumed) {
     skipSpace();
     if (!Texts.isDigit(peek())) {

@@ -22,11 +22,11 @@ public final class FloatText {
   public static double parse(Type type, String input) {
     String text = Texts.trimSpace(input);
     if (!DecimalText.NUMBER.matcher(text).matches()) {
+      if (text.matches("(?i)[+-]?nan")) {
+        return Double.NaN;
+      }
       if (!DecimalText.NOT_FINITE.matcher(text).matches()) {
         throw Errors.invalidText(type, input);
-      }
-      if (text.equalsIgnoreCase("nan")) {
-        return Double.NaN;
       }
       return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
     }

@@ -3,6 +3,7 @@ package dev.dunlin.expr.value;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import java.math.BigDecimal;
 import java.util.function.DoubleUnaryOperator;
 
 /**
@@ -103,5 +104,13 @@ public final class Floats {
       throw new SqlException(SqlState.NUMBER_OUT_OF_RANGE, "value out of range: underflow");
     }
     return result;
+  }
+
+  /** Every digit of the binary value. */
+  public static BigDecimal exact(double value) {
+    if (!Double.isFinite(value)) {
+      throw DecimalText.notFinite();
+    }
+    return new BigDecimal(value);
   }
 }

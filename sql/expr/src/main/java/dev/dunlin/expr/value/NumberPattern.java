@@ -1,6 +1,7 @@
 package dev.dunlin.expr.value;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.regex.Matcher;
@@ -15,26 +16,52 @@ public final class NumberPattern {
   private NumberPattern() {}
 
   public static String format(BigDecimal value, String pattern) {
+    Matcher form = form(pattern);
+    BigDecimal rounded = value.setScale(fraction(form).length(), RoundingMode.HALF_UP);
+    return format(rounded, rounded.signum() < 0, form);
+  }
+
+  /** A float is rounded from its binary value, and gets no decimals that its type cannot hold. */
+  public static String format(Type type, double value, String pattern) {
+    Matcher form = form(pattern);
+    BigDecimal exact = Floats.exact(value);
+    int wholeDigits = exact.setScale(0, RoundingMode.HALF_EVEN).precision();
+    int scale =
+        Math.clamp((long) FloatText.trustedDigits(type) - wholeDigits, 0, fraction(form).length());
+    return format(exact.setScale(scale, RoundingMode.HALF_EVEN), Math.copySign(1, value) < 0, form);
+  }
+
+  private static Matcher form(String pattern) {
     Matcher form = FORM.matcher(pattern);
     if (pattern.length() > Decimals.DECLARED_DIGITS_MAX || !form.matches()) {
       throw SqlException.notSupported("the pattern " + Errors.quote(pattern) + " of to_char");
     }
+    return form;
+  }
+
+  private static String fraction(Matcher form) {
+    return form.group("fraction") == null ? "" : form.group("fraction");
+  }
+
+  private static String format(BigDecimal rounded, boolean negative, Matcher form) {
     boolean bare = form.group("bare") != null;
     String whole = form.group("whole").replaceAll("[Gg]", ",");
-    String fraction = form.group("fraction") == null ? "" : form.group("fraction");
-    BigDecimal rounded = value.setScale(fraction.length(), RoundingMode.HALF_UP);
+    String fraction = fraction(form).substring(0, rounded.scale());
     String[] digits = rounded.abs().toPlainString().split("\\.", -1);
-    String sign = rounded.signum() < 0 ? "-" : bare ? "" : " ";
+    String sign = negative ? "-" : bare ? "" : " ";
     String number;
     if (digits[0].length() > whole.replace(",", "").length()) {
-      number = sign + (whole + (fraction.isEmpty() ? "" : "." + fraction)).replaceAll("[90]", "#");
+      number =
+          sign + (whole + (fraction(form).isEmpty() ? "" : "." + fraction)).replaceAll("[90]", "#");
     } else {
       String decimals = fraction.isEmpty() ? "" : decimals(digits[1], fraction, bare);
       // A lone zero is shown only where no digit follows the point.
       String units = units(digits[0].equals("0") && decimals.length() > 1 ? "" : digits[0], whole);
       number = " ".repeat(bare ? 0 : whole.length() - units.length()) + sign + units + decimals;
     }
-    return form.group("before") + number + form.group("after");
+    // Without FM, PostgreSQL leaves the pattern where a float's digits end.
+    boolean endsEarly = !bare && fraction.length() < fraction(form).length();
+    return form.group("before") + number + (endsEarly ? "" : form.group("after"));
   }
 
   /** The digits with their commas, and with zeros from the pattern's first 0 on. */

@@ -3,6 +3,8 @@ package dev.dunlin.expr.value;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.time.Month;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,6 +17,10 @@ public final class TimeReader {
   private static final Pattern NUMBER_FIELD = Pattern.compile("(?i)[YDHSU]|M[MIS]");
 
   private final String text;
+
+  /** What each field was last read as. */
+  private final Map<String, Integer> given = new HashMap<>();
+
   private int at;
   private int year;
   private int month = 1;
@@ -22,7 +28,6 @@ public final class TimeReader {
   private int hour;
   private int minute;
   private int second;
-  private int micros;
   private boolean twelveHours;
   private boolean afternoon;
 
@@ -67,36 +72,48 @@ public final class TimeReader {
   private void field(String name, boolean runsOn) {
     int start = at;
     switch (name) {
-      case "YYYY" -> year = number(4, runsOn);
+      case "YYYY" -> year = agreed("year", number(4, runsOn));
       case "YY" -> {
-        year = number(2, runsOn);
+        year = agreed("year", number(2, runsOn));
         // A short year is the one nearest to 2020.
         year +=
             at - start >= 4 ? 0 : year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
       }
-      case "MM" -> month = Math.max(1, number(2, runsOn));
-      case "MON", "MONTH" -> month = monthNamed(name.equals("MON"));
-      case "DD" -> day = Math.max(1, number(2, runsOn));
+      case "MM" -> month = Math.max(1, agreed("month", number(2, runsOn)));
+      case "MON", "MONTH" -> month = agreed("month", monthNamed(name.equals("MON")));
+      case "DD" -> day = Math.max(1, agreed("day", number(2, runsOn)));
       case "HH24", "HH12", "HH" -> {
-        hour = number(2, runsOn);
+        hour = agreed("hour", number(2, runsOn));
         twelveHours |= !name.equals("HH24");
       }
-      case "MI" -> minute = number(2, runsOn);
-      case "SS" -> second = number(2, runsOn);
+      case "MI" -> minute = agreed("minute", number(2, runsOn));
+      case "SS" -> second = agreed("second", number(2, runsOn));
       case "MS", "US" -> {
         int width = name.equals("MS") ? 3 : 6;
         int digits = number(width, runsOn);
         require(at - start <= width);
-        micros += digits * (int) Decimals.powerOfTen(6 - (at - start));
+        agreed(name, digits * (int) Decimals.powerOfTen(6 - (at - start)));
       }
       default -> {
         afternoon = accept("PM");
+        agreed("AM or PM", afternoon ? 1 : 0);
         twelveHours = true;
         if (!afternoon && !accept("AM")) {
           throw invalid();
         }
       }
     }
+  }
+
+  /** A field may be given twice only with one value. As in PostgreSQL, zero counts as not given. */
+  private int agreed(String field, int value) {
+    Integer before = given.put(field, value);
+    if (before != null && before != 0 && before != value) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME,
+          "conflicting values for " + field + " in " + Errors.quote(text));
+    }
+    return value;
   }
 
   /** A field that another number follows at once has just its own width. */
@@ -139,7 +156,8 @@ public final class TimeReader {
         + hours * Timestamps.HOUR
         + minute * Timestamps.MINUTE
         + second * Timestamps.SECOND
-        + micros;
+        + given.getOrDefault("MS", 0)
+        + given.getOrDefault("US", 0);
   }
 
   private void require(boolean inRange) {

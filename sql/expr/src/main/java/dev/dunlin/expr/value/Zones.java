@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Zones {
   /** Abbreviations, each with its hours east of Greenwich. They win over zones of the same name. */
   private static final String ABBREVIATIONS =
-      "z 0 zulu 0 ut 0 utc 0 gmt 0 wet 0 bst 1 cet 1 cest 2 met 1 mest 2 eet 2 eest 3 msk 3 sgt 8 hkt 8 jst 9 kst 9 "
+      "z 0 zulu 0 ut 0 utc 0 gmt 0 wet 0 bst 1 cet 1 cest 2 met 1 mest 2 eet 2 eest 3 hkt 8 jst 9 kst 9 "
           + "aest 10 aedt 11 nzst 12 nzdt 13 ast -4 adt -3 est -5 edt -4 cst -6 cdt -5 mst -7 mdt -6 pst -8 pdt -7 akst -9 akdt -8 hst -10";
 
   /** As POSIX has it, the hours in such a name count westward. */
@@ -145,6 +145,11 @@ public final class Zones {
     for (int i = 0; i < words.length; i += 2) {
       ids.put(words[i], ZoneOffset.ofHours(Integer.parseInt(words[i + 1])).getId());
     }
+    // These two have meant other offsets in the past.
+    ids.put("sgt", "Asia/Singapore");
+    ids.put("msk", MoscowStandardTime.register());
+    // A session's zone is stored by its id, which must be one that Java knows by itself.
+    ids.put(REGION_PREFIX + "msk", "Europe/Moscow");
     return ids;
   }
 }

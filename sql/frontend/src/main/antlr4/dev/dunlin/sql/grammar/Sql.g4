@@ -230,7 +230,7 @@ table : tableLeaf join* ;
 
 join
   : (CROSS | NATURAL joinKind?) JOIN tableLeaf
-  | joinKind? JOIN tableLeaf (ON expression | USING names)
+  | joinKind? JOIN tableLeaf join* (ON expression | USING names (AS identifier)?)
   ;
 
 joinKind : INNER | (LEFT | RIGHT | FULL) OUTER? ;
@@ -268,9 +268,12 @@ expression
   | expression NOT? BETWEEN SYMMETRIC? operand AND operand                     # between
   | expression NOT? IN (QUERY_OPEN query ')' | row)                            # in
   | expression NOT? (LIKE | ILIKE | SIMILAR TO) operand (ESCAPE operand)?      # like
+  | expression NOT? operator=(LIKE | ILIKE | SYMBOL)
+    (ANY | SOME | ALL) (QUERY_OPEN query ')' | row)                            # quantifiedMatch
   | expression comparator (ANY | SOME | ALL) (QUERY_OPEN query ')' | row)      # quantified
   | expression comparator expression                                           # comparison
   | expression (IS NOT? (NULL | TRUE | FALSE | UNKNOWN) | ISNULL | NOTNULL)    # is
+  | expression IS NOT? IDENTIFIER+                                             # unsupportedTest
   | expression IS NOT? DISTINCT FROM expression                                # distinctFrom
   | NOT expression                                                             # not
   | expression operator=AND expression                                         # logical
@@ -292,7 +295,9 @@ operand
   | EXTRACT '(' (identifier | string) FROM expression ')'                      # extract
   | POSITION '(' operand IN operand ')'                                        # position
   | SUBSTRING '(' text=expression
-    ((FROM | ',') first=expression)? ((FOR | ',') count=expression)? ')'       # substring
+    ((FROM | ',') first=expression)? ((FOR | ',') count=expression)?
+    (FROM lateFirst=expression)? ')'                                           # substring
+  | OVERLAY parenthesized                                                      # overlay
   | TRIM '(' (BOTH | LEADING | TRAILING)? FROM?
     expression ((separator=FROM | ',') expression)? ')'                        # trim
   | ( CURRENT_CATALOG | CURRENT_DATE | CURRENT_ROLE | CURRENT_SCHEMA | CURRENT_TIME
@@ -302,22 +307,24 @@ operand
   | functionName
     '(' (star='*' | (ALL | DISTINCT)? expression (',' expression)* orderBy?)? ')'
     withinGroup? (FILTER '(' where ')')? (OVER (identifier | window))? # call
+  | name '.' '*'                                                               # wholeRow
   | name                                                                       # column
   | QUERY_OPEN query ')'                                                       # scalarQuery
-  | row '.' label                                                              # field
+  | row '.' (label | '*')                                                      # field
   | row                                                                        # nested
   | operand cast='::' type                                                     # postfixCast
-  | operand '[' expression (':' expression)? ']'                               # subscript
+  | operand '[' (expression (':' expression?)? | ':' expression?) ']'          # subscript
   | sign=('+' | '-') operand                                                   # signed
   | operand COLLATE name                                                       # collate
   | operand AT TIME ZONE operand                                               # atTimeZone
   | operand operator='^' operand                                               # binary
   | operand operator=('*' | '/' | '%') operand                                 # binary
   | operand operator=('+' | '-') operand                                       # binary
-  | operand operator=(SYMBOL | OVERLAPS) operand                               # binary
-  | operand OPERATOR '(' (identifier '.')? operator=~(')' | ';') ')' operand   # binary
   | sign=SYMBOL operand                                                        # signed
-  | identifier '=>' operand                                                    # namedArgument
+  | operand
+    (operator=(SYMBOL | OVERLAPS) | OPERATOR '(' (identifier '.')? operator=~(')' | ';') ')')
+    operand                                                                    # binary
+  | identifier ('=>' | ':=') operand                                           # namedArgument
   ;
 
 functionName
@@ -361,7 +368,7 @@ identifier
   | DEALLOCATE | DECLARE | DELETE | DELIMITER | DISCARD | DOUBLE | DROP | ENCODING | ESCAPE
   | EXCLUDE | EXECUTE | EXPLAIN | EXTRACT | FILTER | FIRST | FORCE | FREEZE | GENERATED | GROUPING | GROUPS
   | HEADER | HOLD | HOUR | IF | INHERITS | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL
-  | MATERIALIZED | MINUTE | MONTH | MOVE | NAMES | NEXT | NO | NOTHING | NULLS | OPERATOR | OVER
+  | MATERIALIZED | MINUTE | MONTH | MOVE | NAMES | NEXT | NO | NOTHING | NULLS | OPERATOR | OVER | OVERLAY
   | PARTITION | POSITION | PRECISION | PREPARE | PROGRAM | QUOTE | RANGE | READ | RECURSIVE
   | RELEASE | REPEATABLE | REPLACE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
   | SERIALIZABLE | SESSION | SET | SETS | SHOW | SINK | SNAPSHOT | SOURCE | START | STDIN | STDOUT | SUBSCRIBE
@@ -423,7 +430,7 @@ NAMES : 'names' ;  NATURAL : 'natural' ;  NEXT : 'next' ;  NO : 'no' ;  NOT : 'n
 NOTHING : 'nothing' ;  NOTNULL : 'notnull' ;  NULL : 'null' ;  NULLS : 'nulls' ;
 OFFSET : 'offset' ;  ON : 'on' ;  ONLY : 'only' ;  OPERATOR : 'operator' ;  OR : 'or' ;
 ORDER : 'order' ;  OUTER : 'outer' ;  OVER : 'over' ;  OVERLAPS : 'overlaps' ;
-OTHERS : 'others' ;  OWNED : 'owned' ;
+OTHERS : 'others' ;  OVERLAY : 'overlay' ;  OWNED : 'owned' ;
 PARTITION : 'partition' ;  POSITION : 'position' ;  PRECISION : 'precision' ;  PREPARE : 'prepare' ;
 PRECEDING : 'preceding' ;  PRIMARY : 'primary' ;  PROGRAM : 'program' ;
 PASSWORD : 'password' ;  PRIVILEGES : 'privileges' ;

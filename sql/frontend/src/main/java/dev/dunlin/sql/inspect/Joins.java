@@ -83,7 +83,10 @@ final class Joins {
     add(table.tableLeaf(), false);
     for (JoinContext join : table.join()) {
       JoinKindContext kind = join.joinKind();
-      if (join.NATURAL() != null || (kind != null && kind.INNER() == null && kind.LEFT() == null)) {
+      if (join.NATURAL() != null
+          || !join.join().isEmpty()
+          || join.AS() != null
+          || (kind != null && kind.INNER() == null && kind.LEFT() == null)) {
         throw Errors.unsupported(join, "this kind of join in a catalog query");
       }
       Loop loop = add(join.tableLeaf(), kind != null && kind.LEFT() != null);

@@ -8,6 +8,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.AggregateCall.Kind;
@@ -77,7 +78,8 @@ final class AggregateFormula {
   }
 
   private Expr sum(Expr value) {
-    Expr added = counted(value);
+    // The canonical form of 30 days is 1 mon, so Aggregates picks one of equal intervals as it is.
+    Expr added = value.type().equals(Type.INTERVAL) ? value : counted(value);
     Type type =
         switch (added.type().kind()) {
           case SMALLINT, INTEGER -> Type.BIGINT;
@@ -85,7 +87,11 @@ final class AggregateFormula {
           case NUMERIC -> Type.numeric(Type.ANY, added.type().scale());
           default -> added.type();
         };
-    return symbol(Kind.SUM, added, distinct, type);
+    Expr total = symbol(Kind.SUM, added, distinct, type);
+    // The canonical forms have lost their trailing zeros.
+    return type.kind() == Type.Kind.NUMERIC && !added.equals(value)
+        ? apply("round", total, extreme(Kind.MAX, apply("scale", value)))
+        : total;
   }
 
   private Expr average(Expr value) {
@@ -107,8 +113,8 @@ final class AggregateFormula {
     // NaN for the values that NUMERIC cannot hold, any of which makes the result NaN.
     Expr taint = apply("*", wide, zero);
     Expr finite = apply(Ops.CASE, apply(Ops.NOT_EQUAL, taint, zero), zero, wide);
-    // A cast keeps 15 digits, which would make distinct values the same.
-    Expr each = exact(distinct ? Casts.explicit(finite, Type.TEXT) : finite);
+    // A cast keeps only 15 digits, and close values differ in the rest.
+    Expr each = apply(PlanFunctions.EXACT_VALUE, finite);
     return apply("+", Casts.explicit(spread(each, count(value)), Type.DOUBLE), sum(taint));
   }
 
@@ -121,9 +127,7 @@ final class AggregateFormula {
     Expr denominator = apply("nullif", apply("*", count, freedom), zero);
     Expr variance = apply("/", numerator, denominator);
     Expr result =
-        name.startsWith("stddev")
-            ? apply("round", apply("sqrt", variance), apply("scale", variance))
-            : variance;
+        name.startsWith("stddev") ? apply(PlanFunctions.ROOT_AT_SCALE, variance) : variance;
     return apply(Ops.CASE, apply(Ops.EQUAL, variance, zero), exact(zero), result);
   }
 

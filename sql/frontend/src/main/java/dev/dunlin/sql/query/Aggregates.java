@@ -1,5 +1,6 @@
 package dev.dunlin.sql.query;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -11,6 +12,7 @@ import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
+import dev.dunlin.sql.syntax.Literals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -110,7 +112,7 @@ final class Aggregates {
     }
     List<Flow> parts = new ArrayList<>();
     for (List<Expr> set : sets) {
-      Flow groups = rows.group(set, calls);
+      Flow groups = groupBy(rows, set);
       for (Map.Entry<List<Expr>, Expr> grouping : groupings.entrySet()) {
         long bits = 0;
         for (Expr key : grouping.getKey()) {
@@ -138,6 +140,33 @@ final class Aggregates {
       inputs.add(parts.get(part).project(columns));
     }
     return rows.regrouped(new Rel.Union(inputs), held);
+  }
+
+  /** A sum of distinct intervals takes the first of those that are equal, as it is written. */
+  private Flow groupBy(Flow rows, List<Expr> keys) {
+    Flow ranked = rows;
+    Map<AggregateCall, Expr> computed = new LinkedHashMap<>();
+    for (Map.Entry<AggregateCall, Expr> entry : calls.entrySet()) {
+      AggregateCall call = entry.getKey();
+      if (call.distinct()
+          && call.kind() == AggregateCall.Kind.SUM
+          && call.type().equals(Type.INTERVAL)) {
+        Expr value = Calls.apply(Ops.CASE, call.filter(), call.argument());
+        Expr place = binding.symbols().fresh(Type.BIGINT);
+        ranked =
+            ranked.rank(
+                Rel.RankKind.ROW_NUMBER, Lists.concat(keys, List.of(value)), List.of(), place);
+        call =
+            new AggregateCall(
+                call.kind(),
+                value,
+                false,
+                Calls.apply(Ops.EQUAL, place, Literals.bigint(1)),
+                call.type());
+      }
+      computed.put(call, entry.getValue());
+    }
+    return ranked.group(keys, computed);
   }
 
   private Expr symbol(AggregateCall call) {

@@ -12,6 +12,7 @@ import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.grammar.SqlParser.ExtractContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedArgumentContext;
 import dev.dunlin.sql.grammar.SqlParser.OperandContext;
+import dev.dunlin.sql.grammar.SqlParser.OverlayContext;
 import dev.dunlin.sql.grammar.SqlParser.PositionContext;
 import dev.dunlin.sql.grammar.SqlParser.SessionValueContext;
 import dev.dunlin.sql.grammar.SqlParser.SubstringContext;
@@ -56,6 +57,7 @@ public final class Calls {
         Errors.refuse(value.modifiers(), "a precision for " + Names.of(node));
         yield scalar(node, Names.of(node), List.of());
       }
+      case OverlayContext _ -> throw Errors.unsupported(node, "function overlay");
       case NamedArgumentContext _ -> throw Errors.unsupported(node, "a named argument");
       case ExtractContext extract -> {
         String field =
@@ -73,7 +75,12 @@ public final class Calls {
               token, "strpos", binder.bind(position.operand(1)), binder.bind(position.operand(0)));
       case SubstringContext substring -> {
         List<Expr> arguments = new ArrayList<>(bindAll(substring.expression()));
-        if (substring.first == null && substring.count != null) {
+        if (substring.lateFirst != null) {
+          if (substring.first != null || substring.FOR() == null) {
+            throw Errors.unexpected(substring.FROM().getLast().getSymbol());
+          }
+          Collections.swap(arguments, 1, 2);
+        } else if (substring.first == null && substring.count != null) {
           arguments.add(1, new Expr.Literal(Type.INTEGER, 1L));
         }
         yield binder.call(token, "substring", arguments);

@@ -34,6 +34,7 @@ import dev.dunlin.sql.grammar.SqlParser.SubscriptContext;
 import dev.dunlin.sql.grammar.SqlParser.TypedLiteralContext;
 import dev.dunlin.sql.grammar.SqlParser.WhenContext;
 import dev.dunlin.sql.grammar.SqlParser.WhereContext;
+import dev.dunlin.sql.grammar.SqlParser.WholeRowContext;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
@@ -239,6 +240,7 @@ public final class ExpressionBinder {
         }
         yield bind(collate.operand());
       }
+      case WholeRowContext row -> WholeRows.counted(row, this);
       case FieldContext _ -> throw Errors.unsupported(node, "a field of a row");
       case ArrayContext _, SubscriptContext _ -> throw Errors.unsupported(node, "an array");
       default -> new Calls(this).bind(node);

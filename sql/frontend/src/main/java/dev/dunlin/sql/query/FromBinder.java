@@ -68,7 +68,7 @@ final class FromBinder {
     for (TableContext table : clause.table()) {
       Source lateral = all == null ? null : lateral(all, table.tableLeaf());
       if (lateral != null) {
-        all = joins(lateral, table);
+        all = joins(lateral, table.join());
       } else {
         all = all == null ? table(table) : product(all, table(table), table);
       }
@@ -127,17 +127,17 @@ final class FromBinder {
   }
 
   private Source table(TableContext node) {
-    return joins(leaf(node.tableLeaf()), node);
+    return joins(leaf(node.tableLeaf()), node.join());
   }
 
-  private Source joins(Source first, TableContext node) {
+  private Source joins(Source first, List<JoinContext> joins) {
     Source source = first;
-    for (JoinContext join : node.join()) {
-      Source lateral = lateral(source, join.tableLeaf());
+    for (JoinContext join : joins) {
+      Source lateral = join.join().isEmpty() ? lateral(source, join.tableLeaf()) : null;
       if (lateral != null) {
         source = on(lateral, join);
       } else {
-        Source right = leaf(join.tableLeaf());
+        Source right = joins(leaf(join.tableLeaf()), join.join());
         source = join.CROSS() != null ? product(source, right, join) : join(source, right, join);
       }
     }
@@ -287,6 +287,10 @@ final class FromBinder {
         merged.add(new Named(name, binding.made(node, () -> merge(sides, keyword))));
         on.add(binding.made(node, () -> Functions.call(Ops.EQUAL, sides)));
       }
+      if (node.identifier() != null) {
+        Range alias = Range.of(Names.of(node.identifier()), merged);
+        ranges = beside(ranges, List.of(alias), node);
+      }
       columns =
           concat(
               merged, columns.stream().filter(column -> !shared.contains(column.name())).toList());
@@ -355,15 +359,19 @@ final class FromBinder {
 
   private List<Range> ranges(Source left, Source right, ParserRuleContext node) {
     Limits.checkDepth(++joinCount, Limits.PLAN_DEPTH_MAX, "the query's plan");
-    for (Range range : right.ranges()) {
+    return beside(left.ranges(), right.ranges(), node);
+  }
+
+  private static List<Range> beside(List<Range> left, List<Range> right, ParserRuleContext node) {
+    for (Range range : right) {
       if (!range.alias().isEmpty()
-          && left.ranges().stream().anyMatch(other -> other.alias().equals(range.alias()))) {
+          && left.stream().anyMatch(other -> other.alias().equals(range.alias()))) {
         throw Errors.at(
             node,
             Errors.DUPLICATE_ALIAS,
             "table name " + Errors.quote(range.alias()) + " specified more than once");
       }
     }
-    return concat(left.ranges(), right.ranges());
+    return concat(left, right);
   }
 }

@@ -32,7 +32,10 @@ final class OuterValues {
     correlation =
         Correlation.of(
             outer.stream()
-                .map(symbol -> new Equality(copy.apply(symbol), symbol, true).condition())
+                .map(symbol ->
+                    new Equality(
+                            Equality.identity(copy.apply(symbol)), Equality.identity(symbol), true)
+                        .condition())
                 .toList(),
             pairs);
   }

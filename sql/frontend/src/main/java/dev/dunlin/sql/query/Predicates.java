@@ -14,15 +14,18 @@ import dev.dunlin.sql.grammar.SqlParser.LikeContext;
 import dev.dunlin.sql.grammar.SqlParser.LogicalContext;
 import dev.dunlin.sql.grammar.SqlParser.NotContext;
 import dev.dunlin.sql.grammar.SqlParser.QuantifiedContext;
+import dev.dunlin.sql.grammar.SqlParser.QuantifiedMatchContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.RowContext;
 import dev.dunlin.sql.grammar.SqlParser.ScalarQueryContext;
+import dev.dunlin.sql.grammar.SqlParser.UnsupportedTestContext;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,13 @@ final class Predicates {
       case InContext in -> negated(in.NOT(), in(in));
       case LikeContext like -> negated(like.NOT(), like(like));
       case QuantifiedContext quantified -> quantified(quantified);
+      case QuantifiedMatchContext match -> quantifiedMatch(match);
+      case UnsupportedTestContext test -> {
+        String name = Names.keyword(test.getStop());
+        throw name.equals("NORMALIZED") || name.equals("DOCUMENT")
+            ? Errors.unsupported(test, "IS " + name)
+            : Errors.unexpected(test.IDENTIFIER(0).getSymbol());
+      }
       case IsContext is -> negated(is.NOT() != null ? is.NOT() : is.NOTNULL(), is(is));
       case DistinctFromContext distinct -> {
         Token token = distinct.IS().getSymbol();
@@ -170,25 +180,52 @@ final class Predicates {
     String operator = ExpressionBinder.operator(token);
     List<Expr> value = row(node.expression());
     QueryContext query = node.query() != null ? node.query() : onlyQuery(node.row());
-    if (query == null) {
-      if (operator.equals(node.ALL() == null ? Ops.EQUAL : Ops.NOT_EQUAL)
-          && node.row().expression(1) == null
-          && value.size() == 1) {
-        List<Expr> elements = new ArrayElements(binder).bind(node.row().expression(0));
-        return negated(
-            node.ALL(),
-            elements.isEmpty()
-                ? Ops.FALSE
-                : binder.call(token, Ops.IN, Lists.concat(value, elements)));
-      }
-      throw Errors.unsupported(node.row(), "an array");
-    }
     // All rows pass a test if no row passes its opposite.
     String tested = node.ALL() == null ? operator : opposite(operator);
+    Function<List<Expr>, Expr> test = row -> compare(token, tested, value, row);
+    if (query != null) {
+      return negated(node.ALL(), Subqueries.any(binder, token, tested, query, value, test));
+    }
+    List<Expr> elements = elements(node.row(), value);
     return negated(
         node.ALL(),
-        Subqueries.any(
-            binder, token, tested, query, value, row -> compare(token, tested, value, row)));
+        tested.equals(Ops.EQUAL) && !elements.isEmpty()
+            ? binder.call(token, Ops.IN, Lists.concat(value, elements))
+            : anyElement(token, elements, test));
+  }
+
+  /** LIKE, or an operator such as {@code ~}, with ANY or ALL. */
+  private Expr quantifiedMatch(QuantifiedMatchContext node) {
+    Token token = node.operator;
+    if (node.NOT() != null && node.SYMBOL() != null) {
+      throw Errors.unexpected(token);
+    }
+    String operator = Names.of(token);
+    List<Expr> value = List.of(binder.bind(node.expression()));
+    Function<List<Expr>, Expr> test =
+        row -> negated(node.ALL(), negated(node.NOT(), compare(token, operator, value, row)));
+    QueryContext query = node.query() != null ? node.query() : onlyQuery(node.row());
+    if (query != null && node.SYMBOL() != null) {
+      throw Errors.unsupported(node, "operator " + operator + " with ANY or ALL of a subquery");
+    }
+    return negated(
+        node.ALL(),
+        query == null
+            ? anyElement(token, elements(node.row(), value), test)
+            : Subqueries.any(binder, token, operator, query, value, test));
+  }
+
+  private List<Expr> elements(RowContext array, List<Expr> value) {
+    if (array.expression(1) != null || value.size() != 1) {
+      throw Errors.unsupported(array, "an array");
+    }
+    return new ArrayElements(binder).bind(array.expression(0));
+  }
+
+  private Expr anyElement(Token token, List<Expr> elements, Function<List<Expr>, Expr> test) {
+    return elements.isEmpty()
+        ? Ops.FALSE
+        : binder.call(token, Ops.OR, elements.stream().map(List::of).map(test).toList());
   }
 
   private static String opposite(String comparison) {

@@ -16,10 +16,12 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -35,6 +37,9 @@ final class SelectBinder {
   private final Windows windows;
   private final ExpressionBinder binder;
   private final List<Named> outputs;
+
+  /** The places of the outputs that GROUP BY names. */
+  private final Set<Integer> groupedOutputs = new TreeSet<>();
 
   SelectBinder(SelectContext node, Scope outer, Binding binding) {
     Errors.refuse(node.INTO(), "SELECT INTO");
@@ -54,6 +59,11 @@ final class SelectBinder {
     Expr having = having();
     List<SortKey> order = Sorting.keys(orderBy, this::sortKey);
     List<List<Expr>> sets = GroupingSets.of(node, this::groupKey);
+    Map<Expr, Expr> copies = sets.size() > 1 ? separateEqualKeys() : Map.of();
+    if (!copies.isEmpty()) {
+      order = Sorting.keys(orderBy, this::sortKey);
+      sets = GroupingSets.of(node, this::groupKey);
+    }
     List<Expr> distinctOn =
         node.row() == null
             ? List.of()
@@ -73,6 +83,9 @@ final class SelectBinder {
       correlation = values.correlation();
     }
 
+    for (Map.Entry<Expr, Expr> copy : copies.entrySet()) {
+      flow = flow.extend(copy.getKey(), copy.getValue());
+    }
     if (groups) {
       List<Expr> read = new ArrayList<>(Named.values(outputs));
       Stream.of(List.of(having), distinctOn, windows.inputs()).forEach(read::addAll);
@@ -152,12 +165,18 @@ final class SelectBinder {
     // Unlike ORDER BY, GROUP BY prefers an input column to an output of the same name.
     boolean isInput =
         Sorting.bareName(key).filter(Named.names(scope.columns())::contains).isPresent();
-    Optional<Expr> output = isInput ? Optional.empty() : Sorting.output(key, outputs, "GROUP BY");
-    if (output.isEmpty()) {
-      return new ExpressionBinder(binding, scope, "GROUP BY").value(key);
+    Optional<Integer> place = isInput ? Optional.empty() : Sorting.place(key, outputs, "GROUP BY");
+    if (place.isEmpty()) {
+      Expr value = new ExpressionBinder(binding, scope, "GROUP BY").value(key);
+      if (Named.values(outputs).contains(value)) {
+        groupedOutputs.add(Named.values(outputs).indexOf(value));
+      }
+      return value;
     }
-    Set<Expr> read = Symbols.in(output.get());
-    ParserRuleContext item = Outputs.written(node, Named.values(outputs).indexOf(output.get()));
+    groupedOutputs.add(place.get());
+    Expr output = outputs.get(place.get()).value();
+    Set<Expr> read = Symbols.in(output);
+    ParserRuleContext item = Outputs.written(node, place.get());
     if (aggregates.calls().values().stream().anyMatch(read::contains)) {
       throw Errors.at(
           item, Errors.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
@@ -165,7 +184,27 @@ final class SelectBinder {
     if (windows.symbols().stream().anyMatch(read::contains)) {
       throw Errors.at(item, Errors.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
     }
-    return output.get();
+    return output;
+  }
+
+  /**
+   * Two outputs of one value are two keys, of which a grouping set may have just one. This gives
+   * each but the first a symbol of its own.
+   *
+   * @return the new symbols, with their values
+   */
+  private Map<Expr, Expr> separateEqualKeys() {
+    Map<Expr, Expr> copies = new LinkedHashMap<>();
+    Set<Expr> seen = new HashSet<>();
+    for (int place : groupedOutputs) {
+      Named output = outputs.get(place);
+      if (!seen.add(output.value()) && !Symbols.isConstant(output.value())) {
+        Expr copy = binding.symbols().fresh(output.value().type());
+        copies.put(copy, output.value());
+        outputs.set(place, new Named(output.name(), copy));
+      }
+    }
+    return copies;
   }
 
   /** The columns that are read, of the tables whose whole primary key is grouped by. */

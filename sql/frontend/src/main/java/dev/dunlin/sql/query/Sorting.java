@@ -49,13 +49,18 @@ public final class Sorting {
 
   /** The output that an expression means, if it is an output's number or name. */
   static Optional<Expr> output(ExpressionContext node, List<Named> outputs, String clause) {
+    return place(node, outputs, clause).map(place -> outputs.get(place).value());
+  }
+
+  /** Where that output is in the list. */
+  static Optional<Integer> place(ExpressionContext node, List<Named> outputs, String clause) {
     OperandContext operand = ExpressionBinder.bare(node);
     if (operand instanceof NumberContext number && number.INTEGER() != null) {
       long ordinal = Literals.count(number.INTEGER());
       if (ordinal < 1 || ordinal > outputs.size()) {
         throw notInList(node, clause, number.getText());
       }
-      return Optional.of(outputs.get((int) ordinal - 1).value());
+      return Optional.of((int) ordinal - 1);
     }
     if (operand instanceof SignedContext signed
         && signed.sign.getText().equals("-")
@@ -78,14 +83,14 @@ public final class Sorting {
         : Optional.empty();
   }
 
-  private static Optional<Expr> named(
+  private static Optional<Integer> named(
       String name, List<Named> outputs, ExpressionContext node, String clause) {
     List<Expr> found = Scope.matching(outputs, name).stream().distinct().toList();
     if (found.size() > 1) {
       throw Errors.at(
           node, Errors.AMBIGUOUS_COLUMN, clause + " " + Errors.quote(name) + " is ambiguous");
     }
-    return found.stream().findFirst();
+    return found.stream().findFirst().map(_ -> Named.names(outputs).indexOf(name));
   }
 
   private static SqlException notInList(ExpressionContext node, String clause, String ordinal) {

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
@@ -32,6 +33,8 @@ import org.antlr.v4.runtime.Token;
  */
 final class Subqueries {
   private static final AggregateCall COUNT_ROWS = count(Ops.TRUE);
+  private static final Set<String> INEQUALITIES =
+      Set.of(Ops.NOT_EQUAL, Ops.LESS, Ops.LESS_OR_EQUAL, Ops.GREATER, Ops.GREATER_OR_EQUAL);
 
   private final Binding binding;
   private final Symbols symbols;
@@ -89,7 +92,7 @@ final class Subqueries {
     }
     Any any = subquery.new Any(value, inner, row, test.apply(row));
     boolean extremesDecide =
-        !comparison.equals(Ops.EQUAL)
+        INEQUALITIES.contains(comparison)
             && row.size() == 1
             && inner.covers(row.getFirst())
             && subquery.block.correlation().others().isEmpty();
@@ -164,12 +167,12 @@ final class Subqueries {
     return Lists.concat(block.correlation().conditions(), Ops.conjuncts(condition));
   }
 
-  private static AggregateCall count(Expr filter) {
+  static AggregateCall count(Expr filter) {
     return new AggregateCall(AggregateCall.Kind.COUNT, Ops.TRUE, false, filter, Type.BIGINT);
   }
 
   /** Whether a count that a left join may have padded is above zero. */
-  private static Expr isPositive(Expr count) {
+  static Expr isPositive(Expr count) {
     Expr zero = Literals.bigint(0);
     return apply(Ops.GREATER, apply(Ops.COALESCE, count, zero), zero);
   }
@@ -280,23 +283,9 @@ final class Subqueries {
 
     /** The outer rows, each with whether the test is NULL for any inner row. */
     private Flow markUnknown(Flow outer, Expr symbol) {
-      Correlation correlation = block.correlation();
-      if (row.size() > 1 || !correlation.others().isEmpty() || !inner.covers(row.getFirst())) {
-        return mark(outer, inner, correlatedAnd(apply(Ops.IS_NULL, test)), symbol);
-      }
-      // That join would compare every pair of rows. For one column, two counts say as much.
-      Expr rows = symbols.fresh(Type.BIGINT);
-
-      Map<AggregateCall, Expr> counts = new LinkedHashMap<>();
-      counts.put(COUNT_ROWS, rows);
-      Expr nulls =
-          counts.computeIfAbsent(
-              count(apply(Ops.IS_NULL, row.getFirst())), _ -> symbols.fresh(Type.BIGINT));
-      return outer.lookUp(
-          inner.group(correlation.partition("IN"), counts),
-          correlation.conditions(),
-          symbol,
-          isPositive(apply(Ops.CASE, apply(Ops.IS_NULL, value.getFirst()), rows, nulls)));
+      return new NullMatches(symbols, inner, block.correlation(), value, row, test)
+          .mark(outer, symbol, binding.catalog())
+          .orElseGet(() -> mark(outer, inner, correlatedAnd(apply(Ops.IS_NULL, test)), symbol));
     }
   }
 }

@@ -42,6 +42,14 @@ public record Equality(Expr left, Expr right, boolean nullsMatch) {
     return Casts.canonical(column).equals(column);
   }
 
+  /**
+   * A key that is the same only for values that behave alike. {@code 1 mon} equals {@code 30 days}
+   * and 1.0 equals 1.00, but an expression can tell them apart, and so can their text.
+   */
+  public static Expr identity(Expr value) {
+    return isCanonical(value.type()) ? value : Casts.explicit(value, Type.TEXT);
+  }
+
   private static List<Expr> heldAlike(List<Expr> sides) {
     if (sides.getFirst().type().hasCellsOf(sides.getLast().type())) {
       return sides;

@@ -1,5 +1,6 @@
 package dev.dunlin.sql.relational;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -287,7 +288,8 @@ public final class Flow {
           ? plan
           : Rels.map(plan, this::supply, UnaryOperator.identity());
     }
-    return wanted.stream().allMatch(this::covers) ? group(wanted, Map.of()).project(wanted) : plan;
+    List<Expr> keys = Lists.concat(wanted, wanted.stream().map(Equality::identity).toList());
+    return wanted.stream().allMatch(this::covers) ? group(keys, Map.of()).project(wanted) : plan;
   }
 
   private boolean isGroupedBy(Expr.Call call) {

@@ -6,6 +6,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.sql.syntax.Errors;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -69,6 +70,11 @@ public final class Symbols {
     Rel rows = new Rel.Scan(new RelationId(-1 - standIns.size()), Ops.types(outer));
     standIns.put(rows, outer);
     return rows;
+  }
+
+  /** Whether a plan reads a stand-in, so that each join to it repeats the outer query's plan. */
+  public boolean readsStandIn(Rel plan) {
+    return standsFor(plan) != null || Rels.inputs(plan).stream().anyMatch(this::readsStandIn);
   }
 
   boolean hasStandIns() {

@@ -149,4 +149,9 @@ public final class Literals {
       case String itself -> itself;
     };
   }
+
+  /** A text as a literal that means the same under any {@code standard_conforming_strings}. */
+  public static String quote(String text) {
+    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
 }

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -19,6 +20,19 @@ public final class Names {
   public static final String CATALOG_SCHEMA = "pg_catalog";
 
   public static final List<String> RESERVED = StatementParser.reservedWords();
+
+  /** The other words that PostgreSQL quotes, since it reserves them in some places. */
+  private static final Set<String> RESERVED_IN_POSTGRES =
+      Set.of(
+          """
+          analyse analyze asymmetric authorization bigint binary bit boolean char character coalesce
+          collation concurrently dec decimal extract float freeze grant greatest grouping inout int
+          integer interval least national nchar none normalize nullif numeric out overlay placing
+          position precision real row setof smallint substring time timestamp treat trim varchar
+          variadic verbose xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces
+          xmlparse xmlpi xmlroot xmlserialize xmltable\
+          """
+              .split("\\s+", -1));
 
   private Names() {}
 
@@ -110,7 +124,9 @@ public final class Names {
 
   /** A name as SQL must have it. */
   public static String quoteIfNeeded(String name) {
-    return name.matches("[a-z_][a-z0-9_]*") && !RESERVED.contains(name)
+    return name.matches("[a-z_][a-z0-9_]*")
+            && !RESERVED.contains(name)
+            && !RESERVED_IN_POSTGRES.contains(name)
         ? name
         : Errors.quote(name.replace("\"", "\"\""));
   }
