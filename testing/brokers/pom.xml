@@ -11,6 +11,12 @@
   <description>Real Kafka brokers for tests and benchmarks, and the tests of sources and sinks</description>
 
   <dependencies>
+    <!-- The broker would bring an older one than Jackson 3 needs. -->
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-annotations</artifactId>
+      <version>2.23</version>
+    </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka_2.13</artifactId>

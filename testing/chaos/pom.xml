@@ -15,6 +15,12 @@
       <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-bench</artifactId>
     </dependency>
+    <!-- The command has the copy that sources and sinks use. -->
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <!-- The driver's classes carry its annotations, and javac warns if it cannot read them. -->
     <dependency>
       <groupId>org.checkerframework</groupId>

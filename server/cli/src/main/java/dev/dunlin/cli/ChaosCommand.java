@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,6 +72,12 @@ final class ChaosCommand implements Callable<Integer> {
   @Nullable List<Address> connect;
 
   @Option(
+      names = "--kafka",
+      paramLabel = "HOST:PORT",
+      description = "Also run a source and a sink, on two new topics of this broker.")
+  @Nullable Address kafka;
+
+  @Option(
       names = "--check",
       paramLabel = "FILE",
       description = "Only check the history of an earlier run.")
@@ -104,7 +111,14 @@ final class ChaosCommand implements Callable<Integer> {
     ClusterSettings settings = settings(Chaos.places(nodes, kinds));
     Path folder = Scratch.newFolder(cluster.directory).toRealPath();
     log("seed " + seed + ", in " + folder);
-    Chaos chaos = new Chaos(seed, length, rate, folder.resolve(HISTORY_FILE), this::log);
+    Chaos chaos =
+        new Chaos(
+            seed,
+            length,
+            rate,
+            Optional.ofNullable(kafka).map(Address::toString),
+            folder.resolve(HISTORY_FILE),
+            this::log);
     if (connect == null) {
       // With this, `cluster stop` can end the nodes if this process is killed outright.
       settings.write(folder.resolve(LocalCluster.SETTINGS_FILE));

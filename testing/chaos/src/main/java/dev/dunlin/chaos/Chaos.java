@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -17,8 +18,15 @@ import java.util.function.Consumer;
  * processes.
  *
  * @param rate the rows a second that the Java clients send
+ * @param brokers the addresses of Kafka, if the run is to have a source and a sink
  */
-public record Chaos(long seed, Duration length, long rate, Path historyFile, Consumer<String> log) {
+public record Chaos(
+    long seed,
+    Duration length,
+    long rate,
+    Optional<String> brokers,
+    Path historyFile,
+    Consumer<String> log) {
   /** Below this, a batch would touch too few shards to show a stall. */
   public static final long RATE_MIN = 500;
 
@@ -38,7 +46,7 @@ public record Chaos(long seed, Duration length, long rate, Path historyFile, Con
         Cluster cluster = new Cluster(launcher, nodes, places(nodes, kinds), recorder)) {
       Thread hook = new Thread(cluster::close);
       Runtime.getRuntime().addShutdownHook(hook);
-      try (Load load = new Load(cluster.addresses(), recorder, seed)) {
+      try (Load load = new Load(cluster.addresses(), brokers, recorder, seed)) {
         cluster.found();
         load.start(rate);
         Schedule schedule = new Schedule(cluster, load, recorder, seed);
@@ -55,7 +63,7 @@ public record Chaos(long seed, Duration length, long rate, Path historyFile, Con
   /** Only runs the clients, on a cluster whose faults come from elsewhere and end in time. */
   public void watch(List<String> addresses) throws IOException, InterruptedException {
     try (Recorder recorder = new Recorder(historyFile, log);
-        Load load = new Load(addresses, recorder, seed)) {
+        Load load = new Load(addresses, brokers, recorder, seed)) {
       load.start(rate);
       recorder.say("the clients are running");
       Thread.sleep(length);

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -29,6 +30,7 @@ public final class Report {
   private final Verdicts verdicts;
   private final Timeline timeline;
   private final Map<String, Long> writes;
+  private final Map<String, Long> appends;
 
   /** Checks a history file. */
   public Report(Path file) throws IOException {
@@ -39,13 +41,11 @@ public final class Report {
       throw new BenchException("DuckDB could not recompute the results", e);
     }
     timeline = new Timeline(history);
-    writes =
-        history.all(Event.Write.class).stream()
-            .collect(
-                Collectors.groupingBy(
-                    write -> write.outcome().name().toLowerCase(Locale.ROOT),
-                    TreeMap::new,
-                    Collectors.counting()));
+    writes = count(history.all(Event.Write.class).stream().map(write -> write.outcome().name()));
+    appends =
+        count(
+            history.all(Event.Append.class).stream()
+                .map(append -> append.way() + " " + append.outcome()));
   }
 
   /** Times are reported, and have no part in this. */
@@ -67,6 +67,7 @@ public final class Report {
               time(one.longestGapMicros())));
     }
     lines.add("writes: " + writes);
+    lines.add("appends: " + appends);
     timeline
         .calmFreshnessMicros()
         .ifPresent(micros -> lines.add("p99 freshness between faults: " + time(micros)));
@@ -95,6 +96,7 @@ public final class Report {
   public String json() {
     ObjectNode root = JsonMapper.shared().createObjectNode().put("passed", passed());
     writes.forEach(root.putObject("writes")::put);
+    appends.forEach(root.putObject("appends")::put);
     timeline
         .calmFreshnessMicros()
         .ifPresent(micros -> root.put("calmFreshnessP99Seconds", seconds(micros)));
@@ -123,6 +125,12 @@ public final class Report {
           .put("longestGapSeconds", seconds(one.longestGapMicros()));
     }
     return root.toString();
+  }
+
+  private static Map<String, Long> count(Stream<String> kinds) {
+    return kinds.collect(
+        Collectors.groupingBy(
+            kind -> kind.toLowerCase(Locale.ROOT), TreeMap::new, Collectors.counting()));
   }
 
   private String verdict(Promise promise) {

@@ -7,6 +7,7 @@ import dev.dunlin.chaos.history.History;
 import dev.dunlin.chaos.history.Outcome;
 import dev.dunlin.chaos.history.Promise;
 import dev.dunlin.chaos.history.Query;
+import dev.dunlin.chaos.history.Way;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** Holds a history against each promise. */
 public final class Checker {
@@ -61,6 +63,8 @@ public final class Checker {
     checker.checkFeeds();
     checker.checkAnswers();
     checker.checkFaults();
+    checker.checkLists();
+    checker.checkColumns();
     return verdicts;
   }
 
@@ -187,6 +191,40 @@ public final class Checker {
           Outcome.isPassing(failure.state()),
           failure.at(),
           failure::toString);
+    }
+  }
+
+  private void checkLists() {
+    ListCheck.checkAll(history, verdicts);
+    ListFeedCheck.check(history, Way.HTTP, verdicts);
+    ListFeedCheck.check(history, Way.KAFKA, verdicts);
+    for (Event.AnsweredAgain repeat : history.all(Event.AnsweredAgain.class)) {
+      verdicts.expect(
+          Promise.COUNTED_ONCE,
+          repeat.again().equals(repeat.first()),
+          repeat.at(),
+          repeat::toString);
+    }
+  }
+
+  /** No client gives an added column another value than its default, so all rows have that. */
+  private void checkColumns() {
+    List<Event.Altered> alters = history.all(Event.Altered.class);
+    for (Event.ListRead read : history.all(Event.ListRead.class)) {
+      long owed =
+          alters.stream()
+              .filter(alter ->
+                  read.isFresh() && alter.table() == read.table() && alter.at() < read.sent())
+              .count();
+      for (List<Long> cells : read.added()) {
+        verdicts.expect(
+            Promise.COLUMNS_CHANGE_EVERYWHERE,
+            cells.equals(LongStream.rangeClosed(1, Math.max(owed, cells.size())).boxed().toList()),
+            read.answered(),
+            () ->
+                "node %d gave a row of %s the cells %s, after %d columns were added"
+                    .formatted(read.node(), read.table().sqlName(), cells, owed));
+      }
     }
   }
 

@@ -99,6 +99,51 @@ public sealed interface Event {
   record QueryVersion(int node, Query view, long at, long number, long firstVersion, String sql)
       implements Event {}
 
+  /**
+   * A write of one item to a list that others write too. It has ended.
+   *
+   * @param sent in a transaction, when the COMMIT was, or else never
+   * @param version one that holds it if it was saved, or 0 if its client was told none
+   */
+  record Append(
+      Way way,
+      ListTable table,
+      long list,
+      long item,
+      long sent,
+      long answered,
+      Outcome outcome,
+      long version)
+      implements Event {}
+
+  /** A saved append was sent again under its name, and succeeded. */
+  record AnsweredAgain(String client, int node, String request, long at, String first, String again)
+      implements Event {}
+
+  /**
+   * An answer to a SELECT of one list.
+   *
+   * @param isFresh whether it must hold every write that was acknowledged before it was sent
+   * @param added each different run of cells that its rows had in the added columns
+   */
+  record ListRead(
+      int node,
+      ListTable table,
+      long list,
+      boolean isFresh,
+      long sent,
+      long answered,
+      long version,
+      List<Long> items,
+      List<List<Long>> added)
+      implements Event {}
+
+  /** A follower of the keyed lists was given this new row. */
+  record ListChange(Way way, long list, long at, long version, List<Long> items) implements Event {}
+
+  /** An ALTER TABLE has returned. It added the column whose place and default are this number. */
+  record Altered(ListTable table, int column, long at) implements Event {}
+
   /** An error for a request that was good. */
   record Failure(String client, int node, String doing, long at, String state, String message)
       implements Event {}

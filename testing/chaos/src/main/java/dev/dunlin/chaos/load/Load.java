@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,16 +39,19 @@ public final class Load implements AutoCloseable {
   private final Random seeds;
   private final DunlinClient patient;
   private final DunlinClient hasty;
+  private final ListLoad lists;
   private final List<Thread> workers = new CopyOnWriteArrayList<>();
   private final List<Follower> followers = new CopyOnWriteArrayList<>();
   private final Map<String, Thread> threads = new ConcurrentHashMap<>();
   private volatile @Nullable RuntimeException failure;
 
-  public Load(List<String> addresses, Recorder recorder, long seed) {
+  /** With {@code brokers}, some rows also come from Kafka and go to it. */
+  public Load(List<String> addresses, Optional<String> brokers, Recorder recorder, long seed) {
     stage = new Stage(addresses, recorder);
     seeds = new Random(seed);
     patient = DunlinClient.connect(addresses, PATIENT);
     hasty = DunlinClient.connect(addresses, HASTY);
+    lists = new ListLoad(stage, brokers, this::nextRandom);
   }
 
   /** Creates the relations, dropping those of an earlier run, and starts the clients. */
@@ -118,6 +122,11 @@ public final class Load implements AutoCloseable {
           Promise.RECOVERS_UNAIDED,
           "these subscribers never reached version " + last + ": " + behind.get());
     }
+    // Its waits for the two followers have limits of their own.
+    if (!launch("last-lists", lists::finish).join(Patience.LIMIT.multipliedBy(3))) {
+      stage.recorder.breach(
+          Promise.RECOVERS_UNAIDED, "the last reads of lists got no fresh answer");
+    }
   }
 
   /** Ends every client. A write that is under way is recorded as unknown. */
@@ -136,6 +145,7 @@ public final class Load implements AutoCloseable {
       client.abort();
       client.flush();
     }
+    lists.close();
     if (failure != null && !workers.isEmpty()) {
       throw failure;
     }
@@ -151,6 +161,7 @@ public final class Load implements AutoCloseable {
           session.define(query.create(query.sqlName()));
         }
       }
+      lists.createRelations(session);
     }
   }
 
@@ -167,6 +178,7 @@ public final class Load implements AutoCloseable {
       }
     }
     followers.forEach(follower -> launch(follower.name, follower));
+    lists.followers().forEach(follower -> launch("follower over " + follower.way, follower));
   }
 
   private void startWorkers(double rate) {
@@ -192,6 +204,7 @@ public final class Load implements AutoCloseable {
           "reader-" + i,
           new Reader(stage, new Session(stage, "reader-" + i, nextRandom()), nextRandom()));
     }
+    clients.putAll(lists.workers());
     clients.forEach((name, client) -> workers.add(launch(name, client)));
   }
 

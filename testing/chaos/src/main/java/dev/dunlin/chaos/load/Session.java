@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A JDBC client that moves from node to node, and carries the version that it has seen. */
 final class Session implements AutoCloseable {
   /** Longer than a node tries before it gives an error, so that most outcomes are the node's. */
-  private static final int SILENCE_SECONDS_MAX = 20;
+  static final int SILENCE_SECONDS_MAX = 20;
 
   private static final String OPTIONS = "connectTimeout=2&socketTimeout=" + SILENCE_SECONDS_MAX;
   private static final long RETRY_PAUSE_NANOS = 50_000_000;
@@ -77,7 +77,11 @@ final class Session implements AutoCloseable {
     if (Outcome.isLostConnection(state(error))) {
       close();
     }
-    // An interrupt must wait until the caller has recorded its write.
+    pause();
+  }
+
+  /** Waits before a retry. An interrupt must wait until the caller has recorded its write. */
+  static void pause() {
     LockSupport.parkNanos(RETRY_PAUSE_NANOS);
   }
 
