@@ -69,7 +69,7 @@ final class Revisions {
 
   /** Removes the tombstones before a point. An undated one gets its date instead. */
   void expire(Age end, ClusterTime now) {
-    if (now.latestMicros() - now.earliestMicros() > DOUBT_MICROS_MAX) {
+    if (isInDoubt(now)) {
       return;
     }
     Batch removed = tombstones.removeBefore(end);
@@ -83,6 +83,32 @@ final class Revisions {
     tombstones.apply(
         kept.withColumns(
             Lists.concat(kept.columns().subList(0, keyWidth + 1), List.of(new LongColumn(dates)))));
+  }
+
+  /**
+   * Leaves a tombstone for each row that has expired, or a lower revision with a recent time would
+   * pass for a new row. It is one revision lower than the row, since an equal one would have won.
+   */
+  void rememberExpired(Batch expired, Relation.Table table, ClusterTime now) {
+    if (expired.isEmpty()) {
+      return;
+    }
+    long[] beaten =
+        Arrays.stream(longs(expired, table.options().revision().orElseThrow()))
+            .map(revision -> revision == Long.MIN_VALUE ? revision : revision - 1)
+            .toArray();
+    long[] dates = new long[expired.size()];
+    Arrays.fill(dates, isInDoubt(now) ? 0 : now.latestMicros());
+    tombstones.apply(
+        Batch.inserts(
+            Lists.concat(
+                expired.columns(table.primaryKey()),
+                List.of(new LongColumn(beaten), new LongColumn(dates))),
+            expired.size()));
+  }
+
+  private static boolean isInDoubt(ClusterTime now) {
+    return now.latestMicros() - now.earliestMicros() > DOUBT_MICROS_MAX;
   }
 
   /** What a mutation comes to, once the rows that lose are left out. */

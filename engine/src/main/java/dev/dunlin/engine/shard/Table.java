@@ -133,9 +133,10 @@ final class Table {
         .retention()
         .ifPresent(retention -> {
           long horizon = retention.horizon(clockMicros);
-          rows.removeBefore(slice.rowsEnd().atMost(horizon));
+          Batch expired = rows.removeBefore(slice.rowsEnd().atMost(horizon));
           if (revisions != null) {
             revisions.expire(slice.tombstonesEnd().atMost(horizon), now);
+            revisions.rememberExpired(expired, definition, now);
           }
         });
   }

@@ -62,6 +62,32 @@ class TombstonesTest {
     assertThat(table.size()).isOne();
   }
 
+  @Test
+  void anExpiredRowBeatsLowerRevisionsForOneMoreRetention() {
+    put(1, 2, NOW, NOW);
+    long gone = NOW + RETENTION + SECOND;
+    expire(new ClusterTime(gone, gone));
+    long last = gone + RETENTION;
+    expire(new ClusterTime(last, last));
+    put(1, 1, gone, last);
+    assertThat(table.size()).isZero();
+
+    long later = last + SECOND;
+    expire(new ClusterTime(later, later));
+    put(1, 1, later, later);
+    assertThat(table.size()).isOne();
+  }
+
+  @Test
+  void anExpiredRowDoesNotBeatItsOwnRevision() {
+    put(1, 2, NOW, NOW);
+    long gone = NOW + RETENTION + SECOND;
+    expire(new ClusterTime(gone, gone));
+    assertThat(table.size()).isZero();
+    put(1, 2, gone, gone);
+    assertThat(table.size()).isOne();
+  }
+
   private void put(long weight, long revision, long atMicros, long clockMicros) {
     Mutation put =
         new Mutation.Put(
