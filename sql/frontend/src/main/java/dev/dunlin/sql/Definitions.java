@@ -68,7 +68,12 @@ final class Definitions {
   }
 
   static Relation.View view(CreateViewContext node, Binding binding) {
-    Errors.refuse(node.settings, "WITH options on a materialized view");
+    return SessionZone.within(
+        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding.catalog()),
+        () -> viewInZone(node, binding));
+  }
+
+  private static Relation.View viewInZone(CreateViewContext node, Binding binding) {
     Errors.refuse(node.NO(), "WITH NO DATA");
     String name = Names.inPublicSchema(node.name());
     binding.storeIn("a materialized view");
@@ -100,7 +105,12 @@ final class Definitions {
   }
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {
-    Errors.refuse(node.settings, "WITH options on a view");
+    return SessionZone.within(
+        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding.catalog()),
+        () -> plainViewInZone(node, binding));
+  }
+
+  private static Relation.PlainView plainViewInZone(CreatePlainViewContext node, Binding binding) {
     Errors.refuse(node.CHECK(), "WITH CHECK OPTION");
     String name = Names.inPublicSchema(node.name());
     binding.refuseParameters("a view");

@@ -41,9 +41,9 @@ definition
     | names? AS query (WITH NO? DATA)?
     )                                                                               # createTable
   | ALTER TABLE (IF EXISTS)? ONLY? name alteration (',' alteration)*                # alterTable
-  | CREATE (OR REPLACE)? MATERIALIZED VIEW ifNotExists? name names? (WITH settings=parenthesized)?
+  | CREATE (OR REPLACE)? MATERIALIZED VIEW ifNotExists? name names? (WITH tableOptions)?
     AS query (WITH NO? DATA)?                                                       # createView
-  | CREATE (OR REPLACE)? VIEW name names? (WITH settings=parenthesized)?
+  | CREATE (OR REPLACE)? VIEW name names? (WITH tableOptions)?
     AS query (WITH identifier? CHECK identifier)?                                   # createPlainView
   | DROP (TABLE | MATERIALIZED? VIEW) (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)? # drop
   ;

@@ -1,0 +1,61 @@
+package dev.dunlin.sql;
+
+import dev.dunlin.core.SqlState;
+import dev.dunlin.expr.SessionZone;
+import dev.dunlin.expr.value.Zones;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.grammar.SqlParser.NameContext;
+import dev.dunlin.sql.grammar.SqlParser.TableOptionContext;
+import dev.dunlin.sql.grammar.SqlParser.TableOptionsContext;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Literals;
+import dev.dunlin.sql.syntax.Names;
+import java.time.ZoneId;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the time zone in which a view computes. */
+final class ViewZones {
+  private static final String OPTION = "timezone";
+
+  private ViewZones() {}
+
+  /**
+   * The zone that the statement names, or else that of the view which it replaces, or else the
+   * session's. So a replace from another laptop does not move a view's days.
+   */
+  static ZoneId of(
+      NameContext view, boolean replaces, @Nullable TableOptionsContext options, Catalog catalog) {
+    if (options != null) {
+      return named(options);
+    }
+    return switch (replaces ? catalog.find(Names.inPublicSchema(view)).orElse(null) : null) {
+      case Relation.View last -> last.text().zone();
+      case Relation.PlainView last -> last.zone();
+      case null, default -> SessionZone.current();
+    };
+  }
+
+  private static ZoneId named(TableOptionsContext options) {
+    for (TableOptionContext option : options.tableOption()) {
+      String name = Names.of(option.label());
+      if (!name.equals(OPTION)) {
+        throw Errors.unsupported(option, "the view option " + Errors.quote(name))
+            .withDetail("The only option is " + OPTION + ".");
+      }
+    }
+    TableOptionContext option = options.tableOption().getLast();
+    // A bare offset counts eastward in some places and westward in others.
+    return Optional.ofNullable(option.optionValue())
+        .filter(_ -> options.tableOption().size() == 1)
+        .map(Literals::option)
+        .filter(text -> !text.matches("[-+\\d:.]+"))
+        .flatMap(Zones::ofSession)
+        .orElseThrow(() ->
+            Errors.at(
+                option,
+                SqlState.INVALID_PARAMETER,
+                "option \"timezone\" takes one name of a time zone, such as 'Europe/Paris'"));
+  }
+}
