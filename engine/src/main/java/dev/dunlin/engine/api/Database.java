@@ -1,5 +1,6 @@
 package dev.dunlin.engine.api;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
@@ -73,6 +74,18 @@ public interface Database {
   default Tenure tenure() {
     return Tenure.FIRST;
   }
+
+  /**
+   * Logs what a write's name stands for, unless that has been said before, and gives the first
+   * description. It is remembered for as long as a write is.
+   */
+  CompletableFuture<Bytes> register(WriteId id, Bytes description);
+
+  /**
+   * Gives the answer of a write that was sent under this name as a search of the whole ring, and
+   * saves nothing. What has not been saved of that write never will be, and is told as an error.
+   */
+  CompletableFuture<Saved> recall(WriteId id, Relation.Table table);
 
   /**
    * Reads one version, no lower than {@code versionMin}. Unless {@code latest}, it sees every write

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.api;
 
+import dev.dunlin.core.WriteId;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
@@ -74,6 +76,16 @@ public abstract class ForwardingDatabase implements Database {
   @Override
   public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
     return inner.write(write, sentIn);
+  }
+
+  @Override
+  public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
+    return inner.register(id, description);
+  }
+
+  @Override
+  public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
+    return inner.recall(id, table);
   }
 
   @Override

@@ -162,6 +162,22 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
+    return request(result -> {
+      checkRoomForWrite();
+      desk.hub.execute(() -> writes.register(id, description, result));
+    });
+  }
+
+  @Override
+  public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
+    return request(result -> {
+      PendingWrite pending = new PendingWrite(SplitWrite.recalling(id, table), true, desk, result);
+      desk.hub.execute(() -> writes.start(pending));
+    });
+  }
+
+  @Override
   public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
     return request(result -> {
       if (Rels.relations(query.rows()).isEmpty()) {

@@ -2,6 +2,10 @@ package dev.dunlin.engine.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.Column;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
@@ -141,7 +145,16 @@ final class PendingWrite {
     int[] own =
         IntStream.range(0, hashes.length).filter(row -> strand.shard.holds(hashes[row])).toArray();
     rowCount += own.length;
-    applied.returned().ifPresent(all -> returned.add(all.gather(own, 0, own.length)));
+    applied.returned().ifPresent(all -> returned.add(widened(all.gather(own, 0, own.length))));
+  }
+
+  /** A repeat gets the rows of the first try, and the table may have gained columns since. */
+  private Batch widened(Batch rows) {
+    Relation.Table table = split.request().table();
+    // The ids of a keyless table's rows are not returned, so any values can stand in for them.
+    List<Column> ids = Collections.nCopies(RowIds.widthIn(table), new LongColumn(rows.weights()));
+    return RowIds.hide(
+        AddedColumns.fit(rows.withColumns(Lists.concat(ids, rows.columns())), table), table);
   }
 
   void rejected(SqlException error) {

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Column;
@@ -28,7 +31,7 @@ import java.util.stream.IntStream;
  *     repeats
  */
 record SplitWrite(
-    Database.Write request, WriteId id, LongColumn hashes, Optional<LongColumn> firstRows) {
+    Database.Write request, WriteId id, LongColumn hashes, Optional<LongColumn> firstRows, Command.Report report) {
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
@@ -40,7 +43,23 @@ record SplitWrite(
         new LongColumn(Hashing.hash(key, rows.size())),
         mutation instanceof Mutation.Put || mutation instanceof Mutation.Sourced
             ? Optional.empty()
-            : Optional.of(findRepeats(write, key)));
+            : Optional.of(findRepeats(write, key)),
+        write.returning()
+            ? Command.Report.ROWS
+            : write.searched().isPresent() ? Command.Report.HASHES : Command.Report.COUNT);
+  }
+
+  /** A write with no rows, which asks every shard how its pieces under this name ended. */
+  static SplitWrite recalling(WriteId id, Relation.Table table) {
+    Relation.Table stored = RowIds.stored(table);
+    Mutation nothing = new Mutation.Put(Batch.empty(stored.types()));
+    return new SplitWrite(
+        new Database.Write(
+            Optional.of(id), stored, nothing, false, Optional.of(Database.Stretch.WHOLE), false),
+        id,
+        new LongColumn(new long[0]),
+        Optional.empty(),
+        Command.Report.EARLIER_OUTCOME);
   }
 
   /**

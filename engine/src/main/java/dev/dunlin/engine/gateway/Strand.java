@@ -69,8 +69,10 @@ final class Strand {
     return bytes;
   }
 
+  /** The first try of a search may have found more rows, whose pieces count for the answer too. */
   boolean isDone() {
-    return doneCount == rows.length;
+    return doneCount == rows.length
+        && (from == Command.Write.END || write.request().searched().isEmpty());
   }
 
   Piece next(Desk desk) {
@@ -124,7 +126,7 @@ final class Strand {
             to,
             shard.id(),
             write.request().table().id(),
-            write.request().returning(),
+            write.report(),
             mutation.withRows(next));
     return new Piece(ticket, to, next.size(), new Bytes(command.encode()));
   }

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
@@ -38,6 +40,7 @@ final class Writes {
 
   private final Desk desk;
   private final Budget budget;
+  private final Registrations registrations;
   private final Shedding shedding = new Shedding();
   private final Set<PendingWrite> pending = new LinkedHashSet<>();
   private final Deque<PendingWrite> queued = new ArrayDeque<>();
@@ -49,6 +52,7 @@ final class Writes {
   Writes(Desk desk) {
     this.desk = desk;
     budget = new Budget(desk.memory);
+    registrations = new Registrations(desk);
   }
 
   /** Any thread may call. */
@@ -77,8 +81,18 @@ final class Writes {
     admit();
   }
 
+  void register(WriteId id, Bytes description, CompletableFuture<Bytes> result) {
+    Cluster cluster = desk.cluster();
+    if (cluster != null && cluster.isShortOf(Shortage.DISK)) {
+      result.completeExceptionally(barred(cluster));
+    } else {
+      registrations.start(id, description, result);
+    }
+  }
+
   /** Pieces keep their names, so one that was logged before is not applied again. */
   void resend() {
+    registrations.resend();
     paused.clear();
     for (PendingWrite write : List.copyOf(pending)) {
       write.movedAtMillis = desk.nowMillis();
@@ -116,11 +130,13 @@ final class Writes {
   void written(Message.Written written) {
     Sent answered = sent.remove(written.ticket());
     if (answered == null) {
+      registrations.answered(written);
       return;
     }
     PendingWrite write = answered.write();
     write.movedAtMillis = desk.nowMillis();
     switch (written.outcome()) {
+      case Outcome.Registered _ -> throw new IllegalStateException("a piece is no registration");
       case Outcome.Passed _ -> passed(write, answered.strand());
       case Outcome.Applied applied -> applied(answered, applied);
       case Outcome.Rejected rejected -> {
@@ -130,13 +146,15 @@ final class Writes {
     }
   }
 
+  static boolean hasWaitedTooLong(Desk desk, long sinceMillis) {
+    return desk.outageOutlasts(sinceMillis) || desk.nowMillis() - sinceMillis > ANSWER_WAIT_MILLIS;
+  }
+
   void tick() {
+    registrations.tick();
     long now = desk.nowMillis();
     for (PendingWrite write : List.copyOf(pending)) {
-      boolean givenUp =
-          desk.outageOutlasts(write.movedAtMillis)
-              || now - write.movedAtMillis > ANSWER_WAIT_MILLIS;
-      if (givenUp) {
+      if (hasWaitedTooLong(desk, write.movedAtMillis)) {
         fail(
             write,
             write.mayBeLogged

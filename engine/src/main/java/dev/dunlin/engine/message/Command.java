@@ -1,5 +1,6 @@
 package dev.dunlin.engine.message;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
@@ -30,6 +31,7 @@ public sealed interface Command {
   byte REFUSAL = 4;
   byte TICK = 20;
   byte FORGET = 21;
+  byte REGISTER = 40;
 
   /** A command that settles one piece of a write, unless an earlier one has. Its shard answers. */
   sealed interface OfPiece extends Command {
@@ -60,13 +62,57 @@ public sealed interface Command {
       int to,
       ShardId shard,
       RelationId table,
-      boolean returning,
+      Report report,
       Mutation mutation)
       implements OfPiece {
     public static final int END = Integer.MAX_VALUE;
 
     public Write with(Mutation other) {
-      return new Write(gateway, ticket, id, from, to, shard, table, returning, other);
+      return new Write(gateway, ticket, id, from, to, shard, table, report, other);
+    }
+  }
+
+  /** What the outcome of a piece must tell. */
+  enum Report {
+    /** How many rows it changed, which for most pieces is just how many they had. */
+    COUNT(0),
+    /** The rows that it changed. */
+    ROWS(1),
+    /** The hashes of those rows, because a repeat may bring other rows and cannot count its own. */
+    HASHES(2),
+    /** Only how an earlier copy ended. If none was logged, none can be applied from now on. */
+    EARLIER_OUTCOME(3);
+
+    /** Format 4 had a boolean in this place, for the first two. */
+    private final int code;
+
+    Report(int code) {
+      this.code = code;
+    }
+
+    static Report read(WireReader in) {
+      byte code = in.readByte();
+      for (Report report : values()) {
+        if (report.code == code) {
+          return report;
+        }
+      }
+      throw new MalformedException("unknown kind of report " + code);
+    }
+  }
+
+  /**
+   * Tells the home shard of a write's name what request the name stands for. The first description
+   * stays, and is the answer to all later ones. It is remembered and forgotten as a piece is.
+   */
+  record Register(NodeId gateway, long ticket, WriteId id, ShardId shard, Bytes description)
+      implements OfPiece {
+    /** Before the place of any row. */
+    public static final int PLACE = -1;
+
+    @Override
+    public int from() {
+      return PLACE;
     }
   }
 
@@ -141,7 +187,7 @@ public sealed interface Command {
   }
 
   static boolean isOfPiece(byte[] encoded) {
-    return encoded[0] == WRITE || encoded[0] == REFUSAL;
+    return encoded[0] == WRITE || encoded[0] == REFUSAL || encoded[0] == REGISTER;
   }
 
   static boolean isTick(byte[] encoded) {
@@ -172,13 +218,18 @@ public sealed interface Command {
             .writeInt(write.to())
             .writeInt(write.shard().number())
             .writeInt(write.table().number())
-            .writeBoolean(write.returning());
+            .writeByte(write.report().code);
         MutationCodec.write(write.mutation(), out);
       }
       case Refusal refusal -> {
         out.writeByte(REFUSAL).writeInt(refusal.gateway().number()).writeLong(refusal.ticket());
         refusal.id().write(out);
         refusal.error().write(out.writeInt(refusal.shard().number()));
+      }
+      case Register register -> {
+        out.writeByte(REGISTER).writeInt(register.gateway().number()).writeLong(register.ticket());
+        register.id().write(out);
+        out.writeInt(register.shard().number()).writeBytes(register.description().array());
       }
       case Define define ->
           DefinitionCodec.write(
@@ -217,7 +268,7 @@ public sealed interface Command {
               in.readInt(),
               new ShardId(in.readInt()),
               new RelationId(in.readInt()),
-              in.readBoolean(),
+              Report.read(in),
               MutationCodec.read(in));
       case REFUSAL ->
           new Refusal(
@@ -226,6 +277,13 @@ public sealed interface Command {
               WriteId.read(in),
               new ShardId(in.readInt()),
               SqlException.read(in));
+      case REGISTER ->
+          new Register(
+              new NodeId(in.readInt()),
+              in.readLong(),
+              WriteId.read(in),
+              new ShardId(in.readInt()),
+              new Bytes(in.readBytes()));
       case DEFINE -> new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
       case FORGET -> new Forget(in.readLong(), in.readInt());
       case CUT -> new Cut();

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.message;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.LongColumn;
@@ -16,7 +17,7 @@ public sealed interface Outcome {
    * The write's rows up to the place {@code to} are saved.
    *
    * @param touched the hash of each row that was written or removed. It is left out if those are
-   *     just the piece's rows, and they are not returned
+   *     just the piece's rows, and its {@link Command.Report} is COUNT
    * @param returned those rows, if the write asked for them
    */
   record Applied(long position, int to, Optional<LongColumn> touched, Optional<Batch> returned)
@@ -27,6 +28,9 @@ public sealed interface Outcome {
 
   /** A trial found no reason to reject the piece. */
   record Passed() implements Outcome {}
+
+  /** What the first {@link Command.Register} of a name said. */
+  record Registered(Bytes description) implements Outcome {}
 
   default void write(WireWriter out) {
     switch (this) {
@@ -39,6 +43,7 @@ public sealed interface Outcome {
       }
       case Rejected rejected -> rejected.error().write(out.writeByte(2));
       case Passed _ -> out.writeByte(3);
+      case Registered registered -> out.writeByte(4).writeBytes(registered.description().array());
     }
   }
 
@@ -53,6 +58,7 @@ public sealed interface Outcome {
               readIfAny(in));
       case 2 -> new Rejected(SqlException.read(in));
       case 3 -> new Passed();
+      case 4 -> new Registered(new Bytes(in.readBytes()));
       default -> throw new MalformedException("unknown outcome " + tag);
     };
   }

@@ -49,10 +49,10 @@ final class KeyByKey {
     return new Outcome.Applied(
         epoch,
         write.to(),
-        write.returning() || touched.size() != rows.size()
+        write.report() != Command.Report.COUNT || touched.size() != rows.size()
             ? Optional.of(new LongColumn(hashes(touched)))
             : Optional.empty(),
-        write.returning()
+        write.report() == Command.Report.ROWS
             ? Optional.of(table.returned(write.mutation(), touched))
             : Optional.empty());
   }

@@ -77,7 +77,10 @@ final class Producers {
       }
     }
     // The oldest are forgotten first, so what follows a remembered piece has not been forgotten.
-    if (!forgotten.mayInclude(id) || pieces.stream().anyMatch(piece -> piece.from() < from)) {
+    // A registration proves nothing: format 4 had none, so it may be younger than the pieces.
+    if (!forgotten.mayInclude(id)
+        || pieces.stream()
+            .anyMatch(piece -> piece.from() != Command.Register.PLACE && piece.from() < from)) {
       return null;
     }
     return new Outcome.Rejected(

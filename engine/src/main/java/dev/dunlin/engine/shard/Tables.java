@@ -51,6 +51,9 @@ final class Tables {
     if (outcome == null) {
       outcome =
           switch (command) {
+            case Command.Register register -> register(register, epoch);
+            case Command.Write write when write.report() == Command.Report.EARLIER_OUTCOME ->
+                new Outcome.Rejected(neverSaved());
             case Command.Write write -> applyNew(write, epoch, catalog);
             case Command.Refusal refusal -> new Outcome.Rejected(refusal.error());
           };
@@ -58,6 +61,22 @@ final class Tables {
       producers.remember(command.id(), command.from(), epoch, outcome);
     }
     return outcome;
+  }
+
+  private static Outcome register(Command.Register register, long epoch) {
+    try {
+      requireReached(register.id(), epoch);
+      return new Outcome.Registered(register.description());
+    } catch (SqlException error) {
+      return new Outcome.Rejected(error);
+    }
+  }
+
+  private static SqlException neverSaved() {
+    return new SqlException(
+            SqlState.INVALID_PARAMETER,
+            "the first try of this write did not finish, and its query now gives other rows")
+        .withDetail("To save those that are missing, use a new name.");
   }
 
   private Outcome applyNew(Command.Write write, long epoch, CatalogVersion catalog) {

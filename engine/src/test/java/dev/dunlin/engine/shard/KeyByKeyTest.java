@@ -77,7 +77,7 @@ class KeyByKeyTest {
         Command.Write.END,
         whole.id(),
         TABLE,
-        false,
+        Command.Report.COUNT,
         new Mutation.Insert(rows.build(), false));
   }
 }

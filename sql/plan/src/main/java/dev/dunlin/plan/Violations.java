@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.WriteId;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.LongColumn;
@@ -28,7 +29,7 @@ public final class Violations {
     return cause.state().equals(SqlState.OUTCOME_UNKNOWN)
         ? cause
         : unknownOutcome(
-                cause.getMessage() + ". Rows that were rejected can never be saved under this name")
+                cause.getMessage() + ". " + WriteId.SETTLED_IN_PART)
             .withDetail(cause.detail());
   }
 

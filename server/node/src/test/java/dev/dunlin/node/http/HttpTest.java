@@ -143,9 +143,9 @@ class HttpTest {
                   .body())
           .isEqualTo(answer);
     }
-    // A correction is no repeat, even under the same key.
+    // A correction is another request, and needs a key of its own.
     second
-        .with("Idempotency-Key", "7c9e")
+        .with("Idempotency-Key", "7c9f")
         .post("/v1/tables/tally/rows", LINES, "{\"id\":2,\"n\":2}");
     assertThat(first.sql("SELECT * FROM tally ORDER BY id")).isEqualTo("[[1,11],[2,2]]");
   }

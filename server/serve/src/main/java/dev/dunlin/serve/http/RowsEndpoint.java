@@ -1,5 +1,6 @@
 package dev.dunlin.serve.http;
 
+import dev.dunlin.serve.session.Fingerprint;
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.NamedRows;
 import dev.dunlin.serve.copy.RowLoader;
@@ -27,18 +28,21 @@ final class RowsEndpoint {
   static void answer(Exchange exchange, Sessions sessions, String table) throws IOException {
     Map<String, String> parameters = exchange.parameters();
     boolean listsAll = parameters.remove("outcomes", "all");
-    NamedRows rows = rowsOf(exchange, parameters);
+    Fingerprint request = new Fingerprint();
+    NamedRows rows = rowsOf(exchange, parameters, request);
     try (ClientMemory.Share memory = sessions.memory().open("this request");
         Session session = sessions.open(exchange, parameters, new Results(memory), () -> {})) {
-      TableFeed.Outcome outcome = new TableFeed(session, table).save(rows, memory);
+      TableFeed.Outcome outcome = new TableFeed(session, table).save(rows, request, memory);
       // The rows are saved, so the answer may not fail for want of memory. It is sent as it is
       // made.
       tell(exchange, outcome, listsAll);
     }
   }
 
-  private static NamedRows rowsOf(Exchange exchange, Map<String, String> parameters) {
-    CopyInput input = new CopyInput(exchange::nextPiece);
+  private static NamedRows rowsOf(Exchange exchange, Map<String, String> parameters, Fingerprint request) {
+    CopyInput input =
+        new CopyInput(
+            Sessions.hasKey(exchange) ? request.over(exchange::nextPiece) : exchange::nextPiece);
     return switch (exchange.mediaType()) {
       case "application/x-ndjson", "application/jsonl" -> NamedRows.jsonLines(input);
       case "text/csv" -> {
@@ -50,6 +54,7 @@ final class RowsEndpoint {
         String charset = Objects.toString(HttpUtil.getCharsetAsSequence(exchange.request), "UTF8");
         options.add(
             new Statement.CopyOption("encoding", List.of(charset.replaceAll("\"|;.*", ""))));
+        options.forEach(option -> request.add(option.name()).add(option.values().getFirst()));
         yield NamedRows.csv(input, options);
       }
       default ->

@@ -109,7 +109,10 @@ public sealed interface Command {
           session,
           session.runner().fields(statement),
           formats.of(statement),
-          () -> run(session, first, binding));
+          () -> {
+            session.versions().describeRequest(parsed.text(), values);
+            return run(session, first, binding);
+          });
     }
 
     Statement statement(Session session) {

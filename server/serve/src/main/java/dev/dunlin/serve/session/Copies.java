@@ -25,7 +25,12 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
     session.backend().copyInResponse(loader.isBinary(), copy.columns().size());
     session.backend().flush();
     try (ClientMemory.Share share = memory.open("this COPY")) {
-      Batch rows = loader.load(new CopyInput(this::nextPiece), share);
+      Versions versions = session.versions();
+      CopyInput.Source data =
+          versions.nextWriteId().isPresent()
+              ? versions.request().over(this::nextPiece)
+              : this::nextPiece;
+      Batch rows = loader.load(new CopyInput(data), share);
       Database.Saved saved = writes.save(copy.table(), new Mutation.Insert(rows, false), false);
       return Result.done("COPY " + saved.rowCount());
     }

@@ -36,10 +36,13 @@ final class PagedWrite {
   private final Optional<WriteId> id;
   private long rowCount;
 
-  PagedWrite(Writes writes, Statement.Write write, Optional<WriteId> id) {
+  /** The last version at which a page was logged. */
+  private long version;
+
+  PagedWrite(Writes writes, Statement.Write write) {
     this.writes = writes;
     this.write = write;
-    this.id = id;
+    id = writes.session().versions().nextWriteId();
     search = write.rows().orElseThrow();
   }
 
@@ -56,6 +59,9 @@ final class PagedWrite {
 
   /** Returns the number of rows that it changed. */
   long run() throws IOException {
+    Versions versions = writes.session().versions();
+    id.ifPresent(
+        name -> new NamedWrite(writes, name, versions.request(), write.table()).registerSearch());
     try {
       divide(writes.session().database().status().roster().shards());
     } catch (SqlException error) {
@@ -63,6 +69,10 @@ final class PagedWrite {
       throw rowCount == 0 && id.isEmpty()
           ? error
           : Violations.unknownOutcome(error.getMessage()).withDetail(error.detail());
+    }
+    versions.setWriteId(Optional.empty());
+    if (rowCount == 0) {
+      versions.wrote(version);
     }
     return rowCount;
   }
@@ -83,10 +93,10 @@ final class PagedWrite {
         divide(page);
         continue;
       }
-      rowCount +=
-          writes
-              .save(id, write.table(), write.mutation().withRows(rows), false, Optional.of(stretch))
-              .rowCount();
+      Database.Saved saved =
+          writes.save(id, write.table(), write.mutation().withRows(rows), false, Optional.of(stretch));
+      rowCount += saved.rowCount();
+      version = Math.max(version, saved.version());
     }
   }
 

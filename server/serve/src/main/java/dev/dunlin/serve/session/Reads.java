@@ -61,6 +61,7 @@ record Reads(Session session) {
   private Batch select(Query query) throws IOException {
     boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
     Database.Answer answer = read(query, latest);
+    session.versions().saw(answer.version());
     if (answer.stale()) {
       // Under "latest", only a suspended view gives a stale answer.
       session.warn(StaleAnswers.warningOrThrow(query, answer, latest));
@@ -79,8 +80,13 @@ record Reads(Session session) {
               SqlState.UNAVAILABLE, "the rows for this write cannot be read at a fresh version")
           .withDetail("Nothing was saved. The newest version was " + answer.version() + ".");
     }
-    if (answer.rows().isEmpty()) {
-      session.versions().wrote(answer.version());
+    // A named write is logged even with no rows, and its repeats must tell only of that version.
+    Versions versions = session.versions();
+    if (versions.nextWriteId().isEmpty()) {
+      versions.saw(answer.version());
+      if (answer.rows().isEmpty()) {
+        versions.wrote(answer.version());
+      }
     }
     return answer.rows();
   }
@@ -98,8 +104,7 @@ record Reads(Session session) {
     // A node that was cut off hears of a revoke only as it comes back to read.
     session.readGuard().run();
     if (!Rels.relations(query.rows()).isEmpty()) {
-      versions.saw(answer.version());
-    }
+      }
     return answer;
   }
 

@@ -39,7 +39,8 @@ public final class TableFeed {
     session.database().checkRoomForWrite();
   }
 
-  public Outcome save(NamedRows rows, ClientMemory.Share memory) throws IOException {
+  /** If the write is named, {@code request} must cover the rows once they have been read. */
+  public Outcome save(NamedRows rows, Fingerprint request, ClientMemory.Share memory) throws IOException {
     Optional<WriteId> given = session.versions().takeWriteId();
     // A repeat must bring the same rows, so only the shards may judge the age of a named write's.
     Optional<Instant> now = Optional.of(session.transaction().start()).filter(_ -> given.isEmpty());
@@ -47,21 +48,22 @@ public final class TableFeed {
     if (!loaded.rows().isEmpty()) {
       session.principal().checkMayPut(table, loaded.rows());
     }
+    Writes writes = new Writes(session, new Reads(session));
+    if (given.isPresent()) {
+      loaded = new NamedWrite(writes, given.get(), request, table).asAtFirst(loaded);
+    }
+    List<RowLoader.Refusal> refusals = loaded.refusals();
     Database.Saved saved =
-        new Writes(session, new Reads(session))
-            .save(
-                given.map(id -> nameOfRest(id, loaded.refusals())),
-                table,
-                new Mutation.Put(loaded.rows()),
-                false,
-                Optional.empty());
+        writes.save(
+            given.map(id -> nameOfRest(id, refusals)),
+            table,
+            new Mutation.Put(loaded.rows()),
+            false,
+            Optional.empty());
     return new Outcome(loaded, saved);
   }
 
-  /**
-   * A client may correct its refused rows and send them under the same name. That must not pass for
-   * a repeat of the rows that were saved.
-   */
+  /** Format 4 logged the good rows under this name, and a repeat of such a write must find them. */
   private static WriteId nameOfRest(WriteId id, List<RowLoader.Refusal> refusals) {
     if (refusals.isEmpty()) {
       return id;

@@ -1,5 +1,9 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.RelCodec;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.expr.Expr;
+import java.util.List;
 import dev.dunlin.core.WriteId;
 import java.math.BigInteger;
 import java.util.Optional;
@@ -10,6 +14,7 @@ final class Versions {
   private long asked;
   private long lastWrite;
   private Optional<WriteId> nextWriteId = Optional.empty();
+  private Fingerprint request = new Fingerprint();
 
   /** No read may be below this. */
   long floor() {
@@ -40,6 +45,20 @@ final class Versions {
 
   void setWriteId(Optional<String> text) {
     nextWriteId = text.filter(given -> !given.isEmpty()).map(Versions::writeId);
+  }
+
+  /** Notes the statement that is about to run, in case it uses the name. */
+  void describeRequest(String text, List<Expr.Literal> parameters) {
+    if (nextWriteId.isPresent()) {
+      WireWriter out = new WireWriter(64).writeString(text);
+      RelCodec.writeExpressions(List.copyOf(parameters), out);
+      request = new Fingerprint().add(out.toBytes());
+    }
+  }
+
+  /** Of the last statement that began while a name was set. */
+  Fingerprint request() {
+    return request;
   }
 
   Optional<WriteId> takeWriteId() {

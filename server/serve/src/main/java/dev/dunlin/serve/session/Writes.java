@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import java.util.concurrent.CompletableFuture;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -34,6 +35,9 @@ import java.util.concurrent.CompletionException;
 
 /** Statements that change tables or the catalog. */
 record Writes(Session session, Reads reads) {
+  private static final String NOT_REPEATABLE =
+      "Sent again, it may count twice: it had no write_id or Idempotency-Key. Look at the table first.";
+
   Result define(Definition definition) throws IOException {
     session.transaction().checkWritable(tag(definition));
     return finish(
@@ -130,17 +134,15 @@ record Writes(Session session, Reads reads) {
         if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
           throw error;
         }
-        return Result.done(
-            tag(write.verb(), new PagedWrite(this, write, session.versions().takeWriteId()).run()));
+        return Result.done(tag(write.verb(), new PagedWrite(this, write).run()));
       }
     }
-    boolean hasSearched = write.rows().isPresent() && write.verb() != Statement.Verb.INSERT;
     Database.Saved saved =
         save(
             write.table(),
             mutation,
             write.returning().isPresent(),
-            hasSearched ? Optional.of(Database.Stretch.WHOLE) : Optional.empty());
+            write.rows().map(_ -> Database.Stretch.WHOLE));
     String tag = tag(write.verb(), saved.rowCount());
     return write
         .returning()
@@ -201,7 +203,11 @@ record Writes(Session session, Reads reads) {
       boolean returning,
       Optional<Database.Stretch> searched) {
     session.waiter().checkCanceled();
-    return save(session.versions().takeWriteId(), table, mutation, returning, searched);
+    Optional<WriteId> id = session.versions().takeWriteId();
+    return id.isPresent()
+        ? new NamedWrite(this, id.get(), session.versions().request(), table)
+            .save(mutation, returning, searched)
+        : save(id, table, mutation, returning, searched);
   }
 
   /** Saves the rows of several statements, which have no name, in one epoch if it can. */
@@ -241,16 +247,36 @@ record Writes(Session session, Reads reads) {
     Database.Saved saved;
     try {
       saved =
-          Waiter.outcome(
+          await(
               session
                   .database()
                   .write(new Database.Write(id, table, filled, returning, toMark, inOneEpoch)));
+    } catch (SqlException error) {
+      boolean repeatsDouble =
+          id.isEmpty()
+              && (table.key().isEmpty()
+                  || mutation instanceof Mutation.Update
+                  || mutation instanceof Mutation.Upsert);
+      throw repeatsDouble && error.state().equals(SqlState.OUTCOME_UNKNOWN)
+          ? error.withDetail((error.detail() + " " + NOT_REPEATABLE).strip())
+          : error;
+    }
+    // One page of several leaves it to the others to say when the statement was saved.
+    if (saved.rowCount() > 0 || searched.stream().allMatch(Database.Stretch.WHOLE::equals)) {
+      session.versions().wrote(saved.version());
+    }
+    return saved;
+  }
+
+  Database.Saved await(CompletableFuture<Database.Saved> answer) {
+    Database.Saved saved;
+    try {
+      saved = Waiter.outcome(answer);
     } catch (SqlException error) {
       throw noted(error);
     } catch (CompletionException unexpected) {
       throw noted(new SqlException(SqlState.OUTCOME_UNKNOWN, "internal error: " + unexpected));
     }
-    session.versions().wrote(saved.version());
     if (saved.rowCount() > 0) {
       session.transaction().noteWrite();
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.dunlin.core.WriteId;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
@@ -196,6 +198,16 @@ class TroubledClusterTest {
       writeSizes.add(write.mutation().rows().size());
       return CompletableFuture.failedFuture(new SqlException("40003", "no answer"));
     }
+
+  @Override
+  public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
+    throw new UnsupportedOperationException();
+  }
 
     @Override
     public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {

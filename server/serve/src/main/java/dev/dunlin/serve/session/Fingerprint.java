@@ -1,0 +1,51 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.serve.copy.CopyInput;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+
+/**
+ * A hash of a request as its client sent it. The rows that are made from it will not do, since they
+ * depend on the time and on the table's columns, which may differ when it is repeated.
+ */
+public final class Fingerprint {
+  private static final int BYTES = 16;
+
+  private final MessageDigest digest;
+
+  public Fingerprint() {
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
+  public Fingerprint add(String text) {
+    return add(new WireWriter(64).writeString(text).toBytes());
+  }
+
+  Fingerprint add(byte[] bytes) {
+    digest.update(bytes);
+    return this;
+  }
+
+  /** The same data, which is added as it is read. How it is cut into pieces does not matter. */
+  public CopyInput.Source over(CopyInput.Source data) {
+    return () -> {
+      byte[] piece = data.next();
+      if (piece != null) {
+        digest.update(piece);
+      }
+      return piece;
+    };
+  }
+
+  /** Call once, after all has been added. */
+  Bytes finish() {
+    return new Bytes(Arrays.copyOf(digest.digest(), BYTES));
+  }
+}

@@ -1,0 +1,181 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.serve.copy.RowLoader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A write under a name that its user chose, and so may have used before for something else.
+ *
+ * <p>A shard knows a repeat only by the name and by the places of its rows, and most shards may
+ * never see the first try. So before any row is sent, the name's home shard logs a {@link Try}, and
+ * answers with the first that it has. Rows are sent only if they line up with those of that one.
+ */
+final class NamedWrite {
+  /** The refusals of one request are logged and kept, so their texts share this many characters. */
+  private static final int REFUSAL_CHARACTERS_MAX = 512 << 10;
+
+  /**
+   * One attempt under a name.
+   *
+   * @param request the fingerprint of what the client sent
+   * @param rowsHash stands for the rows that were made from it, as far as a repeat needs the same
+   * @param refusals the lines that were left out as bad
+   */
+  private record Try(Bytes request, long rowsHash, List<RowLoader.Refusal> refusals) {
+    Bytes encode() {
+      WireWriter out = new WireWriter(32).writeBytes(request.array()).writeLong(rowsHash);
+      out.writeList(refusals, (refusal, to) -> refusal.error().write(to.writeLong(refusal.line())));
+      return new Bytes(out.toBytes());
+    }
+
+    static Try decode(Bytes encoded) {
+      WireReader in = new WireReader(encoded.array());
+      return new Try(
+          new Bytes(in.readBytes()),
+          in.readLong(),
+          in.readList(from -> new RowLoader.Refusal(from.readLong(), SqlException.read(from))));
+    }
+  }
+
+  private final Writes writes;
+  private final Session session;
+  private final WriteId id;
+  private final Bytes request;
+  private final Relation.Table table;
+
+  NamedWrite(Writes writes, WriteId id, Fingerprint request, Relation.Table table) {
+    this.writes = writes;
+    this.id = id;
+    this.table = table;
+    session = writes.session();
+    // A table that is dropped and created again is another, which the first try never reached.
+    this.request = request.add(Integer.toString(table.id().number())).finish();
+  }
+
+  /** Saves a statement's rows. {@code searched} is present if they come from a query. */
+  Database.Saved save(Mutation mutation, boolean returning, Optional<Database.Stretch> searched) {
+    boolean isInsert = mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert;
+    if (searched.isPresent() && !isInsert) {
+      registerSearch();
+    } else {
+      long rowsHash = hash(mutation, searched.isPresent() ? varying(mutation.rows()) : List.of());
+      if (register(rowsHash, List.of()).rowsHash() != rowsHash) {
+        if (searched.isEmpty()) {
+          throw otherKeys();
+        }
+        // Rows of two results cannot be mixed, so the first try stands as far as it got.
+        Database.Saved first =
+            writes.await(session.database().recall(session.principal().scoped(id), table));
+        session.versions().wrote(first.version());
+        return first;
+      }
+    }
+    return writes.save(Optional.of(id), table, mutation, returning, searched);
+  }
+
+  /** For an UPDATE or a DELETE that reads to find its keys. A repeat of it may find others. */
+  void registerSearch() {
+    var _ = register(0, List.of());
+  }
+
+  /** The rows and refusals of the first try. A line that was bad then may be good by now. */
+  RowLoader.Loaded asAtFirst(RowLoader.Loaded loaded) {
+    Try first =
+        register(hash(new Mutation.Put(loaded.rows()), List.of()), shortened(loaded.refusals()));
+    Set<Long> refused =
+        first.refusals().stream().map(RowLoader.Refusal::line).collect(Collectors.toSet());
+    long[] lines = loaded.lines().values();
+    int[] isRefused = Arrays.stream(lines).mapToInt(line -> refused.contains(line) ? 1 : 0).toArray();
+    Batch rows = new Buckets(isRefused, 2).take(loaded.rows(), 0);
+    if (hash(new Mutation.Put(rows), List.of()) != first.rowsHash()) {
+      throw otherKeys();
+    }
+    long[] kept = Arrays.stream(lines).filter(line -> !refused.contains(line)).toArray();
+    return new RowLoader.Loaded(rows, new LongColumn(kept), first.refusals());
+  }
+
+  /** Gives the first try under this name, which may be this one. */
+  private Try register(long rowsHash, List<RowLoader.Refusal> refusals) {
+    Bytes description = new Try(request, rowsHash, refusals).encode();
+    Try first =
+        Try.decode(
+            Waiter.outcome(
+                session.database().register(session.principal().scoped(id), description)));
+    if (!first.request().equals(request)) {
+      throw new SqlException(
+              SqlState.INVALID_PARAMETER,
+              "the name %s:%d was used for another write, and nothing of this one was saved"
+                  .formatted(id.producer(), id.sequence()))
+          .withDetail(
+              "A write_id or Idempotency-Key stands for one request. Give a new or corrected request a new one.");
+    }
+    return first;
+  }
+
+  /** Hashes the number of rows, and in their order their keys and these further columns. */
+  private long hash(Mutation mutation, List<Column> further) {
+    Batch rows =
+        NewRows.prepare(mutation, table, Optional.of(id), session.transaction().start()).rows();
+    List<Column> columns = new ArrayList<>(further);
+    table.key().ifPresent(key -> columns.addAll(rows.columns(key)));
+    return Arrays.stream(Hashing.hash(columns, rows.size())).reduce(rows.size(), Hashing::combine);
+  }
+
+  /**
+   * The columns that tell rows apart. One with a single value, such as {@code now()}, may differ
+   * from try to try without making any row take another's place.
+   */
+  private static List<Column> varying(Batch rows) {
+    return rows.columns().stream()
+        .filter(
+            column -> IntStream.range(1, rows.size()).anyMatch(row -> !column.sameCell(row, column, 0)))
+        .toList();
+  }
+
+  private static List<RowLoader.Refusal> shortened(List<RowLoader.Refusal> refusals) {
+    List<RowLoader.Refusal> shortened = new ArrayList<>();
+    for (RowLoader.Refusal refusal : refusals) {
+      int length = REFUSAL_CHARACTERS_MAX / refusals.size() / 3;
+      SqlException error = refusal.error();
+      shortened.add(
+          new RowLoader.Refusal(
+              refusal.line(),
+              new SqlException(error.state(), start(error.getMessage(), length))
+                  .withDetail(start(error.detail(), length))
+                  .withContext(start(error.context(), length))));
+    }
+    return shortened;
+  }
+
+  private static String start(String text, int codePointsMax) {
+    return text.codePointCount(0, text.length()) <= codePointsMax
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, codePointsMax)) + "...";
+  }
+
+  private static SqlException otherKeys() {
+    return Violations.unknownOutcome("this repeat has other keys than its first try, and was not applied")
+        .withDetail("A named write must not compute a key from the time or from a setting.");
+  }
+}
