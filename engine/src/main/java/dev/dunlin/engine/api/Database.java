@@ -1,7 +1,7 @@
 package dev.dunlin.engine.api;
 
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;

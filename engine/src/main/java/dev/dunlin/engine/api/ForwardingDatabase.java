@@ -1,10 +1,10 @@
 package dev.dunlin.engine.api;
 
-import dev.dunlin.core.WriteId;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;

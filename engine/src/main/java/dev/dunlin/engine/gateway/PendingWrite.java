@@ -2,11 +2,9 @@ package dev.dunlin.engine.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collections;
-import dev.dunlin.plan.AddedColumns;
-import dev.dunlin.core.Lists;
-import dev.dunlin.core.Column;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
@@ -16,11 +14,13 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.overlay.Ring;
+import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

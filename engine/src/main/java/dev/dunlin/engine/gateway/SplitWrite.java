@@ -1,8 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.plan.RowIds;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.engine.message.Command;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Column;
@@ -13,10 +10,13 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +31,11 @@ import java.util.stream.IntStream;
  *     repeats
  */
 record SplitWrite(
-    Database.Write request, WriteId id, LongColumn hashes, Optional<LongColumn> firstRows, Command.Report report) {
+    Database.Write request,
+    WriteId id,
+    LongColumn hashes,
+    Optional<LongColumn> firstRows,
+    Command.Report report) {
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();

@@ -1,11 +1,10 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import dev.dunlin.core.WriteId;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.epoch.Sizing;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Admits writes, sends their pieces to the owners, and tells each client saved, refused or unknown.

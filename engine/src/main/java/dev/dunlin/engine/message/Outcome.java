@@ -1,8 +1,8 @@
 package dev.dunlin.engine.message;
 
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.SqlException;

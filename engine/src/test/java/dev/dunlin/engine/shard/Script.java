@@ -147,8 +147,8 @@ final class Script {
                         Command.Write.END,
                         ring.roster().shards().get(shard).id(),
                         table,
-returning ? Command.Report.ROWS : Command.Report.COUNT,
- piece)
+                        returning ? Command.Report.ROWS : Command.Report.COUNT,
+                        piece)
                     .encode());
       }
     }

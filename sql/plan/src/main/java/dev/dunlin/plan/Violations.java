@@ -1,12 +1,12 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.core.WriteId;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.TextFormat;
 import java.util.List;
@@ -28,8 +28,7 @@ public final class Violations {
   public static SqlException inPart(SqlException cause) {
     return cause.state().equals(SqlState.OUTCOME_UNKNOWN)
         ? cause
-        : unknownOutcome(
-                cause.getMessage() + ". " + WriteId.SETTLED_IN_PART)
+        : unknownOutcome(cause.getMessage() + ". " + WriteId.SETTLED_IN_PART)
             .withDetail(cause.detail());
   }
 

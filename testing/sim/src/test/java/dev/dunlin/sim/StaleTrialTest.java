@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * An owner that does not know it was voted out judges a trial by its old rows. Its verdict must not
- * stand under the next roster.
+ * reach the client, or let rows be saved. It gives the write up when it returns.
  */
 class StaleTrialTest {
   private final SplittableRandom random = new SplittableRandom(0);
@@ -36,16 +36,17 @@ class StaleTrialTest {
     console.define(other, "CREATE TABLE t (k BIGINT PRIMARY KEY, v INT)");
     console.write(other, 1, "INSERT INTO t VALUES (%d, 0)".formatted(keys[0]));
 
-    assertThat(insertBothAfter("DELETE FROM t WHERE k = " + keys[0])).isEqualTo(Console.DONE);
-    assertThat(console.countRows(other, "SELECT * FROM t WHERE v = 1")).isEqualTo(2);
+    assertThat(insertBothAfter("DELETE FROM t WHERE k = " + keys[0]))
+        .isEqualTo(SqlState.UNAVAILABLE);
+    assertThat(console.countRows(other, "SELECT * FROM t")).isZero();
   }
 
   @Test
-  void aKeyThatWasTakenMeanwhileRefusesTheWholeStatement() {
+  void aKeyThatWasTakenMeanwhileLeavesNoStatementInPart() {
     console.define(other, "CREATE TABLE t (k BIGINT PRIMARY KEY, v INT)");
 
     assertThat(insertBothAfter("INSERT INTO t VALUES (%d, 0)".formatted(keys[0])))
-        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+        .isEqualTo(SqlState.OUTCOME_UNKNOWN);
     assertThat(console.countRows(other, "SELECT * FROM t WHERE v = 1")).isZero();
   }
 

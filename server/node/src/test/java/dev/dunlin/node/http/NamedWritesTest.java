@@ -121,7 +121,9 @@ class NamedWritesTest {
       assertThat(json(answer).at("/results/0/command").stringValue()).isEqualTo(commands.get(i));
       String version = json(answer).get("version").toString();
       assertThat(second.with(KEY, name).attempt(writes.get(i)).body()).isEqualTo(answer.body());
-      assertThat(second.sql("SET write_id = '%s'; %s; SHOW last_version".formatted(name, writes.get(i))))
+      assertThat(
+              second.sql(
+                  "SET write_id = '%s'; %s; SHOW last_version".formatted(name, writes.get(i))))
           .isEqualTo("[[\"" + version + "\"]]");
 
       first.sql("INSERT INTO jobs SELECT -i, i % 10 FROM generate_series(1, 300) i");

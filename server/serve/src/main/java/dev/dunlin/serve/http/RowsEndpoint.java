@@ -1,10 +1,10 @@
 package dev.dunlin.serve.http;
 
-import dev.dunlin.serve.session.Fingerprint;
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.NamedRows;
 import dev.dunlin.serve.copy.RowLoader;
 import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.session.Fingerprint;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.TableFeed;
 import dev.dunlin.sql.Statement;
@@ -39,7 +39,8 @@ final class RowsEndpoint {
     }
   }
 
-  private static NamedRows rowsOf(Exchange exchange, Map<String, String> parameters, Fingerprint request) {
+  private static NamedRows rowsOf(
+      Exchange exchange, Map<String, String> parameters, Fingerprint request) {
     CopyInput input =
         new CopyInput(
             Sessions.hasKey(exchange) ? request.over(exchange::nextPiece) : exchange::nextPiece);

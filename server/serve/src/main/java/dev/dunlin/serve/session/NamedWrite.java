@@ -106,7 +106,8 @@ final class NamedWrite {
     Set<Long> refused =
         first.refusals().stream().map(RowLoader.Refusal::line).collect(Collectors.toSet());
     long[] lines = loaded.lines().values();
-    int[] isRefused = Arrays.stream(lines).mapToInt(line -> refused.contains(line) ? 1 : 0).toArray();
+    int[] isRefused =
+        Arrays.stream(lines).mapToInt(line -> refused.contains(line) ? 1 : 0).toArray();
     Batch rows = new Buckets(isRefused, 2).take(loaded.rows(), 0);
     if (hash(new Mutation.Put(rows), List.of()) != first.rowsHash()) {
       throw otherKeys();
@@ -148,8 +149,8 @@ final class NamedWrite {
    */
   private static List<Column> varying(Batch rows) {
     return rows.columns().stream()
-        .filter(
-            column -> IntStream.range(1, rows.size()).anyMatch(row -> !column.sameCell(row, column, 0)))
+        .filter(column ->
+            IntStream.range(1, rows.size()).anyMatch(row -> !column.sameCell(row, column, 0)))
         .toList();
   }
 
@@ -175,7 +176,8 @@ final class NamedWrite {
   }
 
   private static SqlException otherKeys() {
-    return Violations.unknownOutcome("this repeat has other keys than its first try, and was not applied")
+    return Violations.unknownOutcome(
+            "this repeat has other keys than its first try, and was not applied")
         .withDetail("A named write must not compute a key from the time or from a setting.");
   }
 }

@@ -94,7 +94,8 @@ final class PagedWrite {
         continue;
       }
       Database.Saved saved =
-          writes.save(id, write.table(), write.mutation().withRows(rows), false, Optional.of(stretch));
+          writes.save(
+              id, write.table(), write.mutation().withRows(rows), false, Optional.of(stretch));
       rowCount += saved.rowCount();
       version = Math.max(version, saved.version());
     }

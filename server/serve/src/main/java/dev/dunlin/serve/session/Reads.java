@@ -103,8 +103,7 @@ record Reads(Session session) {
     }
     // A node that was cut off hears of a revoke only as it comes back to read.
     session.readGuard().run();
-    if (!Rels.relations(query.rows()).isEmpty()) {
-      }
+    if (!Rels.relations(query.rows()).isEmpty()) {}
     return answer;
   }
 

@@ -40,7 +40,8 @@ public final class TableFeed {
   }
 
   /** If the write is named, {@code request} must cover the rows once they have been read. */
-  public Outcome save(NamedRows rows, Fingerprint request, ClientMemory.Share memory) throws IOException {
+  public Outcome save(NamedRows rows, Fingerprint request, ClientMemory.Share memory)
+      throws IOException {
     Optional<WriteId> given = session.versions().takeWriteId();
     // A repeat must bring the same rows, so only the shards may judge the age of a named write's.
     Optional<Instant> now = Optional.of(session.transaction().start()).filter(_ -> given.isEmpty());

@@ -1,11 +1,11 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.RelCodec;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.expr.Expr;
-import java.util.List;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.RelCodec;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Optional;
 
 /** Where a session stands in the order of inputs. No RESET or ROLLBACK takes it back. */

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import java.util.concurrent.CompletableFuture;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -31,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Statements that change tables or the catalog. */

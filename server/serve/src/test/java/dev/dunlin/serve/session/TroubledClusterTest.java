@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import dev.dunlin.core.WriteId;
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.LongColumn;
@@ -14,6 +13,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Memory;
@@ -199,15 +199,15 @@ class TroubledClusterTest {
       return CompletableFuture.failedFuture(new SqlException("40003", "no answer"));
     }
 
-  @Override
-  public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
-    throw new UnsupportedOperationException();
-  }
+    @Override
+    public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
+      throw new UnsupportedOperationException();
+    }
 
-  @Override
-  public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
-    throw new UnsupportedOperationException();
-  }
+    @Override
+    public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
+      throw new UnsupportedOperationException();
+    }
 
     @Override
     public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
