@@ -1,5 +1,6 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.plan.FilterPushdown;
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
@@ -9,7 +10,6 @@ import dev.dunlin.expr.kernel.TextBudget;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.ColumnPruning;
 import dev.dunlin.operators.rewrite.ErrorExprs;
-import dev.dunlin.operators.rewrite.FilterPushdown;
 import dev.dunlin.operators.rewrite.Fragments;
 import dev.dunlin.plan.Overlay;
 import dev.dunlin.plan.Query;

@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.sql.relational.EarlyFilters;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -95,13 +96,14 @@ final class Definitions {
 
   static Relation.View view(
       String name, List<String> columns, Rel rows, Relation.View.Text text, Binding binding) {
-    return new Relation.View(
+Rel limited = CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols());
+
+return new Relation.View(
         Relation.UNASSIGNED,
         name,
         Outputs.fields(columns, rows, binding.catalog()),
         UniqueKeys.of(rows, binding.catalog()),
-        text,
-        CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols()));
+        text, new EarlyFilters(binding.catalog()).apply(limited, binding.symbols()));
   }
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {

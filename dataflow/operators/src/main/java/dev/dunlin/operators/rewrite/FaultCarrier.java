@@ -1,5 +1,6 @@
 package dev.dunlin.operators.rewrite;
 
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;

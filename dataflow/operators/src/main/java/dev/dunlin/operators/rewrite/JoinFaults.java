@@ -1,5 +1,6 @@
 package dev.dunlin.operators.rewrite;
 
+import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;

@@ -1,5 +1,6 @@
 package dev.dunlin.operators.rewrite;
 
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;

@@ -1,5 +1,6 @@
 package dev.dunlin.operators.rewrite;
 
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;

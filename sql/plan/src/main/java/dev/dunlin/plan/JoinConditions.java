@@ -1,10 +1,9 @@
-package dev.dunlin.operators.rewrite;
+package dev.dunlin.plan;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rel.JoinKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,11 +79,11 @@ public record JoinConditions(
         call.function().equals(Ops.NOT_DISTINCT));
   }
 
-  static boolean readsOnlyLeft(Expr expr, int leftWidth) {
+  public static boolean readsOnlyLeft(Expr expr, int leftWidth) {
     return expr.inputs().length() <= leftWidth;
   }
 
-  static boolean readsOnlyRight(Expr expr, int leftWidth) {
+  public static boolean readsOnlyRight(Expr expr, int leftWidth) {
     return expr.inputs().get(0, leftWidth).isEmpty();
   }
 }

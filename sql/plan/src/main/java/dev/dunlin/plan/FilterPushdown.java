@@ -1,10 +1,8 @@
-package dev.dunlin.operators.rewrite;
+package dev.dunlin.plan;
 
 import dev.dunlin.core.Lists;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -76,7 +74,7 @@ public final class FilterPushdown {
         sorted.after());
   }
 
-  static Rel filter(Rel input, List<Expr> conjuncts) {
+  public static Rel filter(Rel input, List<Expr> conjuncts) {
     return conjuncts.isEmpty() ? input : new Rel.Filter(input, Ops.and(conjuncts));
   }
 }
