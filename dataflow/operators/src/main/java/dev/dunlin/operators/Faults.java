@@ -1,9 +1,9 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.operators.rewrite.FaultCarrier;
 import dev.dunlin.operators.rewrite.TimeShortcuts;
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;

@@ -1,6 +1,5 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.plan.FilterPushdown;
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
@@ -11,6 +10,7 @@ import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.ColumnPruning;
 import dev.dunlin.operators.rewrite.ErrorExprs;
 import dev.dunlin.operators.rewrite.Fragments;
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Overlay;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;

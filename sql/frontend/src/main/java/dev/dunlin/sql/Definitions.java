@@ -1,6 +1,5 @@
 package dev.dunlin.sql;
 
-import dev.dunlin.sql.relational.EarlyFilters;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -25,6 +24,7 @@ import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.relational.CopyLimits;
+import dev.dunlin.sql.relational.EarlyFilters;
 import dev.dunlin.sql.relational.UniqueKeys;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -96,14 +96,15 @@ final class Definitions {
 
   static Relation.View view(
       String name, List<String> columns, Rel rows, Relation.View.Text text, Binding binding) {
-Rel limited = CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols());
+    Rel limited = CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols());
 
-return new Relation.View(
+    return new Relation.View(
         Relation.UNASSIGNED,
         name,
         Outputs.fields(columns, rows, binding.catalog()),
         UniqueKeys.of(rows, binding.catalog()),
-        text, new EarlyFilters(binding.catalog()).apply(limited, binding.symbols()));
+        text,
+        new EarlyFilters(binding.catalog()).apply(limited, binding.symbols()));
   }
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {

@@ -1,12 +1,12 @@
 package dev.dunlin.operators.rewrite;
 
-import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;

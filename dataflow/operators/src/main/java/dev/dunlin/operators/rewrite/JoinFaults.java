@@ -1,10 +1,10 @@
 package dev.dunlin.operators.rewrite;
 
-import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rel.JoinKind;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package dev.dunlin.operators.rewrite;
 
-import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.dunlin.operators.rewrite;
 
-import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Rel;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.dunlin.node.postgres;
 
-import java.util.List;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -19,30 +19,37 @@ class AnswersTest {
   @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
 
   @Test
-void filtersComeBeforeJoinsThatMultiply() throws SQLException {
-  String joins = "ka JOIN kb USING (k) JOIN kc USING (k)";
-  String where = " WHERE x = 1 AND y = 2 AND z = 3";
-  List<String> sources = List.of(joins + where, "(SELECT x, y, z FROM " + joins + ") s" + where,
-     "ka LEFT JOIN kb ON ka.k = kb.k AND y = 2 LEFT JOIN kc ON ka.k = kc.k AND z = 3 WHERE x = 1",
-     "(SELECT * FROM ka WHERE x = 1) a JOIN twos USING (k) JOIN kc USING (k) WHERE z = 3");
-  try (Connection client = CLUSTER.connect(0)) {
-    run(client, "CREATE TABLE ka (k INT, x INT); CREATE TABLE kb (k INT, y INT)");
-    run(client, "CREATE TABLE kc (k INT, z INT, PRIMARY KEY (k, z))");
-    run(client, "CREATE MATERIALIZED VIEW twos AS SELECT * FROM kb WHERE y = 2");
-    for (int view = 0; view < sources.size(); view++) {
-      run(client, "CREATE MATERIALIZED VIEW v" + view + " AS SELECT x, y, z FROM " + sources.get(view));
-    }
-    for (String table : List.of("ka", "kb", "kc")) {
-      run(client, "INSERT INTO " + table + " SELECT 1, generate_series(1, 4000)");
-    }
-    for (int view = 0; view < sources.size(); view++) {
-      assertThat(rows(client, "SELECT * FROM v" + view)).as(sources.get(view)).containsExactly("1|2|3");
+  void filtersComeBeforeJoinsThatMultiply() throws SQLException {
+    String joins = "ka JOIN kb USING (k) JOIN kc USING (k)";
+    String where = " WHERE x = 1 AND y = 2 AND z = 3";
+    List<String> sources =
+        List.of(
+            joins + where,
+            "(SELECT x, y, z FROM " + joins + ") s" + where,
+            "ka LEFT JOIN kb ON ka.k = kb.k AND y = 2 LEFT JOIN kc ON ka.k = kc.k AND z = 3 WHERE x = 1",
+            "(SELECT * FROM ka WHERE x = 1) a JOIN twos USING (k) JOIN kc USING (k) WHERE z = 3");
+    try (Connection client = CLUSTER.connect(0)) {
+      run(client, "CREATE TABLE ka (k INT, x INT); CREATE TABLE kb (k INT, y INT)");
+      run(client, "CREATE TABLE kc (k INT, z INT, PRIMARY KEY (k, z))");
+      run(client, "CREATE MATERIALIZED VIEW twos AS SELECT * FROM kb WHERE y = 2");
+      for (int view = 0; view < sources.size(); view++) {
+        run(
+            client,
+            "CREATE MATERIALIZED VIEW v" + view + " AS SELECT x, y, z FROM " + sources.get(view));
+      }
+      for (String table : List.of("ka", "kb", "kc")) {
+        run(client, "INSERT INTO " + table + " SELECT 1, generate_series(1, 4000)");
+      }
+      for (int view = 0; view < sources.size(); view++) {
+        assertThat(rows(client, "SELECT * FROM v" + view))
+            .as(sources.get(view))
+            .containsExactly("1|2|3");
+      }
     }
   }
-}
 
-@Test
-void notInOfSeveralColumnsComparesNoPairs() throws SQLException {
+  @Test
+  void notInOfSeveralColumnsComparesNoPairs() throws SQLException {
     try (Connection client = CLUSTER.connect(0)) {
       run(client, "CREATE TABLE ua (id INT PRIMARY KEY, a INT, b INT)");
       run(client, "CREATE TABLE ub (id INT PRIMARY KEY, a INT, b INT)");

@@ -24,9 +24,11 @@ public record EarlyFilters(Catalog catalog) {
   public Rel apply(Rel rel, Symbols symbols) {
     Rel pushed = FilterPushdown.apply(rel);
     Rel fenced = fenceInputs(pushed);
-    if (fenced.equals(pushed)) { return rel; }
-symbols.complexity().check(fenced);
-return fenced;
+    if (fenced.equals(pushed)) {
+      return rel;
+    }
+    symbols.complexity().check(fenced);
+    return fenced;
   }
 
   private Rel fenceInputs(Rel rel) {
