@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { connect, createServer as createTcpServer } from "node:net";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 
@@ -51,8 +52,46 @@ function visit(name, hash, steps) {
 
 /** @param {import("playwright-core").Page} page @param {string} text */
 async function run(page, text) {
-  await page.getByRole("textbox", { name: "SQL" }).fill(text);
+  await editorOf(page).fill(text);
   await page.keyboard.press("Control+Enter");
+}
+
+/** @param {import("playwright-core").Page} page */
+const editorOf = (page) => page.getByRole("textbox", { name: "SQL" });
+
+/** @param {import("playwright-core").Page} page @param {string} word */
+const badge = (page, word) => page.locator(".badge").getByText(word, { exact: true });
+
+/** A way to the node that can act as a paused node does, or as a dead one. */
+async function relay() {
+  /** @type {Set<import("node:net").Socket>} */
+  const sockets = new Set();
+  let isPaused = false;
+  const server = createTcpServer((client) => {
+    const upstream = connect(Number(new URL(node).port), "127.0.0.1");
+    for (const [from, to] of [
+      [client, upstream],
+      [upstream, client],
+    ]) {
+      sockets.add(from);
+      from.on("data", (bytes) => to.write(bytes));
+      from.on("error", () => to.destroy()).on("end", () => to.end());
+      if (isPaused) from.pause();
+    }
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  return {
+    origin: `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`,
+    /** @param {boolean} paused */
+    setPaused(paused) {
+      isPaused = paused;
+      for (const socket of sockets) paused ? socket.pause() : socket.resume();
+    },
+    kill() {
+      server.close();
+      for (const socket of sockets) socket.destroy();
+    },
+  };
 }
 
 await sql(`
@@ -127,8 +166,145 @@ visit("a write runs once, and errors are shown", "sql", async (page) => {
   await run(page, "SUBSCRIBE nothing_here");
   await page.getByText('"nothing_here" does not exist').waitFor();
   await run(page, `SELECT '${MARKUP}'::int`);
-  await page.locator(".failure").getByText(MARKUP).waitFor();
+  await page.locator(".failure > b").getByText(MARKUP).waitFor();
   assert.deepEqual(await sql("SELECT amount FROM payments WHERE id = 2"), [[10]]);
+});
+
+visit("a selection runs only while it shows", "sql", async (page) => {
+  await sql("CREATE TABLE notes (id INT PRIMARY KEY); INSERT INTO notes VALUES (1), (2), (3)");
+  /** @param {string} text @param {string} part */
+  async function select(text, part) {
+    await editorOf(page).fill(text);
+    await page.keyboard.press("Control+Home");
+    for (const _ of part) await page.keyboard.press("Shift+ArrowRight");
+  }
+  await select("DELETE FROM notes WHERE id = 1", "DELETE FROM notes");
+  await page.getByRole("button", { name: "Run selection" }).waitFor();
+  await page.getByRole("heading", { name: "Result" }).click();
+  await page.getByRole("button", { name: "Run", exact: true }).click();
+  await page.locator(".done").waitFor();
+  assert.deepEqual(await sql("SELECT id FROM notes ORDER BY 1"), [[2], [3]]);
+  await select("SELECT 41 + 1; DELETE FROM notes", "SELECT 41 + 1");
+  await page.getByRole("button", { name: "Run selection" }).click();
+  await page.getByRole("cell", { name: "42" }).waitFor();
+  assert.deepEqual(await sql("SELECT id FROM notes ORDER BY 1"), [[2], [3]]);
+});
+
+visit("a double click, a held key or a click while it waits runs a write once", "sql", async (page) => {
+  await sql("CREATE TABLE tally (id INT PRIMARY KEY, n INT); INSERT INTO tally VALUES (1, 0)");
+  const go = page.getByRole("button", { name: "Run" });
+  await editorOf(page).fill("UPDATE tally SET n = n + 1 RETURNING n");
+  await page.mouse.click(...(await middle(go)));
+  await page.getByRole("cell", { name: "1" }).waitFor();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await page.keyboard.down("Control");
+  await page.keyboard.down("Enter");
+  await page.getByRole("cell", { name: "2" }).waitFor();
+  await page.keyboard.down("Enter");
+  await page.keyboard.up("Enter");
+  await page.keyboard.up("Control");
+  /** @type {import("playwright-core").Route[]} */
+  const held = [];
+  await page.route("**/v1/sql?*=false", (route) => void held.push(route));
+  for (let click = 0; click < 3; click++) await page.mouse.click(...(await middle(go)));
+  assert.deepEqual(await sql("SELECT n FROM tally"), [[2]]);
+  assert.equal(held.length, 1);
+  await held[0].abort();
+  await page.getByText("may or may not have run").waitFor();
+  assert.equal(await page.locator(".result").count(), 0);
+});
+
+/** @param {import("playwright-core").Locator} element @returns {Promise<[number, number]>} */
+async function middle(element) {
+  const box = await element.boundingBox();
+  assert.ok(box);
+  return [box.x + box.width / 2, box.y + box.height / 2];
+}
+
+visit("an error shows its line and a mark", "sql", async (page) => {
+  await run(page, "SELECT 1;\nSELECT\n  id,\n  '🐦🐦',\n  shop,\n  amount,, id\nFROM payments");
+  assert.equal(await page.locator(".place").innerText(), "line 6, column 10:   amount,, id");
+  assert.equal(await page.locator(".editor mark").innerText(), ",");
+  await editorOf(page).fill("SELECT 1;\nSELECT nope");
+  await page.keyboard.press("Shift+Home");
+  await page.keyboard.press("Control+Enter");
+  await page.getByText("line 2, column 8").waitFor();
+  assert.equal(await page.locator(".editor mark").innerText(), "nope");
+});
+
+visit("a draft is kept when a relation is picked or a view is watched", "sql", async (page) => {
+  const draft = "DELETE FROM payments -- not yet";
+  await editorOf(page).fill(draft);
+  await page.getByRole("cell", { name: "payments" }).click();
+  await page.getByRole("cell", { name: "spend" }).click();
+  assert.equal(await editorOf(page).inputValue(), `${draft}\n\nSELECT * FROM "spend" LIMIT 100`);
+  await page.getByRole("button", { name: "Run selection" }).click();
+  await page.getByRole("cell", { name: "kiosk" }).waitFor();
+  await page.getByRole("link", { name: "Queries" }).click();
+  await page.getByRole("cell", { name: /^spend ?v1/ }).click();
+  await page.getByRole("button", { name: "Watch live" }).click();
+  await page.getByRole("cell", { name: "kiosk" }).waitFor();
+  assert.equal(await editorOf(page).inputValue(), `${draft}\n\nSUBSCRIBE "spend"`);
+});
+
+visit("a comment or a schema does not keep a result from being live", "sql", async (page) => {
+  for (const text of [
+    "-- totals\nSUBSCRIBE spend; -- by shop",
+    '/* a /* nested */ one */ subscribe Public . "spend"',
+    "/* first */ (SELECT * FROM spend)",
+  ]) {
+    await run(page, text);
+    await badge(page, "live").waitFor();
+    await page.getByRole("cell", { name: "kiosk" }).waitFor();
+  }
+});
+
+visit("an open query follows a replace and a drop", "queries", async (page) => {
+  await sql("CREATE MATERIALIZED VIEW brief AS SELECT count(*) AS n FROM payments");
+  await page.getByRole("cell", { name: "brief" }).click();
+  await page.getByText("Query version 1").waitFor();
+  await sql("CREATE OR REPLACE MATERIALIZED VIEW brief AS SELECT count(*) AS n FROM payments WHERE id > 77");
+  await page.locator(".detail .entry", { hasText: "id > 77" }).getByText("from version").waitFor();
+  await sql("DROP MATERIALIZED VIEW brief");
+  await page.getByText("has been dropped").waitFor();
+  assert.equal(await page.locator(".detail .code").count(), 0);
+});
+
+test("what a paused or dead node showed is marked stale, with its version", async (context) => {
+  const way = await relay();
+  context.after(way.kill);
+  const pages = await Promise.all(
+    ["SUBSCRIBE spend", "TABLE spend", ""].map(async (text) => {
+      const page = await browser.newPage();
+      context.after(() => page.close());
+      await page.goto(`${way.origin}/#${text ? "sql" : "overview"}`);
+      if (text) await run(page, text);
+      return page;
+    }),
+  );
+  const areLive = () => Promise.all(pages.map((page) => page.locator(".standing .badge.good").waitFor()));
+  const areStale = () =>
+    Promise.all(pages.map((page) => page.locator(".standing", { hasText: /version [\d,]+\s*stale/ }).waitFor()));
+  await areLive();
+  way.setPaused(true);
+  await areStale();
+  way.setPaused(false);
+  await areLive();
+  way.kill();
+  await areStale();
+});
+
+visit("the overview shows an outage, and no figure from before it", "overview", async (page) => {
+  await page.locator(".chart.good .figure").getByText(/\d/).waitFor();
+  /** @type {import("../src/main/cluster.js").Cluster} */
+  const real = await (await fetch(`${node}/console/cluster`)).json();
+  const nodes = real.nodes.map((member) => ({ ...member, load: member.id === real.self ? member.load : null }));
+  await page.route("**/console/cluster", (route) => route.fulfill({ json: { ...real, ready: false, nodes } }));
+  await page.getByText("This node takes no writes").waitFor();
+  await page.locator(".ring").getByText("?/3").waitFor();
+  assert.equal(await badge(page, "unknown").count(), 2);
+  assert.deepEqual(await page.locator(".chart .figure").allInnerTexts(), ["–", "–", "–"]);
 });
 
 visit("a hot key is shown with its tree", "sql", async (page) => {

@@ -1,7 +1,7 @@
 /** @typedef {string | null} Cell */
 /** @typedef {{name: string, type: string}} Column */
 /** @typedef {{command: string, columns?: Column[], rows?: unknown[][]}} Result */
-/** @typedef {{code: string, message: string, detail?: string}} Failure */
+/** @typedef {{code: string, message: string, detail?: string, position?: unknown}} Failure */
 /** @typedef {{results?: Result[], version?: unknown, warnings?: Failure[], error?: Failure}} Answer */
 
 /**
@@ -58,27 +58,42 @@ export async function report(name) {
 /** @param {string} name */
 export const quote = (name) => `"${name.replaceAll('"', '""')}"`;
 
+const PATIENCE_MILLIS = 3000;
+const NO_ANSWER = "This node does not answer, so what you see is old. Any other node serves the console too.";
+
 /**
- * Runs a step again and again while the page is seen. A slow step runs less often.
+ * Runs a step again and again while the page is seen. A slow step runs less often. If a step fails or is overdue, the
+ * page says so. A paused node neither answers nor hangs up, so only time can tell.
  * @param {AbortSignal} signal
  * @param {number} pauseMillis
  * @param {() => Promise<void>} step
+ * @param {{onStale?: () => void, tookMillis?: number}} options `tookMillis` is how long the step last took
  */
-export async function repeat(signal, pauseMillis, step) {
+export async function repeat(signal, pauseMillis, step, { onStale, tookMillis = 0 } = {}) {
   const trouble = /** @type {HTMLElement} */ (document.getElementById("trouble"));
+  /** @param {string} reason */
+  function warn(reason) {
+    if (signal.aborted) return;
+    trouble.hidden = false;
+    trouble.textContent = reason;
+    onStale?.();
+  }
+  signal.addEventListener("abort", () => trouble.setAttribute("hidden", ""));
   while (!signal.aborted) {
     const start = performance.now();
+    const overdue = setTimeout(() => warn(NO_ANSWER), PATIENCE_MILLIS + 2 * tookMillis);
     try {
-      if (!document.hidden) await step();
-      trouble.hidden = true;
+      if (!document.hidden) {
+        await step();
+        // A step that waited out an outage says little of how long the next will take.
+        tookMillis = Math.min(performance.now() - start, PATIENCE_MILLIS / 3 + 2 * tookMillis);
+        if (!signal.aborted) trouble.hidden = true;
+      }
     } catch (error) {
-      trouble.hidden = signal.aborted;
-      trouble.textContent =
-        error instanceof TypeError
-          ? "This node does not answer, so what you see is old. Any other node serves the console too."
-          : /** @type {Error} */ (error).message;
+      warn(error instanceof TypeError ? NO_ANSWER : /** @type {Error} */ (error).message);
     }
-    const pause = Math.max(pauseMillis, Math.min(10_000, 3 * (performance.now() - start)));
+    clearTimeout(overdue);
+    const pause = Math.max(pauseMillis, Math.min(10_000, 3 * tookMillis));
     await new Promise((resolve) => setTimeout(resolve, pause));
   }
 }

@@ -17,7 +17,6 @@ function open() {
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === hash ? "page" : null;
   }
-  document.getElementById("trouble")?.setAttribute("hidden", "");
   document.querySelector("main")?.replaceChildren((PAGES.get(hash) ?? overview)(visit.signal));
 }
 

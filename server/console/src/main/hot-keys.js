@@ -124,7 +124,12 @@ export function hotKeys(signal) {
       views: views.filter(([, cost]) => cost.operators.includes(Number(row.operator))).map(([name]) => name),
     }));
     list.update(all);
-    if (!chosen && all.length > 0) list.pick(all[0]);
+    const now = chosen ? all.find(({ route, key }) => route === chosen?.route && key === chosen.key) : all[0];
+    if (now && (now.root !== chosen?.root || now.handling !== chosen.handling)) list.pick(now);
+    if (chosen && !now) {
+      show(detail, card(chosen.key, null, note("This key is no longer hot.")));
+      chosen = undefined;
+    }
   });
 
   return html("div", "page split", card("Hot keys", list.search, list.element), detail);

@@ -8,6 +8,7 @@ import { ring } from "./ring.js";
 
 const KEPT_MILLIS = 15 * 60_000;
 
+/** @typedef {import("./cluster.js").Cluster} Cluster */
 /** @typedef {import("./cluster.js").Member} Member */
 
 /**
@@ -16,18 +17,31 @@ const KEPT_MILLIS = 15 * 60_000;
  */
 let past = [];
 
-/** @param {import("./cluster.js").Cluster} cluster */
-function remember({ history, stepMillis, nodes }) {
-  // A total that lacks some owners would look like a drop.
-  if (past.length > 0 && nodes.some((node) => node.up && node.owned > 0 && !node.load)) return;
+/** @param {Cluster} cluster */
+function remember({ ready, history, stepMillis, nodes }) {
+  // A total that lacks some owners would look like a drop, so the charts get a gap.
+  const isWhole = ready && nodes.every((node) => node.load || !node.up || node.owned === 0);
   const now = Date.now();
+  if (past.every(({ rowsPerSecond }) => rowsPerSecond === null) && isWhole) past = [];
   const known = past.at(-1)?.time ?? 0;
-  const fresh = history.map((point, age) => ({ ...point, time: now - age * stepMillis })).reverse();
-  past = [
-    ...past.filter(({ time }) => time > now - KEPT_MILLIS),
-    ...fresh.filter(({ time }) => time > known + stepMillis / 2),
-  ];
+  const fresh = isWhole
+    ? history
+        .map((point, age) => ({ ...point, time: now - age * stepMillis }))
+        .filter(({ time }) => time > known + stepMillis / 2)
+        .reverse()
+    : [{ rowsPerSecond: null, refusalsPerSecond: null, stalestMillis: null, time: now }];
+  past = [...past.filter(({ time }) => time > now - KEPT_MILLIS), ...fresh];
 }
+
+/**
+ * It takes a majority to vote a node down. So while no writes are taken, the roster may name nodes as up that are not.
+ * @param {Cluster} cluster
+ * @returns {Cluster}
+ */
+const doubted = (cluster) => ({
+  ...cluster,
+  nodes: cluster.nodes.map((node) => ({ ...node, unknown: !cluster.ready && node.up && !node.load })),
+});
 
 /** @type {import("./listing.js").Field<Member>[]} */
 const FIELDS = [
@@ -102,23 +116,43 @@ export function overview(signal) {
     onPick: (node) => picture.focusOn(node.id),
   });
 
-  repeat(signal, 2000, async () => {
-    /** @type {import("./cluster.js").Cluster} */
-    const cluster = await report("cluster");
+  const outage = html(
+    "p",
+    { class: "failure outage", role: "alert", hidden: "" },
+    html("b", {}, "This node takes no writes."),
+    html("span", "more", "Too many nodes are down, or it is cut off or catching up. It knows only its own load."),
+  );
+  /** @type {Cluster | undefined} */
+  let last;
+
+  /** @param {Cluster} reported @param {HTMLElement} state */
+  function draw(reported, state) {
+    const cluster = doubted(reported);
     remember(cluster);
     for (const [name, figure] of charts) figure.update(past.map((point) => ({ time: point.time, value: point[name] })));
     picture.update(cluster);
     nodes.update(cluster.nodes);
-    show(
-      standing,
-      html("span", "muted", `version ${whole(cluster.version)}`),
-      cluster.ready ? badge("taking writes", "good") : badge("no writes here", "bad"),
-    );
-  });
+    show(standing, html("span", "muted", `version ${whole(cluster.version)}`), state);
+  }
+
+  async function look() {
+    last = /** @type {Cluster} */ (await report("cluster"));
+    outage.hidden = last.ready;
+    draw(last, last.ready ? badge("taking writes", "good") : badge("no writes here", "bad"));
+  }
+
+  function onStale() {
+    if (!last) return;
+    const silent = last.nodes.map((node) => ({ ...node, load: null }));
+    draw({ ...last, ready: false, nodes: silent }, badge("stale", "bad"));
+  }
+
+  repeat(signal, 2000, look, { onStale });
 
   return html(
     "div",
     "page",
+    outage,
     html("div", "thirds", ...charts.map(([, figure]) => figure.element)),
     html(
       "div",

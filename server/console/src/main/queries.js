@@ -70,6 +70,7 @@ export function queries(signal) {
   let costliest = 1;
   /** @type {Query | undefined} */
   let chosen;
+  let describing = Promise.resolve();
   const summary = html("span", "muted grow");
   const detail = html("div", "detail", card("Query", null, note("Pick a query to see its versions and its plan.")));
   const list = listing({
@@ -110,12 +111,33 @@ export function queries(signal) {
     text: ({ name, state, sql }) => `${name} ${state} ${sql}`,
     empty: "No query yet. CREATE MATERIALIZED VIEW makes one.",
     sortBy: 1,
-    onPick: async (query) => {
+    onPick: (query) => {
       chosen = query;
-      const described = await describe(query).catch((error) => card(query.name, null, note(error.message)));
-      if (chosen === query) refresh(detail, described);
+      describing = showDetail(query);
     },
   });
+
+  /** @param {Query} query */
+  async function showDetail(query) {
+    const described = await describe(query).catch((error) => card(query.name, null, note(error.message)));
+    if (chosen === query) refresh(detail, described);
+  }
+
+  /** Follows the open query by its name, through a replace or a drop. @param {Query[]} all */
+  async function followChosen(all) {
+    if (!chosen) return;
+    const { name, version } = chosen;
+    const named = all.filter((query) => query.name === name);
+    const now = named.find((query) => query.version === version) ?? named.at(-1);
+    if (now) {
+      list.pick(now);
+      await describing;
+    } else {
+      // A copy, so that a description that is under way is not shown.
+      chosen = { ...chosen };
+      refresh(detail, card(name, null, note("This view has been dropped.")));
+    }
+  }
 
   repeat(signal, 2000, async () => {
     const [rows, byName] = await Promise.all([select("SELECT * FROM dunlin.queries"), costs()]);
@@ -135,8 +157,7 @@ export function queries(signal) {
       count: all.filter(({ state }) => state === word).length,
     }));
     refresh(summary, counts.flatMap(({ word, count }) => (count > 0 ? [`${whole(count)} ${word}`] : [])).join(", "));
-    const now = all.find(({ name, version }) => name === chosen?.name && version === chosen.version);
-    if (now && now.state !== chosen?.state) list.pick(now);
+    await followChosen(all);
   });
 
   return html(

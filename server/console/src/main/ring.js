@@ -47,7 +47,7 @@ export function ring() {
   function bar(node, place, nodes) {
     const gap = nodes.length > 200 ? 0 : Math.min(0.004, 0.1 / nodes.length);
     const [from, to] = [place / nodes.length + gap, (place + 1) / nodes.length - gap];
-    const share = node.up ? Math.min(1, Math.max(0.05, (node.load?.cpuPercent ?? 0) / 100)) : 1;
+    const share = node.up && !node.unknown ? Math.min(1, Math.max(0.05, (node.load?.cpuPercent ?? 0) / 100)) : 1;
     const { x, y } = point((from + to) / 2, NODES[1] + (nodes.length <= LABELS_MAX || !node.up ? 16 : 6));
     const { tone } = health(node);
     const group = svg(
@@ -65,7 +65,7 @@ export function ring() {
 
   function drawInside() {
     if (!cluster) return;
-    const { shards, nodes } = cluster;
+    const { shards, nodes, ready } = cluster;
     const gap = shards.length > 200 ? 0 : Math.min(0.002, 0.15 / shards.length);
     /** @param {string} kind @param {(shard: import("./cluster.js").Shard) => boolean} wanted @param {number} widthMin */
     const arcs = (kind, wanted, widthMin) => {
@@ -83,14 +83,14 @@ export function ring() {
           node.address,
         ]
       : [
-          `${nodes.filter(({ up }) => up).length}/${nodes.length}`,
+          `${nodes.some(({ unknown }) => unknown) ? "?" : nodes.filter(({ up }) => up).length}/${nodes.length}`,
           "nodes up",
           `${counted(shards.length, "shard")}, roster ${whole(cluster.roster)}`,
         ];
     show(
       inside,
       arcs("shards", () => true, 0),
-      arcs("shards bad", ({ active }) => !active, 0.003),
+      arcs("shards bad", ({ active }) => !active || !ready, 0.003),
       arcs("shards own", ({ owner }) => owner === focus, 0.003),
       svg("text", { class: "figure", y: -16 }, lines[0]),
       svg("text", { y: 14 }, lines[1]),

@@ -1,121 +1,30 @@
-import { address, parseExactly, quote, repeat, run, select, toCell } from "./api.js";
+import { quote, select } from "./api.js";
 import { badge, card, html, note, show } from "./dom.js";
-import { counted, millis } from "./format.js";
-import { highlight } from "./highlight.js";
+import { editor, place } from "./editor.js";
 import { listing } from "./listing.js";
-import { LiveRows } from "./live-rows.js";
+import { execute, subscribe } from "./results.js";
+import { startsWithQuery, subscriptionPath } from "./statement.js";
 
-const SUBSCRIBE = /^\s*subscribe\s+(?:(\w+)|"((?:[^"]|"")+)")\s*;?\s*$/i;
-const READ = /^(?:\s|--.*\n)*(?:select|with|table|values)\b/i;
-const DRAW_MILLIS = 400;
-
-/** Both are kept in memory alone, since a statement may hold a password. */
-let draft = "";
-let runsOnOpen = false;
+const UNKNOWN = "no answer: it may or may not have run";
+let toRunOnOpen = "";
 
 /** @param {string} text */
 export function openInEditor(text) {
-  draft = text;
-  runsOnOpen = true;
+  toRunOnOpen = text;
   location.hash = "#sql";
-}
-
-/** @typedef {{output: HTMLElement, status: HTMLElement, signal: AbortSignal}} Outlet */
-
-/** @param {import("./api.js").Failure} error @param {string} kind */
-const failure = ({ code, message, detail }, kind = "failure") =>
-  html("p", kind, html("b", {}, message), html("span", "aside", code), detail ? html("span", "more", detail) : null);
-
-/** @param {string} name @param {Outlet} outlet */
-function subscribe(name, { output, status, signal }) {
-  const path = address(`v1/subscribe/${encodeURIComponent(name)}`);
-  const events = new EventSource(path);
-  /** @type {{columns: import("./api.js").Column[], key: string[] | null, rows: LiveRows} | undefined} */
-  let view;
-  let drawnAt = 0;
-  signal.addEventListener("abort", () => events.close());
-  events.addEventListener("columns", ({ data }) => {
-    if (view) return;
-    const { columns, key } = JSON.parse(data);
-    view = { columns, key, rows: new LiveRows(columns) };
-    show(output, view.rows.element);
-  });
-  events.addEventListener("failure", ({ data }) => show(status, badge(JSON.parse(data).message, "bad")));
-  events.onmessage = ({ data, lastEventId }) => {
-    if (!view) return;
-    for (const row of data.split("\n").slice(0, -1).map(parseExactly)) {
-      const cells = view.columns.map((column) => toCell(row[column.name]));
-      view.rows.change(row._op, cells, view.key?.map((column) => toCell(row[column])) ?? null);
-    }
-    if (drawnAt > 0 && performance.now() - drawnAt < DRAW_MILLIS) return;
-    drawnAt = performance.now();
-    view.rows.draw();
-    show(status, html("span", "muted", `version ${lastEventId}`), badge("live", "good"));
-  };
-  events.onerror = async () => {
-    show(status, badge(events.readyState === EventSource.CLOSED ? "ended" : "reconnecting", "bad"));
-    if (events.readyState !== EventSource.CLOSED) return;
-    // An EventSource does not tell why it was refused.
-    const response = await fetch(path, { signal }).catch(() => null);
-    if (response?.ok) await response.body?.cancel();
-    else if (response) show(output, failure((await response.json()).error));
-  };
-}
-
-/** Runs any text once. A lone query then runs again each second. @param {string} text @param {Outlet} outlet */
-async function execute(text, { output, status, signal }) {
-  const start = performance.now();
-  const { results = [], warnings = [], error } = await run(text, { readOnly: false, signal });
-  const took = millis(performance.now() - start);
-  const tables = results.map(({ columns, rows = [] }) => columns && table(new LiveRows(columns), rows));
-  const remarks = html(
-    "div",
-    {},
-    ...warnings.map((warning) => failure(warning, "warning")),
-    error ? failure(error) : null,
-  );
-  show(output, remarks, ...results.map(({ command }, place) => tables[place]?.element ?? html("p", "done", command)));
-  show(status, html("span", "muted", took));
-  const [live] = tables;
-  if (error || results.length !== 1 || !live || !READ.test(text)) return;
-  repeat(signal, 1000, async () => {
-    const next = await run(text, { signal });
-    const { columns, rows } = next.results?.[0] ?? {};
-    if (JSON.stringify(columns ?? results[0].columns) !== JSON.stringify(results[0].columns)) {
-      throw new Error("The query's columns have changed. Run it again.");
-    }
-    show(
-      remarks,
-      ...(next.warnings ?? []).map((warning) => failure(warning, "warning")),
-      next.error ? failure(next.error) : null,
-    );
-    if (!rows) return show(status, badge("failing", "bad"));
-    table(live, rows);
-    show(
-      status,
-      html("span", "muted", `${counted(rows.length, "row")} in ${took}, version ${toCell(next.version)}`),
-      badge("live", "good"),
-    );
-  });
-}
-
-/** @param {LiveRows} live @param {unknown[][]} rows */
-function table(live, rows) {
-  live.replaceAll(rows.map((row) => row.map(toCell)));
-  live.draw();
-  return live;
 }
 
 /** @param {AbortSignal} signal */
 export function sql(signal) {
   let running = new AbortController();
-  const colours = html("pre", { "aria-hidden": "true" });
-  const input = html("textarea", {
-    "aria-label": "SQL",
-    spellcheck: "false",
-    placeholder: "SELECT * FROM dunlin.nodes",
+  const go = html("button", { type: "button", class: "primary run" }, "Run");
+  const field = editor({
+    onRun: start,
+    onSelect: (hasSelection) => {
+      const word = hasSelection ? "Run selection" : "Run";
+      if (go.textContent !== word) go.textContent = word;
+    },
   });
-  const go = html("button", { type: "button", class: "primary" }, "Run");
   const stop = html("button", { type: "button" }, "Stop");
   const status = html("span", "standing");
   const output = html(
@@ -133,18 +42,8 @@ export function sql(signal) {
     text: ({ name }) => name,
     empty: "No table yet.",
     sortBy: 0,
-    onPick: ({ name }) => {
-      write(`SELECT * FROM ${quote(name)} LIMIT 100`);
-      input.focus();
-    },
+    onPick: ({ name }) => field.suggest(`SELECT * FROM ${quote(name)} LIMIT 100`),
   });
-
-  /** @param {string} text */
-  function write(text) {
-    draft = text;
-    if (input.value !== text) input.value = text;
-    show(colours, ...highlight(text), "\n");
-  }
 
   async function listRelations() {
     const rows = await select(
@@ -155,35 +54,51 @@ export function sql(signal) {
     );
   }
 
+  /** Does nothing while the last statement waits for its answer. */
   async function start() {
+    if (go.ariaDisabled) return;
     running.abort();
     running = new AbortController();
     const outlet = { output, status, signal: AbortSignal.any([signal, running.signal]) };
-    const text = input.value.slice(input.selectionStart, input.selectionEnd) || input.value || input.placeholder;
-    const [, plain, quoted] = SUBSCRIBE.exec(text) ?? [];
+    const excerpt = field.excerpt();
+    field.mark(excerpt, null);
+    show(output);
     show(status, badge("running", "plain"));
-    if (plain || quoted) return subscribe(plain?.toLowerCase() ?? quoted.replaceAll('""', '"'), outlet);
+    const path = subscriptionPath(excerpt.text);
+    if (path) return subscribe(path, outlet);
+    go.ariaDisabled = "true";
     try {
-      await execute(text, outlet);
-      if (!READ.test(text)) await listRelations();
+      await execute(excerpt.text, outlet, (position) => {
+        field.mark(excerpt, position);
+        return place(excerpt, position);
+      });
+      if (!startsWithQuery(excerpt.text)) listRelations();
     } catch {
-      if (!outlet.signal.aborted) show(status, badge("no answer: it may or may not have run", "bad"));
+      show(status, badge(UNKNOWN, "bad"));
+    } finally {
+      go.ariaDisabled = null;
     }
   }
 
-  input.oninput = () => write(input.value);
-  input.onkeydown = (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) start();
+  // The editor keeps the focus, and so its selection.
+  go.onmousedown = (event) => event.preventDefault();
+  // A quick statement has its answer before the second click of a double click, or before a held key repeats.
+  go.onclick = (event) => event.detail < 2 && start();
+  go.onkeydown = (event) => {
+    if (event.repeat) event.preventDefault();
   };
-  go.onclick = start;
   stop.onclick = () => {
     running.abort();
     show(status, badge("no longer watching", "plain"));
   };
-  write(draft);
   listRelations();
-  if (runsOnOpen) start();
-  runsOnOpen = false;
+  // By then the page is in the document, so the editor can take the focus.
+  queueMicrotask(() => {
+    if (!toRunOnOpen) return;
+    field.suggest(toRunOnOpen);
+    if (field.excerpt().text === toRunOnOpen) start();
+    toRunOnOpen = "";
+  });
 
   return html(
     "div",
@@ -192,11 +107,7 @@ export function sql(signal) {
     html(
       "div",
       "page",
-      card(
-        "SQL",
-        html("span", "standing", html("span", "muted", "Ctrl+Enter"), stop, go),
-        html("div", "editor", colours, input),
-      ),
+      card("SQL", html("span", "standing", html("span", "muted", "Ctrl+Enter"), stop, go), field.element),
       card("Result", status, output),
     ),
   );

@@ -1,0 +1,137 @@
+// Runs a statement, and keeps its result on show for as long as it changes.
+import { address, parseExactly, repeat, run, toCell } from "./api.js";
+import { badge, html, show } from "./dom.js";
+import { counted, millis } from "./format.js";
+import { LiveRows } from "./live-rows.js";
+import { startsWithQuery } from "./statement.js";
+
+const DRAW_MILLIS = 400;
+
+/** An idle cluster makes a version every 3 s at the slowest. */
+const SILENCE_MILLIS_MAX = 5000;
+
+/** @typedef {import("./api.js").Failure} Failure */
+/** @typedef {{output: HTMLElement, status: HTMLElement, signal: AbortSignal}} Outlet */
+
+/** @param {Failure} error @param {string} kind @param {import("./dom.js").Child} place */
+const failure = ({ code, message, detail }, kind = "failure", place = null) =>
+  html(
+    "p",
+    kind,
+    html("b", {}, message),
+    html("span", "aside", code),
+    place,
+    detail ? html("span", "more", detail) : null,
+  );
+
+/** @param {HTMLElement} status @param {string} text @param {string} word @param {"good" | "bad"} tone */
+const label = (status, text, word, tone) => show(status, html("span", "muted", text), badge(word, tone));
+
+/** @param {string} path @param {Outlet} outlet */
+export function subscribe(path, { output, status, signal }) {
+  const events = new EventSource(address(path));
+  const remarks = html("div");
+  /** @type {{columns: import("./api.js").Column[], key: string[] | null, rows: LiveRows} | undefined} */
+  let view;
+  let version = "";
+  let drawnAt = 0;
+  let silence = setTimeout(markStale, SILENCE_MILLIS_MAX);
+  show(output, remarks);
+
+  function markStale() {
+    const isOver = events.readyState === EventSource.CLOSED;
+    if (!version) return show(status, badge(isOver ? "ended" : "no answer yet", "bad"));
+    view?.rows.draw();
+    drawnAt = 0;
+    label(status, `version ${version}`, isOver ? "stale, and ended" : "stale", "bad");
+  }
+
+  signal.addEventListener("abort", () => {
+    events.close();
+    clearTimeout(silence);
+  });
+  events.addEventListener("columns", ({ data }) => {
+    if (view) return;
+    const { columns, key } = JSON.parse(data);
+    view = { columns, key, rows: new LiveRows(columns) };
+    output.append(view.rows.element);
+  });
+  events.addEventListener("failure", ({ data }) => show(remarks, failure(JSON.parse(data))));
+  events.onmessage = ({ data, lastEventId }) => {
+    if (!view) return;
+    for (const row of data.split("\n").slice(0, -1).map(parseExactly)) {
+      const cells = view.columns.map((column) => toCell(row[column.name]));
+      view.rows.change(row._op, cells, view.key?.map((column) => toCell(row[column])) ?? null);
+    }
+    version = lastEventId;
+    clearTimeout(silence);
+    silence = setTimeout(markStale, SILENCE_MILLIS_MAX);
+    if (drawnAt > 0 && performance.now() - drawnAt < DRAW_MILLIS) return;
+    drawnAt = performance.now();
+    view.rows.draw();
+    show(remarks);
+    label(status, `version ${version}`, "live", "good");
+  };
+  events.onerror = async () => {
+    markStale();
+    if (events.readyState !== EventSource.CLOSED) return;
+    // An EventSource does not tell why it was refused.
+    const response = await fetch(events.url, { signal }).catch(() => null);
+    if (response?.ok) await response.body?.cancel();
+    else if (response) show(remarks, failure((await response.json()).error));
+  };
+}
+
+/**
+ * Runs any text once. A lone query then runs again each second.
+ * @param {string} text
+ * @param {Outlet} outlet
+ * @param {(position: number) => Node} locate shows where in the text an error is
+ */
+export async function execute(text, { output, status, signal }, locate) {
+  const start = performance.now();
+  const first = await run(text, { readOnly: false, signal });
+  const { results = [], error } = first;
+  const tookMillis = performance.now() - start;
+  const tables = results.map(({ columns, rows = [] }) => columns && table(new LiveRows(columns), rows));
+  const remarks = html("div");
+  /** @param {import("./api.js").Answer} answer */
+  const remark = ({ warnings = [], error }) =>
+    show(
+      remarks,
+      ...warnings.map((warning) => failure(warning, "warning")),
+      error ? failure(error, "failure", error.position ? locate(Number(toCell(error.position))) : null) : null,
+    );
+  remark(first);
+  show(output, remarks, ...results.map(({ command }, place) => tables[place]?.element ?? html("p", "done", command)));
+  show(status, html("span", "muted", millis(tookMillis)));
+  const [live] = tables;
+  if (error || results.length !== 1 || !live || !startsWithQuery(text)) return;
+
+  /** @param {import("./api.js").Answer} answer */
+  const summarize = ({ results, version }) =>
+    `${counted(results?.[0].rows?.length ?? 0, "row")} in ${millis(tookMillis)}, version ${toCell(version)}`;
+  let summary = summarize(first);
+  const onStale = () => label(status, summary, "stale", "bad");
+  const refresh = async () => {
+    const next = await run(text, { signal });
+    const { columns, rows } = next.results?.[0] ?? {};
+    if (JSON.stringify(columns ?? results[0].columns) !== JSON.stringify(results[0].columns)) {
+      throw new Error("The query's columns have changed. Run it again.");
+    }
+    remark(next);
+    if (!rows || next.error) return onStale();
+    table(live, rows);
+    summary = summarize(next);
+    if (next.warnings?.some(({ message }) => message.startsWith("stale"))) onStale();
+    else label(status, summary, "live", "good");
+  };
+  repeat(signal, 1000, refresh, { onStale, tookMillis });
+}
+
+/** @param {LiveRows} live @param {unknown[][]} rows */
+function table(live, rows) {
+  live.replaceAll(rows.map((row) => row.map(toCell)));
+  live.draw();
+  return live;
+}

@@ -1,0 +1,52 @@
+// What the console must know of a statement before it sends it.
+
+const TOKEN = /\s+|--.*|\/\*|"(?:[^"]|"")*"|[\w$\P{ASCII}]+|./uy;
+const NAME = /^(?:".+"$|[a-z_\P{ASCII}])/su;
+
+/** The tokens without comments, and in lower case unless they are quoted. @param {string} text */
+function* tokens(text) {
+  for (let at = 0; at < text.length; ) {
+    TOKEN.lastIndex = at;
+    const token = /** @type {RegExpExecArray} */ (TOKEN.exec(text))[0];
+    const end = token === "/*" ? commentEnd(text, at) : null;
+    at = end ?? at + token.length;
+    if (end !== null || /^(?:\s|--)/.test(token)) continue;
+    yield token.startsWith('"') ? token : token.replace(/[A-Z]/g, (letter) => letter.toLowerCase());
+  }
+}
+
+/** Block comments nest. @param {string} text @param {number} start */
+function commentEnd(text, start) {
+  let depth = 0;
+  for (const { 0: mark, index } of text.slice(start).matchAll(/\/\*|\*\//g)) {
+    depth += mark === "/*" ? 1 : -1;
+    if (depth === 0) return start + index + mark.length;
+  }
+  return null;
+}
+
+/** @param {string} text */
+function firstWord(text) {
+  for (const token of tokens(text)) if (token !== "(" && token !== ";") return token;
+  return "";
+}
+
+/** @param {string} token */
+const unquoted = (token) => (token.startsWith('"') ? token.slice(1, -1).replaceAll('""', '"') : token);
+
+/** @param {string} text */
+export const startsWithQuery = (text) => ["select", "with", "table", "values"].includes(firstWord(text));
+
+/** The path that follows a lone SUBSCRIBE. Any other text is for the node to judge. @param {string} text */
+export function subscriptionPath(text) {
+  if (firstWord(text) !== "subscribe") return null;
+  const words = [...tokens(text)];
+  words.splice(0, words.indexOf("subscribe") + 1);
+  while (words[1] === "." && words[3] === ".") words.splice(0, 2);
+  if (words[1] === "." && unquoted(words[0]) === "public") words.splice(0, 2);
+  const [name = "", ...rest] = words;
+  const options = /^(?:after (\d+) ?)?(without snapshot ?)?[; ]*$/.exec(rest.join(" "));
+  if (!options || !NAME.test(name)) return null;
+  const query = options[1] ? `?after=${options[1]}` : options[2] ? "?snapshot=false" : "";
+  return `v1/subscribe/${encodeURIComponent(unquoted(name))}${query}`;
+}
