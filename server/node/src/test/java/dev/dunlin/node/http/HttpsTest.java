@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.client.Login;
 import dev.dunlin.node.Credentials;
+import dev.dunlin.node.RunningNode;
 import dev.dunlin.node.TestCluster;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -92,6 +93,29 @@ class HttpsTest {
           .anyMatch(line -> line.contains("57P01"));
     }
     assertThat(stranger.as("feed", "next").attempt("SELECT 1").statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  void anEventSourceIsAskedToRetryWhileItsNodeDoesNotKnowItsUser() throws Exception {
+    admin.sql("CREATE TABLE news (id INT PRIMARY KEY); CREATE USER reader PASSWORD 'secret'");
+    admin.sql("GRANT SELECT ON news TO reader");
+    Caller source = stranger.as("reader", "secret").with("Accept", "text/event-stream");
+    cluster.stopAll();
+    try (RunningNode _ = RunningNode.start(cluster.options(0), _ -> {})) {
+      for (Caller caller : List.of(source, source.with("Last-Event-ID", "1"))) {
+        HttpResponse<String> response = caller.get("/v1/subscribe/news");
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(response.headers().firstValue("content-type")).contains("text/event-stream");
+        assertThat(response.body()).startsWith("retry: 1000\nevent: failure").contains("57P03");
+      }
+      assertThat(stranger.as("reader", "secret").get("/v1/subscribe/news").statusCode())
+          .isEqualTo(503);
+    } finally {
+      cluster.startStopped();
+    }
+    try (Stream<String> events = source.follow("/v1/subscribe/news").body()) {
+      assertThat(events.anyMatch(line -> line.startsWith("id: "))).isTrue();
+    }
   }
 
   private static HttpClient trusting(Path authority) throws Exception {

@@ -13,6 +13,7 @@ import dev.dunlin.serve.session.SimpleQuery;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Replies;
 import dev.dunlin.sql.syntax.Names;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.ZoneId;
@@ -29,6 +30,8 @@ import tools.jackson.core.JsonGenerator;
  */
 final class Events implements Replies {
   private static final String TYPE = "text/event-stream";
+  private static final String LAST_ID = "last-event-id";
+  private static final String RETRY = "retry: 1000\n";
 
   /** Only a write shows that a client has gone. */
   private static final long SILENCE_NANOS_MAX = TimeUnit.SECONDS.toNanos(5);
@@ -53,7 +56,7 @@ final class Events implements Replies {
 
   void stream() throws IOException {
     Map<String, String> parameters = exchange.parameters();
-    Optional<String> lastId = exchange.header("last-event-id").filter(id -> !id.isEmpty());
+    Optional<String> lastId = exchange.header(LAST_ID).filter(id -> !id.isEmpty());
     String start = parameters.remove("snapshot", "false") ? " WITHOUT SNAPSHOT" : "";
     parameters.remove("snapshot", "true");
     Optional<String> after = Optional.ofNullable(parameters.remove("after"));
@@ -65,13 +68,32 @@ final class Events implements Replies {
         sessions.open(exchange, parameters, this, this::breakSilence).allowingSubscribe()) {
       SqlException error =
           Attempt.errorOf(() -> new SimpleQuery(session, Command.parse(sql)).run()).orElseThrow();
-      // An EventSource gives up at any status but 200, so one that resumes is told in an event.
-      if (!hasRows && !exchange.hasBegun() && !(lastId.isPresent() && Failures.isPassing(error))) {
+      if (!hasRows && !exchange.hasBegun()) {
         throw error;
       }
       error(error);
       send();
     }
+  }
+
+  /**
+   * An EventSource gives up at any status but 200. So it is told of a passing error in an event,
+   * also of one that comes before its login, and then tries again. Returns false for others.
+   */
+  static boolean askToRetry(Exchange exchange, SqlException error) throws IOException {
+    boolean isEventSource =
+        exchange.header(LAST_ID).filter(id -> !id.isEmpty()).isPresent()
+            || exchange.header(HttpHeaderNames.ACCEPT).filter(TYPE::equals).isPresent();
+    if (!Failures.isPassing(error) || !isEventSource) {
+      return false;
+    }
+    exchange.beLast();
+    exchange.respond(HttpResponseStatus.OK, TYPE, RETRY + failure(error));
+    return true;
+  }
+
+  private static String failure(SqlException error) {
+    return "event: failure\ndata: " + Failures.json(error) + "\n\n";
   }
 
   private static String after(String version) {
@@ -85,7 +107,7 @@ final class Events implements Replies {
   @Override
   public void rowDescription(List<Field> fields, Formats formats) {
     List<Field> own = fields.subList(LABEL_COLUMNS, fields.size());
-    out.writeRaw("retry: 1000\nevent: columns\ndata: ").writeStartObject();
+    out.writeRaw(RETRY + "event: columns\ndata: ").writeStartObject();
     json.writeColumns(own);
     Optional<List<Integer>> key =
         sessions.database().catalog().find(relation).flatMap(Relation::key);
@@ -112,10 +134,7 @@ final class Events implements Replies {
   @Override
   public void error(SqlException error) {
     // An event's type may come after its data, which takes the rows away from those who listen.
-    out.writeRaw(isInEvent ? "event: discard\n\n" : "")
-        .writeRaw("event: failure\ndata: ")
-        .writeTree(Failures.json(error))
-        .writeRaw("\n\n");
+    out.writeRaw(isInEvent ? "event: discard\n\n" : "").writeRaw(failure(error));
   }
 
   /** A subscription ends only with an error. */

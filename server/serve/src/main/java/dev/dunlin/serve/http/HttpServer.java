@@ -129,7 +129,9 @@ public final class HttpServer {
         throw new IOException(error.get());
       }
       endIfStranger(exchange);
-      Failures.respond(exchange, error.get());
+      if (!Events.askToRetry(exchange, error.get())) {
+        Failures.respond(exchange, error.get());
+      }
     }
 
     private void checkAndRoute(Exchange exchange) throws IOException {
