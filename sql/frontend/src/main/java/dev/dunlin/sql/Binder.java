@@ -30,6 +30,7 @@ import dev.dunlin.sql.relational.PlanText;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
+import java.util.Map;
 
 /** Gives statements their meaning. Any thread may call. Every error is a {@link SqlException}. */
 public final class Binder {
@@ -49,16 +50,17 @@ public final class Binder {
       ParsedStatement statement, BindContext context, List<Type> declared) {
     Parameters parameters = Parameters.toInfer(declared, statement.parameterCount());
     Statement described = bind(statement, context, parameters);
-    return new Description(parameters.types(), described);
+    return new Description(parameters.types(), parameters.arrays(), described);
   }
 
   /**
    * What a statement takes and gives.
    *
    * @param parameters each parameter's type: never UNKNOWN, and with no precision or scale
+   * @param arrays the element type of each parameter that is an array, by its index
    * @param statement for its kind and its {@link Statement#fields}. It must not be run
    */
-  public record Description(List<Type> parameters, Statement statement) {}
+  public record Description(List<Type> parameters, Map<Integer, Type> arrays, Statement statement) {}
 
   private static Statement bind(
       ParsedStatement statement, BindContext context, Parameters parameters) {

@@ -11,6 +11,7 @@ import dev.dunlin.expr.value.Lengths;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -45,6 +46,19 @@ public record Prepared(
         parameters.stream().map(type -> PgType.of(type).oid()).toList(),
         fields,
         formats);
+  }
+
+  /** An array is held as its text, but a client must be told its real type to send a list. */
+  Prepared withArraysOf(Binder.Description description) {
+    List<Integer> known = new ArrayList<>(oids);
+    // The integers by which the catalog is searched are OIDs.
+    boolean isOfCatalog = description.statement() instanceof Statement.Inspect;
+    description
+        .arrays()
+        .forEach((place, element) ->
+            known.set(
+                place, (isOfCatalog && element.equals(Type.INTEGER) ? PgType.OID : PgType.of(element)).arrayOid()));
+    return new Prepared(command, parameters, known, fields, formats);
   }
 
   /** A client expects to hear the types that it declared, even those that we hold as others. */

@@ -173,6 +173,9 @@ final class SessionContext implements BindContext, Catalog {
     if (name.equals("current_setting") && (arguments.size() == 1 || arguments.size() == 2)) {
       return Optional.of(currentSetting(arguments));
     }
+    if (name.equals("set_config") && arguments.size() == 3) {
+      return Optional.of(keptSetting(arguments));
+    }
     return arguments.isEmpty() ? Optional.ofNullable(constant(name)) : Optional.empty();
   }
 
@@ -201,6 +204,16 @@ final class SessionContext implements BindContext, Catalog {
       case "current_date" -> Casts.explicit(time(now), Type.DATE);
       default -> null;
     };
+  }
+
+  /** A query has no effects, so it can only give a setting the value that it has. */
+  private Expr keptSetting(List<Expr> arguments) {
+    Expr present = currentSetting(arguments.subList(0, 1));
+    Expr wanted = Casts.implicit(arguments.get(1), Type.TEXT);
+    if (!(wanted instanceof Expr.Parameter) && !wanted.equals(present)) {
+      throw SqlException.notSupported("changing a setting with set_config").withDetail("Use SET.");
+    }
+    return present;
   }
 
   private Expr currentSetting(List<Expr> arguments) {

@@ -24,6 +24,8 @@ enum Setting {
   /** Nothing takes a lock, so every limit is kept. */
   LOCK_TIMEOUT("lock_timeout", "0", Setting::duration),
   IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", oneOf("0")),
+  /** asyncpg turns it off before it looks a type up. */
+  JIT("jit", "off", oneOf("off")),
   MESSAGES_MIN("client_min_messages", "notice", oneOf("notice", "warning", "error")),
   CLIENT_ENCODING(
       "client_encoding", "UTF8", text -> Optional.of("UTF8").filter(_ -> Utf8.isNamedBy(text))),

@@ -72,7 +72,7 @@ final class Layouts {
               switch (mark) {
                 case "b" -> false;
                 case "c" -> "";
-                case "i" -> zeros ? 0L : null;
+                case "i", "o" -> zeros ? 0L : null;
                 default -> null;
               });
     }
@@ -80,6 +80,9 @@ final class Layouts {
   }
 
   private static Sort sort(String mark) {
+    if (mark.charAt(0) == 'o') {
+      return Sort.OID;
+    }
     return Sort.of(
         switch (mark.charAt(0)) {
           case 'b' -> Type.BOOLEAN;

@@ -51,6 +51,8 @@ record PgFunctions(PostgresCatalog of) {
           case "pg_get_constraintdef" -> unary(Sort.TEXT, this::constraintDefinition);
           case "pg_get_indexdef" -> strict(Sort.TEXT, this::indexDefinition);
           case "pg_relation_is_publishable" -> unary(Sort.BOOLEAN, _ -> false);
+          // Pools call it to clean a session, which can hold no such lock.
+          case "pg_advisory_unlock_all" -> strict(Sort.TEXT, _ -> "");
           case "current_schemas" ->
               unary(
                   Sort.TEXT.array(),

@@ -112,8 +112,8 @@ public final class Backend implements Replies {
       PgType type = PgType.of(field.type());
       // With no table and column numbers, drivers ask the catalog nothing more.
       putString(field.name()).putInt(0).putShort(0);
-      Type element = formats.arrays().get(c);
-      putInt(element == null ? type.oid() : PgType.of(element).arrayOid())
+      PgType element = formats.arrays().get(c);
+      putInt(element == null ? type.oid() : element.arrayOid())
           .putShort(type.length())
           .putInt(PgType.modifier(field.type()));
       putShort(formats.isBinary(c) ? 1 : 0);
@@ -218,7 +218,7 @@ public final class Backend implements Replies {
     return this;
   }
 
-  private static byte[] binary(Type type, @Nullable Type element, Object cell) {
+  private static byte[] binary(Type type, @Nullable PgType element, Object cell) {
     return element == null
         ? BinaryFormat.format(type, cell)
         : WireValues.binaryArray(element, (String) cell);

@@ -16,7 +16,7 @@ import java.util.Map;
  * @param codes which are in binary, not text. One code stands for all, and none for text
  * @param arrays the element type of each column that is an array, by its place
  */
-public record Formats(List<Boolean> codes, Map<Integer, Type> arrays) {
+public record Formats(List<Boolean> codes, Map<Integer, PgType> arrays) {
   public static final Formats TEXT = new Formats(List.of(), Map.of());
   public static final Formats BINARY = new Formats(List.of(true), Map.of());
 
@@ -34,12 +34,12 @@ public record Formats(List<Boolean> codes, Map<Integer, Type> arrays) {
 
   /** These formats for a statement's rows. Only a query of the catalog gives arrays. */
   public Formats of(Statement statement) {
-    Map<Integer, Type> elements = new HashMap<>();
+    Map<Integer, PgType> elements = new HashMap<>();
     if (statement instanceof Statement.Inspect inspect) {
       for (int c = 0; c < inspect.columns().size(); c++) {
         Sort sort = inspect.columns().get(c).sort();
         if (sort.isArray()) {
-          elements.put(c, sort.type());
+          elements.put(c, sort.isOid() ? PgType.OID : PgType.of(sort.type()));
         }
       }
     }

@@ -27,7 +27,9 @@ public enum PgType {
   INTERVAL(1186, 1187, Type.Kind.INTERVAL, 16),
   JSONB(3802, 3807, Type.Kind.JSONB, -1),
   /** The catalog's type for names. We hold it as text. */
-  NAME(19, 1003, Type.Kind.TEXT, 64);
+  NAME(19, 1003, Type.Kind.TEXT, 64),
+  /** The catalog's type for the numbers of its objects. We hold it as an integer. */
+  OID(26, 1028, Type.Kind.INTEGER, 4);
 
   private static final int UNSPECIFIED_OID = 0;
   static final int JSON_OID = 114;
@@ -113,7 +115,7 @@ public enum PgType {
   }
 
   public String sqlName() {
-    return this == NAME ? catalogName() : type().sqlName();
+    return this == NAME || this == OID ? catalogName() : type().sqlName();
   }
 
   /** The letter by which {@code pg_type} groups it. */

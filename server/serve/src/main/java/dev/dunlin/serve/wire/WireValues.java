@@ -29,12 +29,13 @@ public final class WireValues {
         .orElseGet(() -> BinaryFormat.parse(type, value));
   }
 
-  static byte[] binaryArray(Type element, String text) {
+  static byte[] binaryArray(PgType declared, String text) {
+    Type element = declared.type();
     List<@Nullable String> elements = ArrayText.parse(text);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     IntConsumer putInt =
         number -> bytes.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
-    IntStream.of(1, elements.contains(null) ? 1 : 0, PgType.of(element).oid(), elements.size(), 1)
+    IntStream.of(1, elements.contains(null) ? 1 : 0, declared.oid(), elements.size(), 1)
         .forEach(putInt);
     for (String one : elements) {
       byte[] value =

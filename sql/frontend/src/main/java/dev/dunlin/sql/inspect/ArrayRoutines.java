@@ -65,7 +65,7 @@ final class ArrayRoutines {
   }
 
   static boolean givesSet(String name) {
-    return List.of("unnest", "generate_series", "generate_subscripts", "_pg_expandarray")
+    return List.of("unnest", "generate_series", "generate_subscripts", "_pg_expandarray", "pg_partition_ancestors")
         .contains(name);
   }
 
@@ -82,6 +82,8 @@ final class ArrayRoutines {
               strict(Sort.INTEGER.array(), cells -> series(1, size(cells)));
           case "_pg_expandarray/1" ->
               strict(Sort.TEXT.array(), cells -> numbered(Cells.list(cells.getFirst())));
+          // No table is a partition.
+          case "pg_partition_ancestors/1" -> strict(Sort.INTEGER.array(), _ -> List.of());
           default -> null;
         };
     return Optional.ofNullable(routine)

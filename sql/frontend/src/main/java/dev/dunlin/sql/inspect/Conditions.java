@@ -52,14 +52,19 @@ record Conditions(Expressions values) {
       case InContext in ->
           quantify(Ops.EQUAL, true, values.bind(in.expression()), choices(in))
               .negatedIf(in.NOT() != null);
-      case QuantifiedContext test ->
-          quantify(
+      case QuantifiedContext test -> {
+        Value value = values.bind(test.expression());
+        if (test.query() == null) {
+          values.noteArray(test.row().expression(0), value.sort());
+        }
+        yield quantify(
               operator(test.comparator()),
               test.ALL() == null,
-              values.bind(test.expression()),
+              value,
               test.query() != null
                   ? values.column(test.query())
                   : values.bind(test.row().expression(0)));
+      }
       case LikeContext like when like.SIMILAR() == null -> {
         List<Value> arguments = new ArrayList<>(List.of(values.bind(like.expression())));
         like.operand().forEach(operand -> arguments.add(values.bind(operand)));

@@ -1,5 +1,6 @@
 package dev.dunlin.sql.inspect;
 
+import org.antlr.v4.runtime.ParserRuleContext;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -39,6 +40,7 @@ import dev.dunlin.sql.grammar.SqlParser.WhenContext;
 import dev.dunlin.sql.query.Calls;
 import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.QueryBinder;
+import dev.dunlin.sql.query.Parameters;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
@@ -88,8 +90,8 @@ record Expressions(Frame frame) {
       case NestedContext nested when nested.row().expression(1) == null ->
           bind(nested.row().expression(0));
       case CollateContext collate -> bind(collate.operand());
-      case CastContext cast -> cast(bind(cast.expression()), cast.type());
-      case PostfixCastContext cast -> cast(bind(cast.operand()), cast.type());
+      case CastContext cast -> cast(bind(cast.expression()), cast.type(), cast.expression());
+      case PostfixCastContext cast -> cast(bind(cast.operand()), cast.type(), cast.operand());
       case TypedLiteralContext typed ->
           cast(Value.constant(Sort.UNKNOWN, Literals.string(typed.string())), typed.scalarType());
       case CaseContext choice -> choice(choice);
@@ -207,10 +209,21 @@ record Expressions(Frame frame) {
         .as(sort);
   }
 
-  private Value cast(Value value, TypeContext type) {
-    return type.array == null
-        ? cast(value, type.scalarType())
-        : value.as(cast(value, type.scalarType()).sort().array());
+  private Value cast(Value value, TypeContext type, ParserRuleContext operand) {
+    Value scalar = cast(value, type.scalarType());
+    if (type.array == null) {
+      return scalar;
+    }
+    noteArray(operand, scalar.sort());
+    return value.as(scalar.sort().array());
+  }
+
+  /** If the node is a parameter, its client is told to send an array. */
+  void noteArray(ParserRuleContext node, Sort element) {
+    if (node.getStart().equals(node.getStop()) && node.getStart().getType() == SqlLexer.PARAMETER) {
+      Parameters parameters = frame.inspection.parameters;
+      parameters.learnArray(parameters.get(node.getStart()), element.outside());
+    }
   }
 
   private Value cast(Value value, ScalarTypeContext type) {
@@ -221,7 +234,7 @@ record Expressions(Frame frame) {
       return value.map(Sort.REFERENCE, lookUp.get()::apply);
     }
     return switch (name) {
-      case "oid" -> value.as(Sort.INTEGER);
+      case "oid" -> value.as(Sort.OID);
       case "name", "char", "bpchar", "character", "json" -> value.as(Sort.TEXT);
       case "regproc" ->
           value.map(Sort.TEXT, cell -> Cells.text(cell).replace(Names.CATALOG_SCHEMA + ".", ""));

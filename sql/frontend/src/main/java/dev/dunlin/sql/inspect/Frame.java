@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Frame {
   final Inspection inspection;
   final List<Cursor> cursors = new ArrayList<>();
-  final Map<String, SystemCatalog.Table> commonTables = new HashMap<>();
+  final Map<String, Supplier<SystemCatalog.Table>> commonTables = new HashMap<>();
   final RowSets rowSets;
   private final @Nullable Frame outer;
 
@@ -37,7 +38,7 @@ final class Frame {
   }
 
   Optional<SystemCatalog.Table> commonTable(String name) {
-    return Optional.ofNullable(commonTables.get(name))
+    return Optional.ofNullable(commonTables.get(name)).map(Supplier::get)
         .or(() -> outer == null ? Optional.empty() : outer.commonTable(name));
   }
 

@@ -127,6 +127,10 @@ public final class Inspection {
     return cursor.value(place);
   }
 
+  void noteReads(Set<Cursor> cursors) {
+    reads.addAll(cursors);
+  }
+
   /** Binds something, and adds the cursors that it reads to {@code read}. */
   <T> T noting(Set<Cursor> read, Supplier<T> step) {
     int from = reads.size();

@@ -25,6 +25,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -37,19 +38,23 @@ final class Selects {
     Errors.refuse(query.unsupportedWrite(), "a write in a catalog query");
     Frame frame = outer.inner();
     if (query.with() != null) {
-      Errors.refuse(query.with().RECURSIVE(), "WITH RECURSIVE");
       for (CommonTableContext table : query.with().commonTable()) {
         Errors.refuse(table.unsupportedWrite(), "a write in a catalog query");
-        // It may read no outer row, so its rows can be kept wherever it is used.
         frame.commonTables.put(
             Names.of(table.identifier()),
-            renamed(
-                bind(QueryBinder.inside(table.subquery()), frame.withoutCursors()), table.names()));
+            query.with().RECURSIVE() != null ? Recursion.bind(table, frame) : plain(table, frame));
       }
     }
     OrderedContext node = query.ordered();
     Errors.refuse(node.unsupportedLocking(), "locking rows with FOR");
     return sliced(body(node.body(), node.orderBy(), frame), node, frame);
+  }
+
+  /** It may read no outer row, so its rows can be kept wherever it is used. */
+  private static Supplier<Table> plain(CommonTableContext node, Frame frame) {
+    Table table =
+        renamed(bind(QueryBinder.inside(node.subquery()), frame.withoutCursors()), node.names());
+    return () -> table;
   }
 
   static Table renamed(Table table, @Nullable NamesContext given) {
@@ -62,7 +67,7 @@ final class Selects {
         table.rows());
   }
 
-  private static Table body(BodyContext node, @Nullable OrderByContext order, Frame outer) {
+  static Table body(BodyContext node, @Nullable OrderByContext order, Frame outer) {
     return outer.inspection.nested(() ->
         switch (node) {
           case SelectContext select -> new Select(select, order, outer.inner()).table();
@@ -114,7 +119,7 @@ final class Selects {
         () -> rows.stream().flatMap(row -> converted(row, columns, outer).stream()).toList());
   }
 
-  private static List<Column> common(List<Table> parts, ParserRuleContext node) {
+  static List<Column> common(List<Table> parts, ParserRuleContext node) {
     List<Column> first = parts.getFirst().columns();
     if (parts.stream().anyMatch(part -> part.columns().size() != first.size())) {
       throw Errors.syntax(node, "each part must have the same number of columns");
@@ -130,7 +135,7 @@ final class Selects {
         .toList();
   }
 
-  private static List<List<@Nullable Object>> converted(
+  static List<List<@Nullable Object>> converted(
       Table table, List<Column> columns, Frame frame) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (List<@Nullable Object> row : table.rows().get()) {

@@ -3,13 +3,14 @@ package dev.dunlin.sql.inspect;
 import dev.dunlin.core.Type;
 import java.util.List;
 
-/** A type in a catalog query, which may be one that tables cannot have. */
-public record Sort(Type type, Form form) {
+/** A type in a catalog query, which may be one that tables cannot have. An OID is an integer, except that drivers are told the type of an array of them. */
+public record Sort(Type type, Form form, boolean isOid) {
   public static final Sort BOOLEAN = of(Type.BOOLEAN);
   public static final Sort INTEGER = of(Type.INTEGER);
   public static final Sort BIGINT = of(Type.BIGINT);
   public static final Sort TEXT = of(Type.TEXT);
-  public static final Sort REFERENCE = new Sort(Type.TEXT, Form.REFERENCE);
+  public static final Sort REFERENCE = new Sort(Type.TEXT, Form.REFERENCE, false);
+  public static final Sort OID = new Sort(Type.INTEGER, Form.SCALAR, true);
   static final Sort UNKNOWN = of(Type.UNKNOWN);
 
   /** For an array, the type is that of its elements. */
@@ -20,11 +21,11 @@ public record Sort(Type type, Form form) {
   }
 
   public static Sort of(Type type) {
-    return new Sort(type, Form.SCALAR);
+    return new Sort(type, Form.SCALAR, false);
   }
 
   public Sort array() {
-    return new Sort(type.equals(Type.UNKNOWN) ? Type.TEXT : type, Form.ARRAY);
+    return new Sort(type.equals(Type.UNKNOWN) ? Type.TEXT : type, Form.ARRAY, isOid);
   }
 
   public boolean isArray() {
@@ -37,7 +38,7 @@ public record Sort(Type type, Form form) {
   }
 
   Sort element() {
-    return isArray() ? of(type) : TEXT;
+    return isArray() ? new Sort(type, Form.SCALAR, isOid) : TEXT;
   }
 
   /** The first that is known, as for the results of a CASE. */

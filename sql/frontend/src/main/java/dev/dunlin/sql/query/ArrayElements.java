@@ -50,8 +50,11 @@ record ArrayElements(ExpressionBinder binder) {
         });
   }
 
-  /** NULL, and a parameter that has no value yet, give the same result as a list of one NULL. */
-  private static List<Expr> parse(Expr text, ParserRuleContext node) {
+  /** NULL gives the same result as a list of one NULL. */
+  private List<Expr> parse(Expr text, ParserRuleContext node) {
+    if (text instanceof Expr.Parameter parameter) {
+      return List.of(binder.binding.parameters.elementOf(parameter));
+    }
     if (!(text instanceof Expr.Literal(Type _, String written))) {
       return List.of(NULL);
     }

@@ -27,7 +27,7 @@ import org.antlr.v4.runtime.Token;
 public final class Binding {
   private final BindContext context;
   private final Catalog catalog;
-  private final Parameters parameters;
+  final Parameters parameters;
   private final Symbols symbols = new Symbols();
   private Optional<String> storedIn = Optional.empty();
   private Optional<String> withoutParameters = Optional.empty();

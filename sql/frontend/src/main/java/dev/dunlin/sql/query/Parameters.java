@@ -6,6 +6,8 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.antlr.v4.runtime.Token;
 
 /**
@@ -14,6 +16,9 @@ import org.antlr.v4.runtime.Token;
 public final class Parameters {
   private final List<Expr> values;
   private final boolean unknown;
+
+  /** The type of the elements of each parameter that stands for an array, by its index. */
+  private final Map<Integer, Type> arrays = new TreeMap<>();
 
   private Parameters(List<Expr> values, boolean unknown) {
     this.values = values;
@@ -39,6 +44,33 @@ public final class Parameters {
         .toList();
   }
 
+  /** The element types of the parameters that are arrays, by index. Their own type is TEXT. */
+  public Map<Integer, Type> arrays() {
+    Map<Integer, Type> known = new TreeMap<>(arrays);
+    known.replaceAll((_, type) -> type.equals(Type.UNKNOWN) ? Type.TEXT : type);
+    return known;
+  }
+
+  /** Does nothing unless {@code array} is a parameter. It keeps the first type that it is given. */
+  public void learnArray(Expr array, Type element) {
+    if (array instanceof Expr.Parameter(int index, Type _)) {
+      learnElement(index, element);
+    }
+  }
+
+  /**
+   * Stands for the elements of an array parameter, and takes a type as a parameter would. Its index
+   * lies past those of the parameters.
+   */
+  Expr elementOf(Expr.Parameter array) {
+    learnElement(array.index(), Type.UNKNOWN);
+    return new Expr.Parameter(values.size() + array.index(), Type.UNKNOWN);
+  }
+
+  private void learnElement(int index, Type type) {
+    arrays.merge(index, Type.of(type.kind()), (old, now) -> old.equals(Type.UNKNOWN) ? now : old);
+  }
+
   /** Whether the statement has parameters without values. */
   public boolean areUnknown() {
     return unknown;
@@ -57,7 +89,9 @@ public final class Parameters {
     if (!unknown) {
       return;
     }
-    if (expression instanceof Expr.Parameter(int index, Type type)
+    if (expression instanceof Expr.Parameter(int index, Type type) && index >= values.size()) {
+      learnElement(index - values.size(), type);
+    } else if (expression instanceof Expr.Parameter(int index, Type type)
         && values.get(index).type().equals(Type.UNKNOWN)) {
       values.set(index, new Expr.Parameter(index, Type.of(type.kind())));
     } else if (expression instanceof Expr.Call call) {
