@@ -17,20 +17,27 @@ const KEPT_MILLIS = 15 * 60_000;
  */
 let past = [];
 
+/** Up to this time the charts keep what was seen. After it, they follow the nodes' own history. */
+let settledUntil = 0;
+let lastRoster = 0;
+
 /** @param {Cluster} cluster */
-function remember({ ready, history, stepMillis, nodes }) {
-  // A total that lacks some owners would look like a drop, so the charts get a gap.
-  const isWhole = ready && nodes.every((node) => node.load || !node.up || node.owned === 0);
+function remember({ ready, roster, history, stepMillis, nodes }) {
   const now = Date.now();
-  if (past.every(({ rowsPerSecond }) => rowsPerSecond === null) && isWhole) past = [];
-  const known = past.at(-1)?.time ?? 0;
-  const fresh = isWhole
-    ? history
-        .map((point, age) => ({ ...point, time: now - age * stepMillis }))
-        .filter(({ time }) => time > known + stepMillis / 2)
-        .reverse()
-    : [{ rowsPerSecond: null, refusalsPerSecond: null, stalestMillis: null, time: now }];
-  past = [...past.filter(({ time }) => time > now - KEPT_MILLIS), ...fresh];
+  past = past.filter(({ time }) => time > now - KEPT_MILLIS);
+  if (roster !== lastRoster) settledUntil = past.at(-1)?.time ?? 0;
+  lastRoster = roster;
+  if (!ready) settledUntil = now;
+  // A total that lacks some owners would look like a drop, so the charts get a gap.
+  if (!ready || nodes.some((node) => node.up && node.owned > 0 && !node.load)) {
+    past.push({ rowsPerSecond: null, refusalsPerSecond: null, stalestMillis: null, time: now });
+    return;
+  }
+  const fresh = history
+    .map((point, age) => ({ ...point, time: now - age * stepMillis }))
+    .filter(({ time }) => time > settledUntil + stepMillis / 2)
+    .reverse();
+  past = [...past.filter(({ time }) => time < (fresh[0]?.time ?? Number.POSITIVE_INFINITY) - stepMillis / 2), ...fresh];
 }
 
 /**

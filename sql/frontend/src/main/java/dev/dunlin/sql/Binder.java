@@ -60,7 +60,8 @@ public final class Binder {
    * @param arrays the element type of each parameter that is an array, by its index
    * @param statement for its kind and its {@link Statement#fields}. It must not be run
    */
-  public record Description(List<Type> parameters, Map<Integer, Type> arrays, Statement statement) {}
+  public record Description(
+      List<Type> parameters, Map<Integer, Type> arrays, Statement statement) {}
 
   private static Statement bind(
       ParsedStatement statement, BindContext context, Parameters parameters) {

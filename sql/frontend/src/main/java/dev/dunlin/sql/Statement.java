@@ -176,6 +176,9 @@ public sealed interface Statement {
   /** DEALLOCATE. No name means ALL. */
   record Deallocate(Optional<String> name) implements Statement {}
 
+  /** Pools send it to clean a session. There is no LISTEN, so it has nothing to do. */
+  record Unlisten() implements Statement {}
+
   /** DISCARD. {@code what} is ALL, PLANS, SEQUENCES or TEMP. */
   record Discard(String what) implements Statement {}
 

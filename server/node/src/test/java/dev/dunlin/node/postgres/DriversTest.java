@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Runs the cases in {@code drivers/} with the real psycopg, asyncpg, psql 18 and node {@code pg}, which log in over
- * TLS. {@code ./dunlin test} installs those.
+ * Runs the cases in {@code drivers/} with the real psycopg, asyncpg, psql 18 and node {@code pg},
+ * which log in over TLS. {@code ./dunlin test} installs those.
  */
 @Timeout(300)
 class DriversTest {

@@ -74,13 +74,15 @@ public final class Overview {
   }
 
   public Cluster cluster() {
-    NodeStatus status = database.status();
-    Roster roster = status.roster();
+    int memberCount = database.status().roster().members().size();
     Map<NodeId, Vitals> vitals = new HashMap<>();
     notes
-        .get(Duration.ofMillis(AGE_MILLIS_MIN + AGE_MILLIS_PER_NODE * roster.members().size()))
+        .get(Duration.ofMillis(AGE_MILLIS_MIN + AGE_MILLIS_PER_NODE * memberCount))
         .orElse(Map.of())
         .forEach((node, note) -> Vitals.ofNote(note).ifPresent(one -> vitals.put(node, one)));
+    // Read after the wait for the notes, which lasts seconds when an outage begins.
+    NodeStatus status = database.status();
+    Roster roster = status.roster();
     monitor.vitals().ifPresent(own -> vitals.put(status.node(), own));
     Map<NodeId, Holdings> holdings = Holdings.of(roster);
     return new Cluster(

@@ -62,7 +62,8 @@ public sealed interface Command {
                   || statement instanceof Statement.Execute
               ? () -> session.runner().fields(statement)
               : () -> fixed;
-      return new Prepared(this, description.parameters(), fields, Formats.TEXT.of(statement)).withArraysOf(description);
+      return new Prepared(this, description.parameters(), fields, Formats.TEXT.of(statement))
+          .withArraysOf(description);
     }
 
     /** With no parameters, describing a statement is all the work of binding it. */

@@ -57,7 +57,9 @@ public record Prepared(
         .arrays()
         .forEach((place, element) ->
             known.set(
-                place, (isOfCatalog && element.equals(Type.INTEGER) ? PgType.OID : PgType.of(element)).arrayOid()));
+                place,
+                (isOfCatalog && element.equals(Type.INTEGER) ? PgType.OID : PgType.of(element))
+                    .arrayOid()));
     return new Prepared(command, parameters, known, fields, formats);
   }
 

@@ -2,7 +2,6 @@ package dev.dunlin.serve.wire;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.Type;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.inspect.Sort;
 import java.util.ArrayList;

@@ -65,7 +65,12 @@ final class ArrayRoutines {
   }
 
   static boolean givesSet(String name) {
-    return List.of("unnest", "generate_series", "generate_subscripts", "_pg_expandarray", "pg_partition_ancestors")
+    return List.of(
+            "unnest",
+            "generate_series",
+            "generate_subscripts",
+            "_pg_expandarray",
+            "pg_partition_ancestors")
         .contains(name);
   }
 

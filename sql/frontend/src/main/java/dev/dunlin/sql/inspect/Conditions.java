@@ -58,12 +58,12 @@ record Conditions(Expressions values) {
           values.noteArray(test.row().expression(0), value.sort());
         }
         yield quantify(
-              operator(test.comparator()),
-              test.ALL() == null,
-              value,
-              test.query() != null
-                  ? values.column(test.query())
-                  : values.bind(test.row().expression(0)));
+            operator(test.comparator()),
+            test.ALL() == null,
+            value,
+            test.query() != null
+                ? values.column(test.query())
+                : values.bind(test.row().expression(0)));
       }
       case LikeContext like when like.SIMILAR() == null -> {
         List<Value> arguments = new ArrayList<>(List.of(values.bind(like.expression())));

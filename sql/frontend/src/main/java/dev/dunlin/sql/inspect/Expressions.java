@@ -1,6 +1,5 @@
 package dev.dunlin.sql.inspect;
 
-import org.antlr.v4.runtime.ParserRuleContext;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -39,8 +38,8 @@ import dev.dunlin.sql.grammar.SqlParser.TypedLiteralContext;
 import dev.dunlin.sql.grammar.SqlParser.WhenContext;
 import dev.dunlin.sql.query.Calls;
 import dev.dunlin.sql.query.ExpressionBinder;
-import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Parameters;
+import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
@@ -50,6 +49,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the values in a catalog query. */

@@ -38,7 +38,8 @@ final class Frame {
   }
 
   Optional<SystemCatalog.Table> commonTable(String name) {
-    return Optional.ofNullable(commonTables.get(name)).map(Supplier::get)
+    return Optional.ofNullable(commonTables.get(name))
+        .map(Supplier::get)
         .or(() -> outer == null ? Optional.empty() : outer.commonTable(name));
   }
 

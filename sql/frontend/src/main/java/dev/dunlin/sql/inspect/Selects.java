@@ -135,8 +135,7 @@ final class Selects {
         .toList();
   }
 
-  static List<List<@Nullable Object>> converted(
-      Table table, List<Column> columns, Frame frame) {
+  static List<List<@Nullable Object>> converted(Table table, List<Column> columns, Frame frame) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (List<@Nullable Object> row : table.rows().get()) {
       List<@Nullable Object> cells = new ArrayList<>();

@@ -3,7 +3,10 @@ package dev.dunlin.sql.inspect;
 import dev.dunlin.core.Type;
 import java.util.List;
 
-/** A type in a catalog query, which may be one that tables cannot have. An OID is an integer, except that drivers are told the type of an array of them. */
+/**
+ * A type in a catalog query, which may be one that tables cannot have. An OID is an integer, except
+ * that drivers are told the type of an array of them.
+ */
 public record Sort(Type type, Form form, boolean isOid) {
   public static final Sort BOOLEAN = of(Type.BOOLEAN);
   public static final Sort INTEGER = of(Type.INTEGER);
