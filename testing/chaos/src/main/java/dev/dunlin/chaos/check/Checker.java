@@ -228,6 +228,17 @@ public final class Checker {
     }
   }
 
+  /** The rest went on without its node, so a write that it still held must not land afterwards. */
+  private void checkOldWrite(Event.Write write, Event.Fault fault) {
+    if (write.sent() < fault.end() && write.answered() > fault.start()) {
+      verdicts.expect(
+          Promise.NO_OLD_WRITE_LANDS,
+          write.outcome() != Outcome.SAVED || write.version() <= acknowledgedBefore(fault.end()),
+          write.answered(),
+          () -> "node %d saved write %d after '%s', though it was sent before that ended".formatted(write.node(), write.number(), fault.what()));
+    }
+  }
+
   private void checkFaults() {
     Timeline timeline = new Timeline(history);
     List<Event.Write> writes = history.all(Event.Write.class);
@@ -252,6 +263,9 @@ public final class Checker {
             write.outcome() == Outcome.UNKNOWN
                 ? !sentBefore.add(write.rows())
                 : sentBefore.contains(write.rows());
+        if (!isRepeat && fault.mustRideOut() && fault.cutOff().contains(write.node())) {
+          checkOldWrite(write, fault);
+        }
         if (!isRepeat
             && fault.cutOff().contains(write.node())
             && write.sent() > from

@@ -5,6 +5,7 @@ public enum Promise {
   SAVED_IS_KEPT("P1", "saved rows"),
   COUNTED_ONCE("P1", "changes and repeats"),
   WRITES_KEEP_ORDER("P1", "writes"),
+  NO_OLD_WRITE_LANDS("P1", "writes to a node that was out"),
   ONLY_COMMITS_SHOW("P1", "results"),
   VERSIONS_ONLY_RISE("P2", "reads and versions"),
   RESULTS_EQUAL_RECOMPUTATION("P2", "results"),

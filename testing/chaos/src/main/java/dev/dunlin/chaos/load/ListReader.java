@@ -45,7 +45,7 @@ record ListReader(Lists lists, Session session, Random random) implements Client
     }
   }
 
-  /** Says whether it got an answer that claims to hold every saved write. */
+  /** Says whether it got an answer. With no {@code _version}, a warning excuses no old rows. */
   private boolean read(ListTable table, String relation, long list, boolean waits)
       throws InterruptedException {
     try (Statement statement = session.open().createStatement()) {
@@ -63,7 +63,6 @@ record ListReader(Lists lists, Session session, Random random) implements Client
         }
       }
       long answered = lists.stage.recorder.now();
-      boolean isFresh = waits && statement.getWarnings() == null;
       long version = Jdbc.number(statement.getConnection(), "SHOW min_version");
       session.saw(version);
       lists.stage.recorder.add(
@@ -71,13 +70,13 @@ record ListReader(Lists lists, Session session, Random random) implements Client
               session.node(),
               table,
               list,
-              isFresh,
+              waits,
               sent,
               answered,
               version,
               items,
               List.copyOf(added)));
-      return isFresh;
+      return true;
     } catch (SQLException e) {
       session.failed("read a list", e);
       return false;

@@ -254,6 +254,14 @@ class CheckerTest {
   }
 
   @Test
+  void aNodeThatReturnsSavesWhatItWasSentBefore() throws SQLException {
+    events.add(new Event.Fault("pause", third.sent() + 1, third.answered() - 1, true, List.of(1)));
+    assertThat(Checker.check(new History(events)).broken()).doesNotContain(Promise.NO_OLD_WRITE_LANDS);
+    events.add(new Event.Fault("pause", third.sent() + 1, third.answered() - 1, true, List.of(0)));
+    assertThat(Checker.check(new History(events)).broken()).contains(Promise.NO_OLD_WRITE_LANDS);
+  }
+
+  @Test
   void aClusterThatWaitsForADeadNode() throws SQLException {
     events.add(new Event.Fault("kill", 20 * SECOND, 200 * SECOND, true, List.of()));
     assertBroken(Promise.NO_NODE_IS_NEEDED);
