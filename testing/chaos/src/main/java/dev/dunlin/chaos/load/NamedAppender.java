@@ -9,13 +9,14 @@ import java.util.Random;
 import java.util.UUID;
 
 /**
- * Appends under a name. It retries on other nodes, and repeats saved writes. Subclasses supply the
- * protocol.
+ * Appends under a name. It retries on other nodes, repeats saved writes, and sometimes gives a new
+ * write an old name. Subclasses supply the protocol.
  */
 abstract class NamedAppender implements Client {
   private static final int PAUSE_MILLIS_MAX = 80;
   private static final int REPEATABLE_MAX = 100;
   private static final int REPEAT_ONE_IN = 5;
+  private static final int REUSE_ONE_IN = 20;
 
   /** The text is a statement, or else rows with one item on each line. */
   record Request(List<Lists.Item> items, String text, boolean isStatement) {
@@ -77,6 +78,8 @@ abstract class NamedAppender implements Client {
       while (!lists.stage.isStopping()) {
         if (!saved.isEmpty() && random.nextInt(REPEAT_ONE_IN) == 0) {
           repeat(recent());
+        } else if (!saved.isEmpty() && random.nextInt(REUSE_ONE_IN) == 0) {
+          append(nextRequest(), recent().writeId(), true);
         } else {
           append(nextRequest());
         }
@@ -92,9 +95,7 @@ abstract class NamedAppender implements Client {
     String writeId = producer + ":" + ++sequence;
     Answer answer = append(request, writeId, false);
     if (answer.outcome() == Outcome.SAVED) {
-      if (!request.text().startsWith("UPDATE")) {
-        saved.add(new Saved(writeId, request, answer));
-      }
+      saved.add(new Saved(writeId, request, answer));
       wasSaved(request);
     }
     return answer;
@@ -109,21 +110,14 @@ abstract class NamedAppender implements Client {
       answer = attempt(request, writeId, isNameUsed);
       outcome = answer.outcome();
       // A refusal speaks only for its own attempt.
-      while (outcome == Outcome.UNKNOWN
-          && Outcome.isPassing(answer.state())
-          && !lists.stage.isStopping()) {
+      while (outcome == Outcome.UNKNOWN && Outcome.isPassing(answer.state()) && !lists.stage.isStopping()) {
         answer = attempt(request, writeId, isNameUsed);
         outcome = answer.outcome() == Outcome.SAVED ? Outcome.SAVED : Outcome.UNKNOWN;
       }
       return answer;
     } finally {
       for (Lists.Item item : request.items()) {
-        lists.ended(
-            way,
-            item,
-            sent,
-            answer.refused().contains(item) ? Outcome.REFUSED : outcome,
-            answer.version());
+        lists.ended(way, item, sent, answer.refused().contains(item) ? Outcome.REFUSED : outcome, answer.version());
       }
     }
   }
@@ -133,21 +127,14 @@ abstract class NamedAppender implements Client {
     Answer again = attempt(first.request(), first.writeId(), false);
     if (again.outcome() == Outcome.SAVED) {
       lists.stage.recorder.add(
-          new Event.AnsweredAgain(
-              name,
-              again.node(),
-              first.request().text(),
-              lists.stage.recorder.now(),
-              first.answer().text(),
-              again.text()));
+          new Event.AnsweredAgain(name, again.node(), first.request().text(), lists.stage.recorder.now(), first.answer().text(), again.text()));
     }
   }
 
   private Answer attempt(Request request, String writeId, boolean expectsRefusal)
       throws InterruptedException {
     Answer answer = send(request, writeId);
-    if (answer.outcome() != Outcome.SAVED
-        && (!expectsRefusal || Outcome.isPassing(answer.state()))) {
+    if (answer.outcome() != Outcome.SAVED && (!expectsRefusal || Outcome.isPassing(answer.state()))) {
       lists.stage.failed(name, answer.node(), "append", answer.state(), answer.text());
       disconnect();
       Session.pause();

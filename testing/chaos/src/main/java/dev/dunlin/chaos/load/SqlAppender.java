@@ -33,6 +33,7 @@ final class SqlAppender extends NamedAppender {
     }
     loneItem = null;
     Lists.Item item = new Lists.Item(lone.table(), lone.list(), lists.stage.nextNumber());
+    // A repeat finds the row again, and must leave it alone.
     return Request.statement(
         item,
         "UPDATE %s SET items = items || ' %d' WHERE split_part(items, ' ', 1) = '%d'"
@@ -54,8 +55,7 @@ final class SqlAppender extends NamedAppender {
       statement.execute("SET write_id = '" + writeId + "'");
       int count = statement.executeUpdate(request.text());
       long version = Jdbc.number(connection, "SHOW last_version");
-      return new Answer(
-          session.node(), "", count + " rows at version " + version, version, List.of());
+      return new Answer(session.node(), "", count + " rows at version " + version, version, List.of());
     } catch (SQLException e) {
       return Answer.failure(session.node(), Session.state(e), String.valueOf(e.getMessage()));
     }
