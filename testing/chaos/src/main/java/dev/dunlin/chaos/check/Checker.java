@@ -235,7 +235,9 @@ public final class Checker {
           Promise.NO_OLD_WRITE_LANDS,
           write.outcome() != Outcome.SAVED || write.version() <= acknowledgedBefore(fault.end()),
           write.answered(),
-          () -> "node %d saved write %d after '%s', though it was sent before that ended".formatted(write.node(), write.number(), fault.what()));
+          () ->
+              "node %d saved write %d after '%s', though it was sent before that ended"
+                  .formatted(write.node(), write.number(), fault.what()));
     }
   }
 

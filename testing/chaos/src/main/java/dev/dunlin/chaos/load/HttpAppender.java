@@ -32,15 +32,21 @@ final class HttpAppender extends NamedAppender {
       return Request.statement(item, item.appendSql());
     }
     List<Lists.Item> items =
-        Stream.generate(() -> lists.newItem(ListTable.KEYLESS)).limit(2 + random.nextInt(ROWS_MAX - 1)).toList();
+        Stream.generate(() -> lists.newItem(ListTable.KEYLESS))
+            .limit(2 + random.nextInt(ROWS_MAX - 1))
+            .toList();
     // The last line may name the next column to be added. It is refused now, and a repeat of the
     // request, for which the column may exist, must still get the first answer.
     int column = lists.columnsAdded() + 1;
     String early =
-        random.nextInt(EARLY_COLUMN_ONE_IN) == 0 ? ", \"%s\": %d".formatted(Lists.addedColumn(column), column) : "";
+        random.nextInt(EARLY_COLUMN_ONE_IN) == 0
+            ? ", \"%s\": %d".formatted(Lists.addedColumn(column), column)
+            : "";
     return new Request(
         items,
-        items.stream().map(item -> item.json(item.equals(items.getLast()) ? early : "")).collect(Collectors.joining("\n")),
+        items.stream()
+            .map(item -> item.json(item.equals(items.getLast()) ? early : ""))
+            .collect(Collectors.joining("\n")),
         false);
   }
 
@@ -55,15 +61,25 @@ final class HttpAppender extends NamedAppender {
             .header("Idempotency-Key", writeId)
             .POST(HttpRequest.BodyPublishers.ofString(request.text()));
     try {
-      JsonNode body = JsonMapper.shared().readTree(http.send(post, HttpResponse.BodyHandlers.ofString()).body());
+      JsonNode body =
+          JsonMapper.shared()
+              .readTree(http.send(post, HttpResponse.BodyHandlers.ofString()).body());
       if (body.has("error")) {
         return Answer.failure(node, body.at("/error/code").asString(), body.toString());
       }
       List<Lists.Item> refused =
-          body.path("rows").valueStream().map(row -> request.items().get(row.get("line").asInt() - 1)).toList();
+          body.path("rows")
+              .valueStream()
+              .map(row -> request.items().get(row.get("line").asInt() - 1))
+              .toList();
       long version = body.get("version").asLong();
       String done = body.at(request.isStatement() ? "/results/0/command" : "/saved").asString();
-      return new Answer(node, "", "%s at version %d, without %s".formatted(done, version, refused), version, refused);
+      return new Answer(
+          node,
+          "",
+          "%s at version %d, without %s".formatted(done, version, refused),
+          version,
+          refused);
     } catch (IOException e) {
       return Answer.failure(node, SqlState.CONNECTION_FAILURE, e.toString());
     }

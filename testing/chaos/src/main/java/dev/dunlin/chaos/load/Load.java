@@ -204,6 +204,9 @@ public final class Load implements AutoCloseable {
           "reader-" + i,
           new Reader(stage, new Session(stage, "reader-" + i, nextRandom()), nextRandom()));
     }
+    for (int i = 0; i < 2 * stage.addresses.size(); i++) {
+      clients.put("idle-" + i, new IdleWriter(stage, "idle-" + i, nextRandom()));
+    }
     clients.putAll(lists.workers());
     clients.forEach((name, client) -> workers.add(launch(name, client)));
   }

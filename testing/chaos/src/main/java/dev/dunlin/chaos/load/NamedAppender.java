@@ -110,14 +110,21 @@ abstract class NamedAppender implements Client {
       answer = attempt(request, writeId, isNameUsed);
       outcome = answer.outcome();
       // A refusal speaks only for its own attempt.
-      while (outcome == Outcome.UNKNOWN && Outcome.isPassing(answer.state()) && !lists.stage.isStopping()) {
+      while (outcome == Outcome.UNKNOWN
+          && Outcome.isPassing(answer.state())
+          && !lists.stage.isStopping()) {
         answer = attempt(request, writeId, isNameUsed);
         outcome = answer.outcome() == Outcome.SAVED ? Outcome.SAVED : Outcome.UNKNOWN;
       }
       return answer;
     } finally {
       for (Lists.Item item : request.items()) {
-        lists.ended(way, item, sent, answer.refused().contains(item) ? Outcome.REFUSED : outcome, answer.version());
+        lists.ended(
+            way,
+            item,
+            sent,
+            answer.refused().contains(item) ? Outcome.REFUSED : outcome,
+            answer.version());
       }
     }
   }
@@ -127,14 +134,21 @@ abstract class NamedAppender implements Client {
     Answer again = attempt(first.request(), first.writeId(), false);
     if (again.outcome() == Outcome.SAVED) {
       lists.stage.recorder.add(
-          new Event.AnsweredAgain(name, again.node(), first.request().text(), lists.stage.recorder.now(), first.answer().text(), again.text()));
+          new Event.AnsweredAgain(
+              name,
+              again.node(),
+              first.request().text(),
+              lists.stage.recorder.now(),
+              first.answer().text(),
+              again.text()));
     }
   }
 
   private Answer attempt(Request request, String writeId, boolean expectsRefusal)
       throws InterruptedException {
     Answer answer = send(request, writeId);
-    if (answer.outcome() != Outcome.SAVED && (!expectsRefusal || Outcome.isPassing(answer.state()))) {
+    if (answer.outcome() != Outcome.SAVED
+        && (!expectsRefusal || Outcome.isPassing(answer.state()))) {
       lists.stage.failed(name, answer.node(), "append", answer.state(), answer.text());
       disconnect();
       Session.pause();

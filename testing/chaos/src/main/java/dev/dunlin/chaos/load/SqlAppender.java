@@ -55,7 +55,8 @@ final class SqlAppender extends NamedAppender {
       statement.execute("SET write_id = '" + writeId + "'");
       int count = statement.executeUpdate(request.text());
       long version = Jdbc.number(connection, "SHOW last_version");
-      return new Answer(session.node(), "", count + " rows at version " + version, version, List.of());
+      return new Answer(
+          session.node(), "", count + " rows at version " + version, version, List.of());
     } catch (SQLException e) {
       return Answer.failure(session.node(), Session.state(e), String.valueOf(e.getMessage()));
     }

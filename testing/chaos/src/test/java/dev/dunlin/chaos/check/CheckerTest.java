@@ -256,7 +256,8 @@ class CheckerTest {
   @Test
   void aNodeThatReturnsSavesWhatItWasSentBefore() throws SQLException {
     events.add(new Event.Fault("pause", third.sent() + 1, third.answered() - 1, true, List.of(1)));
-    assertThat(Checker.check(new History(events)).broken()).doesNotContain(Promise.NO_OLD_WRITE_LANDS);
+    assertThat(Checker.check(new History(events)).broken())
+        .doesNotContain(Promise.NO_OLD_WRITE_LANDS);
     events.add(new Event.Fault("pause", third.sent() + 1, third.answered() - 1, true, List.of(0)));
     assertThat(Checker.check(new History(events)).broken()).contains(Promise.NO_OLD_WRITE_LANDS);
   }
