@@ -24,7 +24,7 @@ class Cases(unittest.TestCase):
 
 
 class Psycopg(Cases):
-    def test_an_implicit_transaction_commits_and_a_rollback_does_not_pretend(self) -> None:
+    def test_only_a_commit_saves(self) -> None:
         with psycopg.connect() as db:
             db.execute("INSERT INTO items VALUES (%s, %s)", (1, "one"))
             self.assertEqual(db.info.transaction_status, TransactionStatus.INTRANS)
@@ -33,10 +33,12 @@ class Psycopg(Cases):
             self.assertRaises(psycopg.errors.InFailedSqlTransaction, db.execute, "SELECT 1")
             db.rollback()
             db.execute("INSERT INTO items VALUES (2)")
-            self.assertRaises(psycopg.errors.FeatureNotSupported, db.rollback)
-        self.assertEqual(self.ids(), [1, 2])
+            db.rollback()
+            db.execute("DELETE FROM items")
+            db.close()
+        self.assertEqual(self.ids(), [1])
 
-    def test_a_savepoint_undoes_an_error_and_a_setting_but_no_write(self) -> None:
+    def test_a_savepoint_undoes_an_error_a_setting_and_a_write(self) -> None:
         with self.db.transaction():
             self.db.execute("INSERT INTO items VALUES (1, 'a')")
             with self.assertRaises(psycopg.errors.UniqueViolation), self.db.transaction():
@@ -46,9 +48,9 @@ class Psycopg(Cases):
             with self.db.transaction():
                 self.db.execute("INSERT INTO items VALUES (2)")
         self.db.execute("BEGIN; SAVEPOINT before; INSERT INTO items VALUES (3)")
-        self.assertRaises(psycopg.errors.FeatureNotSupported, self.db.execute, "ROLLBACK TO before")
-        self.assertRaises(psycopg.errors.FeatureNotSupported, self.db.execute, "COMMIT")
-        self.assertEqual(self.ids(), [1, 2, 3])
+        self.db.execute("ROLLBACK TO before")
+        self.db.execute("COMMIT")
+        self.assertEqual(self.ids(), [1, 2])
 
     def test_prepared_statements_are_deallocated_as_the_cache_fills(self) -> None:
         self.db.prepare_threshold = 0
@@ -57,12 +59,12 @@ class Psycopg(Cases):
             self.assertEqual(self.db.execute(f"SELECT %s + {n}", (1,)).fetchone(), (n + 1,))
         self.db.execute("DEALLOCATE ALL", prepare=False)
 
-    def test_a_pipeline_stops_at_its_first_error(self) -> None:
+    def test_a_pipeline_with_an_error_saves_nothing(self) -> None:
         self.db.cursor().executemany("INSERT INTO items VALUES (%s, 'a')", [(n,) for n in range(20)])
         with self.assertRaises(psycopg.errors.UniqueViolation), self.db.pipeline():
             for n in (20, 0, 21):
                 self.db.execute("INSERT INTO items VALUES (%s, 'b')", (n,))
-        self.assertEqual(self.ids(), list(range(21)))
+        self.assertEqual(self.ids(), list(range(20)))
 
     def test_copy_goes_both_ways_in_text_and_binary(self) -> None:
         rows = [(1, "tab\there\nand \\N", Decimal("1.50")), (2, None, Decimal("-3.00"))]
@@ -137,6 +139,13 @@ class SqlAlchemy(Cases):
             [(column.name, str(column.type), column.nullable, column.primary_key) for column in items.columns],
             [("id", "BIGINT", False, True), ("name", "TEXT", True, False), ("price", "NUMERIC(8, 2)", False, False)],
         )
+
+    def test_a_failing_insert_takes_back_the_delete_before_it(self) -> None:
+        self.db.execute("INSERT INTO items VALUES (1)")
+        with self.assertRaises(sa.exc.IntegrityError), self.engine.begin() as db:
+            db.execute(sa.text("DELETE FROM items"))
+            db.execute(sa.text("INSERT INTO items VALUES (:id, :name)"), [{"id": 2, "name": name} for name in "ab"])
+        self.assertEqual(self.ids(), [1])
 
     def test_a_declared_table_is_created_written_and_dropped(self) -> None:
         schema = sa.MetaData()

@@ -190,9 +190,17 @@ public final class RunningNode implements AutoCloseable {
     Memory memory =
         new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull)
             .spillingPast(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
+    FreeSpace space = keep(new FreeSpace(options.directory(), options.diskReserveBytes(), guard));
+    FileScratch scratch = keep(new FileScratch(folder.cold(), space::isFull));
     Switchboard links =
         startEngine(
-            identity.origin(entrance.seeds()), identity.first().cluster(), tls, folder, memory);
+            identity.origin(entrance.seeds()),
+            identity.first().cluster(),
+            tls,
+            folder,
+            space,
+            scratch,
+            memory);
     Monitor monitor = new Monitor(database(), options.cores());
     keep(new Watcher("monitor", guard, monitor::sample));
     monitor.gauge(
@@ -213,7 +221,7 @@ public final class RunningNode implements AutoCloseable {
             "When the credentials end",
             own.end()::getEpochSecond));
     doorway.dateConnectionsBy(database()::tenure);
-    doorway.serve(links, new ClientServer(monitor, memory, admin, options.hosts())::serve);
+    doorway.serve(links, new ClientServer(monitor, memory, scratch, admin, options.hosts())::serve);
     keep(new ConnectorHost(monitor.database()));
   }
 
@@ -224,20 +232,25 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private Switchboard startEngine(
-      Origin origin, long cluster, Optional<Tls> tls, DataFolder folder, Memory memory)
+      Origin origin,
+      long cluster,
+      Optional<Tls> tls,
+      DataFolder folder,
+      FreeSpace space,
+      FileScratch scratch,
+      Memory memory)
       throws IOException, InterruptedException {
     LoopThread hub = new LoopThread("hub", guard);
     LoopThread sentry = new LoopThread("sentry", guard);
     LoopThread keeper = new LoopThread("keeper", guard);
     Environment.Disks disks;
     try {
-      FreeSpace space = keep(new FreeSpace(options.directory(), options.diskReserveBytes(), guard));
       disks =
           new Environment.Disks(
               keep(new FileDisk(folder.roster(), sentry, guard)),
               keep(new FileDisk(folder.inputs(), hub, guard)),
               keep(new FileDisk(folder.checkpoints(), keeper, guard)),
-              keep(new FileScratch(folder.cold(), space::isFull)),
+              scratch,
               space::isNearlyFull);
     } finally {
       // Kept after the disks, so that they end before them.

@@ -2,6 +2,8 @@ package dev.dunlin.serve;
 
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.core.disk.Scratch;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.serve.direct.DirectLogin;
@@ -34,15 +36,24 @@ public final class ClientServer {
 
   /** For a node without credentials. */
   public ClientServer(Database database, Memory memory) {
-    this(new Monitor(database, 1), memory, Optional.empty(), List.of());
+    this(
+        new Monitor(database, 1),
+        memory,
+        new MemoryScratch(() -> true),
+        Optional.empty(),
+        List.of());
   }
 
   /** {@code hosts} are the names by which the node may be called. */
   public ClientServer(
-      Monitor monitor, Memory memory, Optional<Verifier> admin, List<String> hosts) {
+      Monitor monitor,
+      Memory memory,
+      Scratch scratch,
+      Optional<Verifier> admin,
+      List<String> hosts) {
     database = monitor.database();
     logins = new Logins(database, admin);
-    clientMemory = new ClientMemory(memory.clientBytesMax());
+    clientMemory = new ClientMemory(memory.clientBytesMax(), scratch);
     directSeats = new Seats(memory.clientsMax());
     postgres = new PostgresServer(logins, clientMemory, new Seats(memory.clientsMax()));
     http = new HttpServer(monitor, logins, clientMemory, new Seats(memory.clientsMax()), hosts);

@@ -131,7 +131,7 @@ class JdbcTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"on", "off"})
-  void aBatchStopsAtItsFirstBadRow(String together) throws Exception {
+  void aBatchNamesItsFirstBadRowAndSavesNothing(String together) throws Exception {
     String table = "batched_" + together;
     try (Connection db = CLUSTER.connect(1, "&options=-c%20batch_inserts=" + together)) {
       run(db, "CREATE TABLE " + table + " (id INT PRIMARY KEY, n INT)");
@@ -146,7 +146,7 @@ class JdbcTest {
           .hasMessageContaining("Batch entry 20 ")
           .hasMessageContaining("duplicate key");
       assertThat(rows(db, "SELECT count(*), min(id), sum(n) FROM " + table))
-          .containsExactly("320|80|20");
+          .containsExactly("300|100|0");
     }
   }
 
@@ -195,6 +195,8 @@ class JdbcTest {
               "INSERT INTO alone (id, n) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = alone.n + excluded.n");
       addRows(add, 3, 6, 10);
       addRows(add, 4, 6, 100);
+      assertThat(add.executeBatch()).hasSize(5).containsOnly(1);
+      addRows(add, 1, 6, 1_000);
       addRows(add, 6, 7, 40_000);
       addRows(add, 7, 8, 0);
       assertThatThrownBy(add::executeBatch)

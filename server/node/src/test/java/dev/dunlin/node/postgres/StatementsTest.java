@@ -148,8 +148,10 @@ class StatementsTest {
       run(db, "INSERT INTO kept VALUES (1)");
       db.commit();
       run(db, "INSERT INTO kept VALUES (2)");
+      db.rollback();
+      run(db, "INSERT INTO kept VALUES (3); ALTER TABLE kept ADD COLUMN n INT");
       assertThat(error(db::rollback).getSQLState()).isEqualTo("0A000");
-      assertThat(rows(db, "SELECT id FROM kept ORDER BY id")).containsExactly("1", "2");
+      assertThat(rows(db, "SELECT * FROM kept")).containsExactly("1|null");
       db.commit();
 
       db.setReadOnly(true);

@@ -72,7 +72,7 @@ final class Conversation {
       case 'E' -> extended.execute(message);
       case 'C' -> extended.close(message);
       case 'H' -> flush();
-      case 'S' -> session.saveHeld();
+      case 'S' -> session.finishRequest();
       case 'F' -> throw SqlException.notSupported("the function call message");
       // Copy data may still come after its COPY has failed.
       default -> {}
@@ -96,6 +96,5 @@ final class Conversation {
       backend.signal(Backend.Signal.EMPTY_QUERY);
     }
     new SimpleQuery(session, commands).run();
-    session.saveHeld();
   }
 }

@@ -97,6 +97,7 @@ final class ExtendedQuery {
     Portal portal = session.portals().get(message.readString());
     int countMax = message.readInt();
     message.end();
+    session.setIsLastUnknown();
     portal.execute(countMax > 0 ? OptionalLong.of(countMax) : OptionalLong.empty());
   }
 

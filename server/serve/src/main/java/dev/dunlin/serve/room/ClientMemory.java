@@ -2,6 +2,8 @@ package dev.dunlin.serve.room;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.core.disk.Scratch;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,12 +14,29 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ClientMemory {
   private static final int ALWAYS_PART = 16_384;
   private static final int LASTING_PART = 4;
+  private static final int TRANSACTION_PART = 16;
 
   private final long bytesMax;
+  private final Scratch disk;
   private final AtomicLong heldByAll = new AtomicLong();
 
+  /** With no disk to spill to. */
   public ClientMemory(long bytesMax) {
+    this(bytesMax, new MemoryScratch(() -> true));
+  }
+
+  public ClientMemory(long bytesMax, Scratch disk) {
     this.bytesMax = bytesMax;
+    this.disk = disk;
+  }
+
+  /** Past this, a transaction's writes go to {@link #disk}. */
+  public long transactionBytesMax() {
+    return bytesMax / TRANSACTION_PART;
+  }
+
+  public Scratch disk() {
+    return disk;
   }
 
   /** {@code what} is for errors, as in "this COPY". */

@@ -4,6 +4,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Binder;
@@ -139,7 +140,7 @@ public sealed interface Command {
           }
           result.rows().close();
         } catch (SqlException error) {
-          if (!error.state().equals(SqlState.OUTDATED_PLAN)) {
+          if (!error.state().equals(SqlState.OUTDATED_PLAN) || Conflicts.isConflict(error)) {
             throw error;
           }
         }

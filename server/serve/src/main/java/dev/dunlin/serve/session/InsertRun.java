@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Single-row INSERTs that a client sent without waiting, held so that they are saved as one write.
- * Their answers are written at once but not flushed, and are taken back if the write fails. The
- * write lands in one epoch, so no version holds a statement without those before it.
+ * Single-row INSERTs that a client sent without waiting, held so that they run as one write. Their
+ * answers are written at once but not flushed, and are taken back if the write fails. The write
+ * lands in one epoch, so no version holds a statement without those before it.
  */
 final class InsertRun {
   /** Within these, each shard's rows make one piece, whatever their keys. */
@@ -59,11 +59,23 @@ final class InsertRun {
 
   /** Must come before a flush, and before anything that an earlier error should have skipped. */
   void save() {
+    save(false);
+  }
+
+  /**
+   * At the end of a request. If they are all that it writes, they can go straight to the shards.
+   */
+  void saveAsLast() {
+    save(true);
+  }
+
+  private void save(boolean isLast) {
     session.setLastInsert(null);
     if (!held.isEmpty()) {
       List<Held> run = List.copyOf(held);
       held.clear();
       heldBytes = 0;
+      session.deferred().decide(isLast);
       save(run);
     }
   }
@@ -80,7 +92,9 @@ final class InsertRun {
             ? error.withContext("this INSERT and the " + (run.size() - 1) + " after it")
             : error;
       }
-      // Nothing was saved, so in halves each meets just the fate that it would have had alone.
+      // Nothing was saved, so in halves each meets just the fate that it would have had alone. The
+      // first half must wait for the second, which may fail.
+      session.deferred().decide(false);
       save(run.subList(0, run.size() / 2));
       save(run.subList(run.size() / 2, run.size()));
     }

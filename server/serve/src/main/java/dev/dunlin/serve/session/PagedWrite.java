@@ -43,7 +43,7 @@ final class PagedWrite {
     this.writes = writes;
     this.write = write;
     id = writes.session().versions().nextWriteId();
-    search = write.rows().orElseThrow();
+    search = writes.session().deferred().overlaid(write.rows().orElseThrow());
   }
 
   /** Later pages must not read what earlier ones wrote, by a subquery or through a view. */
@@ -59,6 +59,10 @@ final class PagedWrite {
 
   /** Returns the number of rows that it changed. */
   long run() throws IOException {
+    if (writes.session().deferred().isDeferring()) {
+      divide(writes.session().database().status().roster().shards());
+      return rowCount;
+    }
     Versions versions = writes.session().versions();
     id.ifPresent(
         name -> new NamedWrite(writes, name, versions.request(), write.table()).registerSearch());
@@ -111,7 +115,12 @@ final class PagedWrite {
                 compare(Ops.GREATER_OR_EQUAL, hash, stretch.first()),
                 compare(Ops.LESS_OR_EQUAL, hash, stretch.last())));
     return new Query(
-        new Rel.Filter(search.rows(), isWithin), search.fields(), List.of(), 0, Long.MAX_VALUE);
+        new Rel.Filter(search.rows(), isWithin),
+        search.fields(),
+        List.of(),
+        0,
+        Long.MAX_VALUE,
+        search.overlays());
   }
 
   private static Expr compare(String comparison, Expr value, long bound) {

@@ -60,7 +60,7 @@ record Reads(Session session) {
 
   private Batch select(Query query) throws IOException {
     boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
-    Database.Answer answer = read(query, latest);
+    Database.Answer answer = read(session.deferred().overlaid(query), latest);
     session.versions().saw(answer.version());
     if (answer.stale()) {
       // Under "latest", only a suspended view gives a stale answer.
@@ -71,15 +71,10 @@ record Reads(Session session) {
 
   /** The rows that a write is made from. Stale ones would leave out rows that it should change. */
   Batch readForWrite(Query query) throws IOException {
-    Database.Answer answer = read(query, false);
-    for (int tries = 1; answer.stale() && tries < FRESH_TRIES_MAX; tries++) {
-      answer = read(query, false);
+    if (session.deferred().isDeferring()) {
+      return readForTransaction(query, true);
     }
-    if (answer.stale()) {
-      throw new SqlException(
-              SqlState.UNAVAILABLE, "the rows for this write cannot be read at a fresh version")
-          .withDetail("Nothing was saved. The newest version was " + answer.version() + ".");
-    }
+    Database.Answer answer = readFresh(query);
     // A named write is logged even with no rows, and its repeats must tell only of that version.
     Versions versions = session.versions();
     if (versions.nextWriteId().isEmpty()) {
@@ -89,6 +84,26 @@ record Reads(Session session) {
       }
     }
     return answer.rows();
+  }
+
+  /** The same for a write that will wait for its commit. */
+  Batch readForTransaction(Query query, boolean fresh) throws IOException {
+    Database.Answer answer = fresh ? readFresh(query) : read(query, true);
+    session.versions().saw(answer.version());
+    return answer.rows();
+  }
+
+  private Database.Answer readFresh(Query query) throws IOException {
+    Database.Answer answer = read(query, false);
+    for (int tries = 1; answer.stale() && tries < FRESH_TRIES_MAX; tries++) {
+      answer = read(query, false);
+    }
+    if (answer.stale()) {
+      throw new SqlException(
+              SqlState.UNAVAILABLE, "the rows for this write cannot be read at a fresh version")
+          .withDetail("Nothing was saved. The newest version was " + answer.version() + ".");
+    }
+    return answer;
   }
 
   private Database.Answer read(Query query, boolean latest) throws IOException {

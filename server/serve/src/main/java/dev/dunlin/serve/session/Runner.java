@@ -35,6 +35,10 @@ final class Runner {
     inserts.save();
   }
 
+  void saveHeldAsLast() {
+    inserts.saveAsLast();
+  }
+
   Result finish(PendingDefinition definition) throws IOException {
     return writes.finish(definition);
   }
@@ -63,6 +67,7 @@ final class Runner {
     if (held.isPresent()) {
       return held.get();
     }
+    session.deferred().prepareFor(statement);
     return switch (statement) {
       case Statement.Define define -> writes.define(define.definition());
       case Statement.CreateAs create -> writes.createAs(create);
@@ -184,9 +189,18 @@ final class Runner {
       session.warn(new SqlException("25P01", "there is no transaction in progress"));
     }
     boolean wrote = session.transaction().hasWritten();
+    try {
+      if (commit) {
+        session.deferred().commit();
+      }
+    } catch (SqlException error) {
+      session.endTransaction(false);
+      throw wrote ? error.withContext("a COMMIT, whose transaction's definitions stay") : error;
+    }
     session.endTransaction(commit);
     if (wrote && !commit) {
-      throw Transaction.cannotUndo("The transaction has ended, and its writes stay.");
+      throw Transaction.cannotUndo(
+          "The transaction has ended: its definitions stay, and the writes that waited for COMMIT are not saved.");
     }
     return Result.done(commit ? "COMMIT" : "ROLLBACK");
   }

@@ -10,6 +10,7 @@ import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.FatalException;
 import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Replies;
+import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Map;
@@ -30,11 +31,15 @@ public final class Session implements AutoCloseable {
   private final Runner runner;
   private final Settings settings = new Settings();
   private final Versions versions = new Versions();
-
-  private final Transaction transaction = new Transaction(settings);
+  private final DeferredWrites deferred = new DeferredWrites(this);
+  private final Transaction transaction = new Transaction(settings, deferred);
   private final Registry<Prepared> statements;
   private final Registry<Portal> portals;
   private boolean maySubscribe;
+
+  /** Whether the running statement ends its request. In a pipeline, only the next message tells. */
+  private Optional<Boolean> isLast = Optional.of(true);
+
   private Runnable readGuard = () -> {};
   private Optional<LastInsert> lastInsert = Optional.empty();
   private Login login = new Login("dunlin", "dunlin");
@@ -126,11 +131,37 @@ public final class Session implements AutoCloseable {
   /** Starts on the client's next request. A cancel that came while we were idle has no effect. */
   public void wake() {
     waiter.forgetCancel();
+    deferred.beginRequest();
   }
 
   /** Saves any INSERTs that are held for {@code batch_inserts}, or throws the first one's error. */
   public void saveHeld() {
     runner.saveHeld();
+  }
+
+  /** Saves the writes of the statements that were sent together, unless they are in a block. */
+  public void finishRequest() {
+    runner.saveHeldAsLast();
+    if (!transaction.inBlock()) {
+      deferred.commit();
+    }
+  }
+
+  void setIsLast(boolean last) {
+    isLast = Optional.of(last);
+  }
+
+  public void setIsLastUnknown() {
+    isLast = Optional.empty();
+  }
+
+  /**
+   * A COPY's client may wait for it to start before it sends more, so that one is not waited for.
+   */
+  boolean isLast(Statement statement) throws IOException {
+    return isLast.isPresent()
+        ? isLast.get()
+        : statement instanceof Statement.CopyIn || frontend().nextType() == 'S';
   }
 
   /** Tells the client of an error, unless a statement that was held fails before it. */
@@ -142,13 +173,17 @@ public final class Session implements AutoCloseable {
       error = earlier;
     }
     // The id was for a write that has not happened, and must not pass to another.
-    versions.setWriteId(Optional.empty());
+    if (!deferred.isNamed()) {
+      versions.setWriteId(Optional.empty());
+    }
     if (transaction.inBlock()) {
       transaction.fail();
       portals.removeIf(portal -> !portal.endTransaction(false));
     } else {
       if (transaction.hasWritten() && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
-        warn(new SqlException(WARNING, "the writes before this error are saved, and not undone"));
+        warn(
+            new SqlException(
+                WARNING, "some statements before this error are saved, and not undone"));
       }
       endTransaction(false);
     }
@@ -162,6 +197,7 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
+    deferred.discard();
     portals.clear();
     statements.clear();
   }
@@ -289,6 +325,10 @@ public final class Session implements AutoCloseable {
 
   Versions versions() {
     return versions;
+  }
+
+  DeferredWrites deferred() {
+    return deferred;
   }
 
   Transaction transaction() {

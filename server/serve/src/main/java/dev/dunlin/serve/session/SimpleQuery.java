@@ -14,8 +14,9 @@ import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
- * Runs the statements of one text in order, up to the first error. A new view waits for two epochs,
- * so the views that follow it are started meanwhile. One that does not bind yet waits for its turn.
+ * Runs the statements of one text in order, up to the first error, as one transaction. A new view
+ * waits for two epochs, so the views that follow it are started meanwhile. One that does not bind
+ * yet waits for its turn.
  */
 public final class SimpleQuery {
   private static final int STARTED_MAX = 32;
@@ -35,6 +36,7 @@ public final class SimpleQuery {
     try {
       for (int place = 0; place < commands.size(); place++) {
         startViewsFrom(place);
+        session.setIsLast(place == commands.size() - 1);
         Portal portal = portalOf(commands.get(place));
         session.portals().put("", portal, 0);
         portal.executeWhole();
@@ -43,6 +45,7 @@ public final class SimpleQuery {
       cancelStarted();
       throw error;
     }
+    session.finishRequest();
   }
 
   private void startViewsFrom(int place) {

@@ -10,8 +10,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction block, as far as drivers need one. Each statement is saved as it runs, so this only
- * keeps the status, and knows when an undo is asked for that cannot be given.
+ * The status and the savepoints of a transaction block. Its writes are {@link DeferredWrites}. A
+ * definition takes effect at once, so this also knows when an undo is asked for that cannot be
+ * given.
  */
 final class Transaction {
   private enum State {
@@ -23,16 +24,18 @@ final class Transaction {
   private static final int SAVEPOINTS_MAX = 10_000;
 
   private record Savepoint(
-      String name, long writes, Optional<Boolean> readOnly, Settings.Saved settings) {}
+      String name, long writes, int changes, Optional<Boolean> readOnly, Settings.Saved settings) {}
 
   private final Settings settings;
+  private final DeferredWrites deferred;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private State state = State.IDLE;
   private Optional<Boolean> readOnly = Optional.empty();
   private long writes;
   private @Nullable Instant start;
 
-  Transaction(Settings settings) {
+  Transaction(Settings settings, DeferredWrites deferred) {
+    this.deferred = deferred;
     this.settings = settings;
   }
 
@@ -76,7 +79,7 @@ final class Transaction {
         .filter(level -> !level.startsWith("read "))
         .ifPresent(level -> {
           throw SqlException.notSupported("the isolation level " + level)
-              .withDetail("Each statement reads one version, and is saved as it runs.");
+              .withDetail("Each statement reads the newest version, as in READ COMMITTED.");
         });
   }
 
@@ -98,7 +101,7 @@ final class Transaction {
     }
   }
 
-  /** Notes a write that is saved, or may be. */
+  /** Notes a definition or a write that is saved, or may be. */
   void noteWrite() {
     writes++;
   }
@@ -110,31 +113,32 @@ final class Transaction {
   void save(String name) {
     requireBlock("SAVEPOINT");
     Limits.checkSize(savepoints.size() + 1L, SAVEPOINTS_MAX, "the transaction", "savepoints");
-    savepoints.add(new Savepoint(name, writes, readOnly, settings.save()));
+    savepoints.add(new Savepoint(name, writes, deferred.savepoint(), readOnly, settings.save()));
   }
 
   void release(String name) {
     savepoints.subList(find(name, "RELEASE SAVEPOINT"), savepoints.size()).clear();
+    if (savepoints.isEmpty()) {
+      deferred.forgetSavepoints();
+    }
   }
 
   void rollBackTo(String name) {
     int place = find(name, "ROLLBACK TO SAVEPOINT");
     Savepoint point = savepoints.get(place);
     if (writes > point.writes()) {
-      throw cannotUndo("The writes since the savepoint stay.");
+      throw cannotUndo("Those since the savepoint stay.");
     }
     savepoints.subList(place + 1, savepoints.size()).clear();
+    deferred.rollBackTo(point.changes());
     settings.restore(point.settings());
     readOnly = point.readOnly();
     state = State.OPEN;
   }
 
   static SqlException cannotUndo(String outcome) {
-    return SqlException.notSupported("rolling back a saved write")
-        .withDetail(
-            "Each statement is saved as it runs. "
-                + outcome
-                + " Correct them with UPDATE or DELETE.");
+    return SqlException.notSupported("rolling back a definition")
+        .withDetail("Definitions, such as CREATE and ALTER, take effect at once. " + outcome);
   }
 
   private int find(String name, String command) {
@@ -158,6 +162,7 @@ final class Transaction {
 
   /** Ends a block, or the statements that were sent together outside one. */
   void end(boolean committed) {
+    deferred.discard();
     settings.endTransaction(committed);
     state = State.IDLE;
     readOnly = Optional.empty();

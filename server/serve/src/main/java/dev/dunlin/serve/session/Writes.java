@@ -79,6 +79,9 @@ record Writes(Session session, Reads reads) {
     if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
       session.principal().noteChange(change);
     }
+    if (definition instanceof Definition.Drop drop) {
+      session.deferred().dropped(drop.names());
+    }
     if (defined.changed()) {
       session.transaction().noteWrite();
     } else if (definition instanceof Definition.Create create) {
@@ -115,7 +118,7 @@ record Writes(Session session, Reads reads) {
       define(statement.create());
       return Result.done("CREATE TABLE AS");
     }
-    Batch rows = reads.readForWrite(statement.rows());
+    Batch rows = reads.readForWrite(session.deferred().overlaid(statement.rows()));
     define(new Definition.Create(statement.create().relation(), false));
     if (!(session.database().catalog().find(name).orElse(null) instanceof Relation.Table table
         && table.fields().equals(statement.create().relation().fields()))) {
@@ -129,7 +132,8 @@ record Writes(Session session, Reads reads) {
     Mutation mutation = write.mutation();
     if (write.rows().isPresent()) {
       try {
-        mutation = mutation.withRows(reads.readForWrite(rowsOf(write)));
+        mutation =
+            mutation.withRows(reads.readForWrite(session.deferred().overlaid(rowsOf(write))));
       } catch (SqlException error) {
         if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
           throw error;
@@ -203,7 +207,8 @@ record Writes(Session session, Reads reads) {
       boolean returning,
       Optional<Database.Stretch> searched) {
     session.waiter().checkCanceled();
-    Optional<WriteId> id = session.versions().takeWriteId();
+    Optional<WriteId> id =
+        session.deferred().isDeferring() ? Optional.empty() : session.versions().takeWriteId();
     return id.isPresent()
         ? new NamedWrite(this, id.get(), session.versions().request(), table)
             .save(mutation, returning, searched)
@@ -235,6 +240,9 @@ record Writes(Session session, Reads reads) {
     // A COPY, or an INSERT that was held, may have begun long ago.
     if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {
       checkMayInsert(table);
+    }
+    if (session.deferred().isDeferring()) {
+      return session.deferred().save(table, mutation, searched.isPresent());
     }
     Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.
@@ -290,7 +298,7 @@ record Writes(Session session, Reads reads) {
     return error;
   }
 
-  private static Batch returned(Statement.Returning returning, Database.Saved saved) {
+  private Batch returned(Statement.Returning returning, Database.Saved saved) {
     if (saved.returned().isEmpty()) {
       return Batch.empty(Field.types(returning.fields()));
     }
@@ -300,6 +308,9 @@ record Writes(Session session, Reads reads) {
         Projection.compile(returning.columns()).apply(saved.returned().withColumns(columns));
     for (int row = 0; row < rows.size(); row++) {
       if (Marks.isError(rows.worstMark(row))) {
+        if (session.deferred().isDeferring()) {
+          throw Marks.exception(rows.worstMark(row));
+        }
         // The error's own SQLSTATE would say that nothing was saved.
         throw new SqlException(
             SqlState.OUTCOME_UNKNOWN,

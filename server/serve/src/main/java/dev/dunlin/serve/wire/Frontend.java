@@ -44,6 +44,12 @@ public final class Frontend implements AutoCloseable {
     return reading == null ? read() : finish(reading);
   }
 
+  /** Waits for the next message, and leaves it to be read. */
+  public char nextType() throws IOException {
+    ahead.addFirst(next());
+    return ahead.getFirst().type();
+  }
+
   /**
    * Throws if the client has gone, which only a read can tell. So this starts one on another thread
    * and does not wait for it: call it again and again during a long statement.

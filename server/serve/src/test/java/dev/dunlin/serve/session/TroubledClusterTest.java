@@ -120,10 +120,13 @@ class TroubledClusterTest {
   }
 
   @Test
-  void aWriteWithAnUnknownOutcomeCannotBeRolledBack() throws Exception {
-    statement.execute("BEGIN");
-    assertThat(stateOf("INSERT INTO t VALUES (1)")).isEqualTo("40003");
-    assertThat(stateOf("ROLLBACK")).isEqualTo("0A000");
+  void aTransactionBuildsOnNoStaleRowAndItsCommitMayBeUnknown() throws Exception {
+    assertThat(stateOf("BEGIN; INSERT INTO t VALUES (1)")).isEqualTo("57P03");
+    isStale = false;
+    statement.execute("ROLLBACK; BEGIN; INSERT INTO t VALUES (1)");
+    assertThat(writeSizes).isEmpty();
+    assertThat(stateOf("COMMIT")).isEqualTo("40003");
+    assertThat(writeSizes).containsExactly(1);
   }
 
   @Test

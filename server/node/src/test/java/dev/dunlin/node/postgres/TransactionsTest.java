@@ -1,0 +1,200 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a transaction does beside other sessions, and what PostgreSQL cannot be asked about. */
+class TransactionsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private Connection db;
+  private Connection other;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    db = CLUSTER.connect(0);
+    other = CLUSTER.connect(1);
+    run(db, "DROP TABLE IF EXISTS a, log, r CASCADE");
+    run(
+        db,
+        "CREATE TABLE a (id INT PRIMARY KEY, n INT CHECK (n >= 0)); CREATE TABLE log (line TEXT)");
+    run(db, "INSERT INTO a VALUES (1, 10), (2, 20)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    db.close();
+    other.close();
+  }
+
+  private List<String> saved() throws SQLException {
+    return rows(other, "SELECT id || '=' || n FROM a UNION ALL SELECT line FROM log ORDER BY 1");
+  }
+
+  @Test
+  void othersSeeNothingBeforeCommitAndALostConnectionSavesNothing() throws SQLException {
+    run(db, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM a");
+    try (Connection lost = CLUSTER.connect(2)) {
+      run(lost, "BEGIN; DELETE FROM a; INSERT INTO log VALUES ('lost')");
+    }
+    run(db, "BEGIN; UPDATE a SET n = n + 1; INSERT INTO log VALUES ('x')");
+    assertThat(rows(db, "TABLE total")).containsExactly("32");
+    assertThat(saved()).containsExactly("1=10", "2=20");
+    run(db, "COMMIT");
+    assertThat(saved()).containsExactly("1=11", "2=21", "x");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "UPDATE a SET n = n + 1 WHERE id = 1 | UPDATE a SET n = 5 WHERE id = 1",
+        "UPDATE a SET n = n + 1 | DELETE FROM a WHERE id = 2",
+        "DELETE FROM a WHERE id = 1 | UPDATE a SET n = 5 WHERE id = 1",
+        "INSERT INTO a VALUES (3, 1) | INSERT INTO a VALUES (3, 2)",
+        "INSERT INTO a VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET n = a.n + 1 | INSERT INTO a VALUES (3, 1)"
+      })
+  void aChangedRowFailsTheCommitWhicheverTableCameFirst(String mine, String theirs)
+      throws SQLException {
+    String logged = "INSERT INTO log VALUES ('x')";
+    for (String writes : List.of(mine + ";" + logged, logged + ";" + mine)) {
+      run(other, "DELETE FROM a; INSERT INTO a VALUES (1, 10), (2, 20)");
+      run(db, "BEGIN;" + writes);
+      run(other, theirs);
+      List<String> before = saved();
+      assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+      assertThat(saved()).isEqualTo(before);
+      assertThat(rows(db, "SELECT count(*) FROM log")).containsExactly("0");
+    }
+  }
+
+  @Test
+  void racingIncrementsAreCountedOrRefusedButNeverLost() throws Exception {
+    List<Callable<Integer>> clients = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      Connection client = CLUSTER.connect(node);
+      clients.add(() -> {
+        int committed = 0;
+        try (client) {
+          for (int i = 0; i < 20; i++) {
+            try {
+              run(client, "BEGIN; UPDATE a SET n = n + 1 WHERE id = 1; COMMIT");
+              committed++;
+            } catch (SQLException refused) {
+              assertThat(refused.getSQLState()).isEqualTo("40001");
+            }
+          }
+        }
+        return committed;
+      });
+    }
+    int total = 10;
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Integer> committed : threads.invokeAll(clients)) {
+        total += committed.get();
+      }
+    }
+    assertThat(saved()).containsExactly("1=" + total, "2=20");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"simple", "extended"})
+  void statementsThatAreSentTogetherFailTogether(String mode) throws SQLException {
+    try (Connection client = CLUSTER.connect(2, "&preferQueryMode=" + mode)) {
+      assertThat(
+              stateOf(
+                  client,
+                  "DELETE FROM a; INSERT INTO log VALUES ('x'); INSERT INTO a VALUES (5, -1)"))
+          .isEqualTo("23514");
+      assertThat(stateOf(client, "INSERT INTO a VALUES (3, 1); INSERT INTO a VALUES (1, 1)"))
+          .isEqualTo("23505");
+      assertThat(saved()).containsExactly("1=10", "2=20");
+      run(client, "DELETE FROM a; INSERT INTO a VALUES (1, 1); SHOW last_version");
+      assertThat(saved()).containsExactly("1=1");
+    }
+  }
+
+  @Test
+  void aNamedTransactionCountsOnceOnAnyNode() throws SQLException {
+    String writes =
+        "INSERT INTO log VALUES ('x'); UPDATE a SET n = n + 1 WHERE n > 5; INSERT INTO log VALUES ('y')";
+    run(db, "BEGIN; SET write_id = 'till:1';" + writes + "; COMMIT");
+    run(other, "BEGIN; SET write_id = 'till:1';" + writes);
+    run(db, "INSERT INTO a VALUES (3, 30); UPDATE a SET n = 0 WHERE id = 2");
+    run(other, "COMMIT");
+    assertThat(saved()).containsExactly("1=11", "2=0", "3=30", "x", "y");
+
+    assertThat(stateOf(db, "BEGIN; SET write_id = 'till:1'; DELETE FROM a; COMMIT"))
+        .isEqualTo("22023");
+    run(db, "BEGIN; SET write_id = 'till:2';" + writes);
+    run(other, "UPDATE a SET n = 0 WHERE id = 1");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+    assertThat(stateOf(db, "BEGIN; DELETE FROM a; SET write_id = 'till:3'; COMMIT"))
+        .isEqualTo("0A000");
+    assertThat(saved()).containsExactly("1=0", "2=0", "3=30", "x", "y");
+  }
+
+  @Test
+  void revisionsAndRetentionHoldInside() throws SQLException {
+    run(
+        db,
+        "CREATE TABLE r (id INT PRIMARY KEY, rev INT, at TIMESTAMPTZ DEFAULT now()) WITH (revision = 'rev', event_time = 'at', retention = '1 day')");
+    run(db, "INSERT INTO r VALUES (1, 3), (3, 1)");
+    run(db, "BEGIN; DELETE FROM r WHERE id = 2 AND rev <= 5; DELETE FROM r WHERE id = 3");
+    assertThat(run(db, "INSERT INTO r VALUES (1, 2), (2, 5), (3, 1), (4, 1), (4, 2)")).isEqualTo(1);
+    assertThat(rows(db, "SELECT id, rev FROM r")).containsExactly("1|3", "4|2");
+    run(db, "COMMIT");
+    assertThat(run(other, "INSERT INTO r VALUES (2, 5), (3, 1)")).isZero();
+    assertThat(
+            stateOf(
+                db,
+                "BEGIN; DELETE FROM a; INSERT INTO r VALUES (9, 1, now() - interval '2 days'); COMMIT"))
+        .isEqualTo("23514");
+    run(db, "ROLLBACK");
+    assertThat(rows(other, "SELECT id, rev FROM r")).containsExactly("1|3", "4|2");
+    assertThat(saved()).containsExactly("1=10", "2=20");
+  }
+
+  @Test
+  void waitingRowsGetAColumnThatIsAddedMeanwhile() throws SQLException {
+    run(
+        db,
+        "BEGIN; INSERT INTO a VALUES (3, 30); UPDATE a SET n = 1 WHERE id = 1; SAVEPOINT s; DELETE FROM a WHERE id = 3");
+    run(other, "ALTER TABLE a ADD COLUMN tier TEXT DEFAULT 'basic'");
+    run(
+        db,
+        "UPDATE a SET tier = 'gone'; ROLLBACK TO s; UPDATE a SET tier = 'gold' WHERE id = 2; COMMIT");
+    assertThat(rows(other, "TABLE a")).containsExactly("1|1|basic", "2|20|gold", "3|30|basic");
+  }
+
+  @Test
+  void aTableThatAnotherSessionDropsFailsTheWholeCommit() throws SQLException {
+    run(db, "BEGIN; INSERT INTO log VALUES ('x'); DELETE FROM a");
+    run(other, "DROP TABLE a");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("42P01");
+    assertThat(rows(other, "TABLE log")).isEmpty();
+  }
+
+  @Test
+  void aWriteHasNoVersionBeforeItsCommit() throws SQLException {
+    assertThat(stateOf(db, "BEGIN; DELETE FROM a RETURNING _version")).isEqualTo("0A000");
+    assertThat(stateOf(db, "ROLLBACK; BEGIN; DELETE FROM a; SHOW last_version")).isEqualTo("0A000");
+  }
+}

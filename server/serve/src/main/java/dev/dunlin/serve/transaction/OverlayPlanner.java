@@ -1,0 +1,71 @@
+package dev.dunlin.serve.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Overlay;
+import dev.dunlin.plan.Pins;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Makes one query see a transaction's changes. */
+final class OverlayPlanner {
+  private final Map<RelationId, Draft> drafts;
+  private final Catalog catalog;
+
+  /** For each changed table that is read, the only keys that matter, if the query pins them. */
+  private final Map<RelationId, Optional<Batch>> pinned = new HashMap<>();
+
+  OverlayPlanner(Map<RelationId, Draft> drafts, Catalog catalog) {
+    this.drafts = drafts;
+    this.catalog = catalog;
+  }
+
+  Query plan(Query query) {
+    Rel rows = withViewsInlined(query.rows());
+    findPins(rows, Ops.TRUE);
+    Map<RelationId, Overlay> overlays = new HashMap<>();
+    pinned.forEach(
+        (id, keys) -> overlays.put(id, new DraftOverlay(requireNonNull(drafts.get(id)), keys)));
+    return new Query(rows, query.fields(), query.order(), query.offset(), query.limit(), overlays);
+  }
+
+  /**
+   * A materialized view holds only what is saved, so one over a changed table is computed afresh.
+   */
+  private Rel withViewsInlined(Rel rel) {
+    if (rel instanceof Rel.Scan scan
+        && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view) {
+      Rel query = withViewsInlined(view.query());
+      return Rels.relations(query).stream().anyMatch(drafts::containsKey) ? query : scan;
+    }
+    return Rels.map(rel, this::withViewsInlined, expr -> expr);
+  }
+
+  /** Without this, each lookup in a long transaction would pass over all its changes. */
+  private void findPins(Rel rel, Expr condition) {
+    switch (rel) {
+      case Rel.Scan scan when drafts.containsKey(scan.relation()) -> {
+        Relation.Table table = requireNonNull(drafts.get(scan.relation())).table();
+        Optional<Batch> keys = table.key().flatMap(key -> Pins.of(condition, key, table.types()));
+        // One list of keys stands for all the table's scans.
+        pinned.merge(scan.relation(), keys, (_, _) -> Optional.empty());
+      }
+      case Rel.Filter filter ->
+          findPins(filter.input(), Ops.and(List.of(condition, filter.condition())));
+      case Rel.Project project when project.input() instanceof Rel.Scan ->
+          findPins(project.input(), condition.through(project.columns()));
+      default -> Rels.inputs(rel).forEach(input -> findPins(input, Ops.TRUE));
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.dunlin.serve.transaction;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.KeyLists;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Reads the rows that the cluster holds for some keys, on behalf of one statement. */
+public final class SavedRows {
+  private static final int KEYS_PER_READ = 32_768;
+
+  /** Runs a query, with no overlay. */
+  public interface Reader {
+    /** Unless {@code fresh}, it may read any version from the last that the session has seen. */
+    Batch read(Query query, boolean fresh);
+  }
+
+  private final Reader reader;
+  private boolean hasRead;
+
+  /** Only a statement's first read need wait for the writes that were saved before it began. */
+  public SavedRows(Reader reader, boolean hasRead) {
+    this.reader = reader;
+    this.hasRead = hasRead;
+  }
+
+  /** The saved rows that have the keys of these. Both are in the table's stored form. */
+  Batch withKeysOf(Batch rows, Relation.Table table) {
+    Relation.Table stored = RowIds.stored(table);
+    Rel.Scan scan = table.key().isPresent() ? table.scan() : RowIds.scan(table);
+    List<Expr> columns = new ArrayList<>(Ops.identity(scan.types()));
+    Collections.rotate(columns, RowIds.widthIn(stored));
+    Batch keys = rows.withColumns(rows.columns(stored.primaryKey()));
+    List<Batch> found = new ArrayList<>(List.of(Batch.empty(stored.types())));
+    for (int from = 0; from < keys.size(); from += KEYS_PER_READ) {
+      Batch some = keys.slice(from, Math.min(keys.size(), from + KEYS_PER_READ));
+      Rel lookup = new Rel.Filter(scan, KeyLists.among(RowIds.keyOf(table, scan), some));
+      Query query =
+          new Query(
+              new Rel.Project(lookup, columns), stored.fields(), List.of(), 0, Long.MAX_VALUE);
+      found.add(reader.read(query, !hasRead));
+      hasRead = true;
+    }
+    return Batch.concat(found);
+  }
+}
