@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
@@ -90,6 +91,18 @@ class ProducersTest {
     assertThat(producers.earlier(id, 20)).isNull();
     producers.forget(new Command.Forget(epoch, 100));
     assertTooOld(producers.earlier(id, 20));
+  }
+
+  /** A write of format 4 is registered only by its first repeat. */
+  @Test
+  void aLaterRegistrationDoesNotMakeAForgottenPieceNew() {
+    WriteId id = new WriteId("p", 1);
+    producers.remember(id, 0, epoch, applied(Command.Write.END));
+    Outcome registered = new Outcome.Registered(new Bytes(new byte[] {7}));
+    producers.remember(id, Command.Register.PLACE, ++epoch, registered);
+    producers.forget(new Command.Forget(epoch - 1, 100));
+    assertThat(producers.earlier(id, Command.Register.PLACE)).isEqualTo(registered);
+    assertTooOld(producers.earlier(id, 0));
   }
 
   private Outcome applied(int to) {

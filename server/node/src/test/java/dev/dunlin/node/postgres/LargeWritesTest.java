@@ -5,6 +5,8 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
@@ -57,11 +59,17 @@ class LargeWritesTest {
             .getCopyAPI()
             .copyIn("COPY " + table + " FROM STDIN (FORMAT csv)", new StringReader(csv));
         String totals = "SELECT count(*), sum(n) FROM " + table;
+        Set<List<String>> versions = new HashSet<>();
         for (Connection each : List.of(limited, plain, limited)) {
           run(each, "SET write_id = '" + table + ":1'");
-          run(each, "UPDATE " + table + " SET n = n + 1 WHERE n < 9");
+          assertThat(run(each, "UPDATE " + table + " SET n = n + 1 WHERE n < 9"))
+              .isEqualTo(ROWS / 10 * 9);
+          versions.add(rows(each, "SHOW last_version"));
           assertThat(rows(plain, totals)).containsExactly(ROWS + "|" + ROWS / 10 * 54);
         }
+        assertThat(versions).hasSize(1);
+        assertThat(stateOf(limited, "SET write_id = '%s:1'; DELETE FROM %s".formatted(table, table)))
+            .isEqualTo("22023");
         assertThat(
                 stateOf(
                     limited,
