@@ -2,9 +2,9 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.Bytes;
 import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;

@@ -84,7 +84,8 @@ class NamesTest {
       long sequence, int rowCount, Database.Stretch searched) {
     String values =
         IntStream.range(0, rowCount).mapToObj(k -> "(" + k + ")").collect(Collectors.joining(","));
-    Statement.Write write = (Statement.Write) Console.bind(node(0), "INSERT INTO t VALUES " + values);
+    Statement.Write write =
+        (Statement.Write) Console.bind(node(0), "INSERT INTO t VALUES " + values);
     return node(0)
         .write(
             new Database.Write(
@@ -97,7 +98,8 @@ class NamesTest {
   }
 
   private CompletableFuture<Database.Saved> recall(long sequence) {
-    return node(0).recall(name(sequence), (Relation.Table) node(0).catalog().find("t").orElseThrow());
+    return node(0)
+        .recall(name(sequence), (Relation.Table) node(0).catalog().find("t").orElseThrow());
   }
 
   private static WriteId name(long sequence) {

@@ -5,8 +5,6 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
@@ -28,7 +26,9 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,8 @@ class LargeWritesTest {
           assertThat(rows(plain, totals)).containsExactly(ROWS + "|" + ROWS / 10 * 54);
         }
         assertThat(versions).hasSize(1);
-        assertThat(stateOf(limited, "SET write_id = '%s:1'; DELETE FROM %s".formatted(table, table)))
+        assertThat(
+                stateOf(limited, "SET write_id = '%s:1'; DELETE FROM %s".formatted(table, table)))
             .isEqualTo("22023");
         assertThat(
                 stateOf(
