@@ -39,7 +39,9 @@ record SplitWrite(
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
-    Violations.checkCells(write.table(), rows, findsItsKeys(mutation));
+    // Only the owner knows the whole of a row that is merged.
+    boolean isPartial = mutation instanceof Mutation.Put put && put.isPartial();
+    Violations.checkCells(write.table(), rows, findsItsKeys(mutation) || isPartial);
     List<Column> key = rows.columns(write.table().primaryKey());
     return new SplitWrite(
         write,
@@ -142,7 +144,8 @@ record SplitWrite(
   /** Whether a shard could reject some of its rows. */
   boolean mayBeRejected() {
     return switch (request.mutation()) {
-      case Mutation.Put _, Mutation.Sourced _ -> false;
+      case Mutation.Put put -> put.isPartial();
+      case Mutation.Sourced _ -> false;
       case Mutation.Insert insert -> !insert.skipConflicts();
       case Mutation.Delete delete -> Failures.mayFail(delete.condition());
       case Mutation.Upsert _, Mutation.Update _, Mutation.CompareAndSet _ -> true;

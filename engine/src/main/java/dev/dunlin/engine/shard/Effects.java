@@ -29,7 +29,8 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
     Batch rows = mutation.rows();
     return new Effects(
         switch (mutation) {
-          case Mutation.Put _ -> rows;
+          case Mutation.Put put ->
+              put.isPartial() ? PartialRows.complete(put, table, stored) : rows;
           case Mutation.Sourced _ ->
               throw new IllegalArgumentException("a source's rows must be sifted first");
           case Mutation.CompareAndSet change -> {

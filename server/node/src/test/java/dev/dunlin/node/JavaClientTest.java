@@ -74,6 +74,22 @@ class JavaClientTest {
   }
 
   @Test
+  void aWriterFromBeforeANewColumnLeavesItsValuesAlone() throws Exception {
+    TableWriter old = client.table("accounts");
+    old.upsert(1L, 10L).join();
+    sql("ALTER TABLE accounts ADD COLUMN tier TEXT NOT NULL DEFAULT 'basic'");
+    sql("UPDATE accounts SET tier = 'gold'");
+    var _ = old.upsert(1L, 11L);
+    var _ = old.upsert(2L, 20L);
+    var _ = old.upsert(3L, 30L);
+    var _ = old.delete(3L);
+    client.flush();
+
+    assertThat(sql("SELECT balance || tier FROM accounts ORDER BY id"))
+        .containsExactly("11gold", "20basic");
+  }
+
+  @Test
   void theNodeSpeaksUpWhileARequestIsSlowToArrive() throws Exception {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
       OutputStream out = socket.getOutputStream();

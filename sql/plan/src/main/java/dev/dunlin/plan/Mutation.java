@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.expr.Expr;
 import java.util.Arrays;
 import java.util.List;
@@ -16,8 +17,56 @@ import java.util.List;
 public sealed interface Mutation {
   Batch rows();
 
-  /** In order: a row of weight +1 is inserted or replaces its key's row, and -1 deletes its key. */
-  record Put(Batch rows) implements Mutation {}
+  /**
+   * In order: a row of weight +1 is inserted or replaces its key's row, and -1 deletes its key.
+   *
+   * <p>In a <em>partial</em> one, rows may leave columns out. Those cells hold their defaults,
+   * which a new key gets. After the table's columns, each row then has its <em>shape</em>: a text
+   * with {@link #GIVEN} or {@link #OMITTED} for each column, or NULL if the row is whole. A column
+   * past the end of that text is omitted.
+   */
+  record Put(Batch rows, Omissions omissions) implements Mutation {
+    public static final char GIVEN = '+';
+    public static final char OMITTED = '-';
+
+    /** What becomes of a stored value in a column that a row leaves out. */
+    public enum Omissions {
+      /** Every row is whole. */
+      NONE,
+      /** It is an error that the value differs from the default. */
+      CHECKED,
+      /** The value stays. */
+      MERGED
+    }
+
+    public Put(Batch rows) {
+      this(rows, Omissions.NONE);
+    }
+
+    /** Merges rows that have only the first columns of their table. */
+    public static Put ofFirstColumns(Batch rows) {
+      Object[] shapes = new Object[rows.size()];
+      Arrays.fill(shapes, String.valueOf(GIVEN).repeat(rows.width()));
+      return new Put(
+          rows.withColumns(Lists.concat(rows.columns(), List.of(new ObjectColumn(shapes, null)))),
+          Omissions.MERGED);
+    }
+
+    public boolean isPartial() {
+      return omissions != Omissions.NONE;
+    }
+
+    public boolean omits(int row, int column) {
+      return isPartial()
+          && rows.column(width()).cell(row) instanceof String shape
+          && (column >= shape.length() || shape.charAt(column) == OMITTED);
+    }
+
+    @Override
+    public int width() {
+      return rows.width() - (isPartial() ? 1 : 0);
+    }
+  }
 
   /**
    * Inserts rows. A key that is there with other values is an error, or with {@code skipConflicts}
@@ -113,14 +162,17 @@ public sealed interface Mutation {
     return this instanceof Update update ? update.newRow().size() : rows().width();
   }
 
-  /** The values that each row of an {@link Update} or a {@link Sourced} brings. */
+  /**
+   * The values that each row of an {@link Update}, a partial {@link Put} or a {@link Sourced}
+   * brings.
+   */
   default List<Column> arguments() {
     return rows().columns().subList(width(), rows().width());
   }
 
   default Mutation withRows(Batch others) {
     return switch (this) {
-      case Put _ -> new Put(others);
+      case Put put -> new Put(others, put.omissions());
       case CompareAndSet _ -> new CompareAndSet(others);
       case Sourced sourced -> new Sourced(others, sourced.source(), sourced.passes());
       case Insert insert -> new Insert(others, insert.skipConflicts());

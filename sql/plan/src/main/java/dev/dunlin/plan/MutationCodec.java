@@ -15,6 +15,8 @@ public final class MutationCodec {
   private static final byte UPDATE = 4;
   private static final byte DELETE = 5;
   private static final byte SOURCED = 6;
+  private static final byte CHECKED_PUT = 7;
+  private static final byte MERGED_PUT = 8;
   private static final byte COMPARE_AND_SET = 16;
 
   private MutationCodec() {}
@@ -22,7 +24,13 @@ public final class MutationCodec {
   public static void write(Mutation mutation, WireWriter out) {
     BatchCodec.write(mutation.rows(), out);
     switch (mutation) {
-      case Mutation.Put _ -> out.writeByte(PUT);
+      case Mutation.Put put ->
+          out.writeByte(
+              switch (put.omissions()) {
+                case NONE -> PUT;
+                case CHECKED -> CHECKED_PUT;
+                case MERGED -> MERGED_PUT;
+              });
       case Mutation.CompareAndSet _ -> out.writeByte(COMPARE_AND_SET);
       case Mutation.Sourced sourced ->
           out.writeByte(SOURCED).writeInt(sourced.source()).writeBoolean(sourced.passes());
@@ -44,6 +52,8 @@ public final class MutationCodec {
     byte tag = in.readByte();
     return switch (tag) {
       case PUT -> new Mutation.Put(rows);
+      case CHECKED_PUT -> new Mutation.Put(rows, Mutation.Put.Omissions.CHECKED);
+      case MERGED_PUT -> new Mutation.Put(rows, Mutation.Put.Omissions.MERGED);
       case COMPARE_AND_SET -> new Mutation.CompareAndSet(rows);
       case SOURCED -> new Mutation.Sourced(rows, in.readInt(), in.readBoolean());
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());

@@ -90,16 +90,34 @@ public final class Violations {
   }
 
   public static SqlException duplicateKey(Relation.Table table, Batch rows, int row) {
-    String names =
-        table.primaryKey().stream()
-            .map(c -> table.fields().get(c).name())
-            .collect(Collectors.joining(", "));
     return new SqlException(
             SqlState.UNIQUE_VIOLATION,
             "duplicate key value violates unique constraint \"%s_pkey\"".formatted(table.name()))
         .withDetail(
             "Key (%s)=(%s) already exists."
-                .formatted(names, cells(table, rows, row, table.primaryKey())));
+                .formatted(
+                    names(table, table.primaryKey()), cells(table, rows, row, table.primaryKey())));
+  }
+
+  /** For a partial row that leaves out these columns, in which its key has values. */
+  public static SqlException wouldWipe(
+      Relation.Table table, Batch rows, int row, List<Integer> columns) {
+    return new SqlException(
+            SqlState.UNIQUE_VIOLATION,
+            "the row with key (%s)=(%s) leaves out %s, and would wipe what is stored there"
+                .formatted(
+                    names(table, table.primaryKey()),
+                    cells(table, rows, row, table.primaryKey()),
+                    names(table, columns)))
+        .withDetail(
+            "Add ?partial=merge to keep the stored values, or ?partial=replace to give those"
+                + " columns their defaults.");
+  }
+
+  private static String names(Relation.Table table, List<Integer> columns) {
+    return columns.stream()
+        .map(c -> table.fields().get(c).name())
+        .collect(Collectors.joining(", "));
   }
 
   /** For a statement that was planned before its table or view was dropped. */

@@ -87,6 +87,59 @@ class HttpTest {
   }
 
   @Test
+  void aPartialRowWipesNothingUnlessTheRequestSaysSo() throws Exception {
+    first.sql(
+        "CREATE TABLE parts (id INT PRIMARY KEY, n INT CHECK (n > 0), note TEXT DEFAULT 'none')");
+    first.sql("INSERT INTO parts VALUES (1, 5, 'a'), (2, NULL, 'b')");
+    String path = "/v1/tables/parts/rows";
+    String all = "SELECT * FROM parts ORDER BY id";
+
+    HttpResponse<String> refused = first.post(path, "text/csv", "id,note\n3,x\n4,x\n1,x\n5,x");
+    assertThat(refused.statusCode()).isEqualTo(409);
+    assertThat(refused.body()).contains("(id)=(1) leaves out n,", "partial=merge");
+    assertThat(first.post(path, LINES, "{\"id\": 6, \"n\": 1}\n{\"id\": 6}").statusCode())
+        .isEqualTo(409);
+    assertThat(first.post(path + "?partial=yes", "text/csv", "id\n1").statusCode()).isEqualTo(400);
+    assertThat(first.post(path, "text/csv", "id,note\n2,x\n3,x").statusCode()).isEqualTo(200);
+    assertThat(second.attempt(all).body()).contains("[[1,5,\"a\"],[2,null,\"x\"],[3,null,\"x\"]]");
+
+    String merged =
+        """
+        {"id": 1, "note": "c"}
+        {"id": 2, "n": 7}
+        {"id": 2, "note": null}
+        {"id": 3, "_op": "delete"}
+        {"id": 3, "n": 8}\
+        """;
+    assertThat(first.post(path + "?partial=merge", LINES, merged).statusCode()).isEqualTo(200);
+    assertThat(first.post(path + "?partial=merge", "text/csv", "id,n\n1,9\n2,-1").body())
+        .contains("23514");
+    assertThat(second.attempt(all).body()).contains("[[1,5,\"c\"],[2,7,null],[3,8,\"none\"]]");
+
+    first.post(path + "?partial=replace", "text/csv", "id\n1");
+    assertThat(second.attempt(all).body()).contains("[[1,null,\"none\"],");
+  }
+
+  @Test
+  void aPartialRowOfALowerRevisionLoses() throws Exception {
+    first.sql(
+        "CREATE TABLE states (id INT PRIMARY KEY, rev INT, a INT NOT NULL, b INT) WITH (revision = 'rev')");
+    first.sql("INSERT INTO states VALUES (1, 5, 1, 1)");
+    String path = "/v1/tables/states/rows";
+    assertThat(first.post(path, "text/csv", "id,rev,a\n1,4,9").statusCode()).isEqualTo(200);
+    String merged =
+        """
+        {"id": 1, "rev": 4, "a": 9}
+        {"id": 1, "rev": 6, "b": 2}
+        {"id": 1, "b": 3}\
+        """;
+    assertThat(first.post(path + "?partial=merge", LINES, merged).statusCode()).isEqualTo(200);
+    assertThat(first.post(path + "?partial=merge", "text/csv", "id,rev\n2,1").body())
+        .contains("23502");
+    assertThat(second.attempt("SELECT * FROM states").body()).contains("[[1,6,1,3]]");
+  }
+
+  @Test
   void csvGoesByItsHeader() throws Exception {
     first.sql(
         "CREATE TABLE \"Shop list\" (id INT PRIMARY KEY, name TEXT, token UUID DEFAULT gen_random_uuid())");

@@ -13,6 +13,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
@@ -25,8 +26,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns named rows into upserts and deletes of a table. A bad row is refused, and the rest go on.
@@ -41,28 +46,38 @@ public final class RowLoader {
   public record Refusal(long line, SqlException error) {}
 
   /** The good rows with the line of each, and the others. Both are in the order of their lines. */
-  public record Loaded(Batch rows, LongColumn lines, List<Refusal> refusals) {}
+  public record Loaded(Mutation mutation, LongColumn lines, List<Refusal> refusals) {
+    public Batch rows() {
+      return mutation.rows();
+    }
+  }
 
   private final Relation.Table table;
   private final int width;
   private final ZoneId zone;
   private final Optional<Instant> now;
+  private final PartialRule rule;
   private final Batch defaults;
   private final List<Refusal> refusals = new ArrayList<>();
 
+  /** Which columns a row gives, as {@link Mutation.Put} has it. Rows share equal shapes. */
+  private final Map<String, String> shapes = new HashMap<>();
+
   /** Given {@code now}, it refuses rows that are older than the table's retention. */
-  public RowLoader(Relation.Table table, ZoneId zone, Optional<Instant> now) {
+  public RowLoader(Relation.Table table, ZoneId zone, Optional<Instant> now, PartialRule rule) {
     this.table = table;
     this.zone = zone;
     this.now = now;
+    // With no key, every row is a new one.
+    this.rule = table.key().isEmpty() ? PartialRule.REPLACE : rule;
     width = table.fields().size();
     defaults = Projection.compile(table.defaults()).apply(Batch.inserts(List.of(), 1));
   }
 
   public Loaded load(NamedRows source, ClientMemory.Share memory) throws IOException {
     Cells cells = new Cells(table.fields(), source.encoding(), zone);
-    // Each row has its line in one more column.
-    List<Type> types = Lists.concat(table.types(), List.of(Type.BIGINT));
+    // Each row has its line and its shape in two more columns.
+    List<Type> types = Lists.concat(table.types(), List.of(Type.BIGINT, Type.TEXT));
     List<Batch> chunks = new ArrayList<>(List.of(Batch.empty(types)));
     try {
       source.begin(table);
@@ -83,7 +98,22 @@ public final class RowLoader {
     }
     Batch all = Batch.concat(chunks);
     refusals.sort(Comparator.comparingLong(Refusal::line));
-    return new Loaded(AddedColumns.first(all, width), (LongColumn) all.column(width), refusals);
+    return new Loaded(mutation(all), (LongColumn) all.column(width), refusals);
+  }
+
+  /** If all rows are whole, they need no trial on the shards. */
+  private Mutation mutation(Batch all) {
+    Batch rows = AddedColumns.first(all, width);
+    if (IntStream.range(0, all.size()).noneMatch(row -> isPartial(all, row))) {
+      return new Mutation.Put(rows);
+    }
+    return new Mutation.Put(
+        rows.withColumns(Lists.concat(rows.columns(), List.of(all.column(width + 1)))),
+        rule == PartialRule.MERGE ? Mutation.Put.Omissions.MERGED : Mutation.Put.Omissions.CHECKED);
+  }
+
+  private boolean isPartial(Batch rows, int row) {
+    return rows.column(width + 1).cell(row) != null;
   }
 
   /** A row that is refused gets no weight. */
@@ -110,7 +140,18 @@ public final class RowLoader {
       }
     }
     chunk.column(width).addLong(source.line());
+    chunk.column(width + 1).add(weight > 0 && rule != PartialRule.REPLACE ? shape(source) : null);
     chunk.endRow(weight);
+  }
+
+  private @Nullable String shape(NamedRows source) {
+    StringBuilder marks = new StringBuilder(width);
+    boolean isWhole = true;
+    for (int c = 0; c < width; c++) {
+      isWhole &= source.fields[c] != ABSENT;
+      marks.append(source.fields[c] == ABSENT ? Mutation.Put.OMITTED : Mutation.Put.GIVEN);
+    }
+    return isWhole ? null : shapes.computeIfAbsent(marks.toString(), text -> text);
   }
 
   private long weight(NamedRows source) {
@@ -134,9 +175,13 @@ public final class RowLoader {
     long clockMicros =
         now.map(time -> ChronoUnit.MICROS.between(Instant.EPOCH, time))
             .orElse(TableOptions.Retention.BEFORE_ALL_MICROS);
+    // A row to be merged is judged whole by its owner. Here only its key counts, as in a delete.
+    long[] weights = rows.weights().clone();
+    Arrays.setAll(
+        weights, row -> rule == PartialRule.MERGE && isPartial(rows, row) ? -1 : weights[row]);
     BadRows.find(
         table,
-        AddedColumns.first(rows, width),
+        new Batch(rows.columns().subList(0, width), weights),
         clockMicros,
         (row, error) -> {
           refuse(lines[row], error, memory);

@@ -282,7 +282,12 @@ public final class DirectSession {
                 0, Math.clamp(sent.width(), AddedColumns.firstWidth(table), table.fields().size()));
     int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
     principal.checkMayPut(table, sent);
-    Mutation put = new Mutation.Put(normalizeJson(table, sent));
+    Batch rows = normalizeJson(table, sent);
+    // It must not wipe what others have saved in columns that it does not know.
+    Mutation put =
+        known.size() < table.fields().size() && table.key().isPresent()
+            ? Mutation.Put.ofFirstColumns(rows)
+            : new Mutation.Put(rows);
     ClientMemory.Share positions = memory.open("this write");
     positions.take((long) Long.BYTES * sent.size());
     unacknowledged.add(positions);

@@ -2,6 +2,7 @@ package dev.dunlin.serve.http;
 
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.NamedRows;
+import dev.dunlin.serve.copy.PartialRule;
 import dev.dunlin.serve.copy.RowLoader;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Fingerprint;
@@ -28,11 +29,12 @@ final class RowsEndpoint {
   static void answer(Exchange exchange, Sessions sessions, String table) throws IOException {
     Map<String, String> parameters = exchange.parameters();
     boolean listsAll = parameters.remove("outcomes", "all");
-    Fingerprint request = new Fingerprint();
+    PartialRule rule = PartialRule.of(parameters.remove("partial"));
+    Fingerprint request = new Fingerprint().add(rule.name());
     NamedRows rows = rowsOf(exchange, parameters, request);
     try (ClientMemory.Share memory = sessions.memory().open("this request");
         Session session = sessions.open(exchange, parameters, new Results(memory), () -> {})) {
-      TableFeed.Outcome outcome = new TableFeed(session, table).save(rows, request, memory);
+      TableFeed.Outcome outcome = new TableFeed(session, table).save(rows, rule, request, memory);
       // The rows are saved, so the answer may not fail for want of memory. It is sent as it is
       // made.
       tell(exchange, outcome, listsAll);

@@ -101,19 +101,18 @@ final class NamedWrite {
 
   /** The rows and refusals of the first try. A line that was bad then may be good by now. */
   RowLoader.Loaded asAtFirst(RowLoader.Loaded loaded) {
-    Try first =
-        register(hash(new Mutation.Put(loaded.rows()), List.of()), shortened(loaded.refusals()));
+    Try first = register(hash(loaded.mutation(), List.of()), shortened(loaded.refusals()));
     Set<Long> refused =
         first.refusals().stream().map(RowLoader.Refusal::line).collect(Collectors.toSet());
     long[] lines = loaded.lines().values();
     int[] isRefused =
         Arrays.stream(lines).mapToInt(line -> refused.contains(line) ? 1 : 0).toArray();
-    Batch rows = new Buckets(isRefused, 2).take(loaded.rows(), 0);
-    if (hash(new Mutation.Put(rows), List.of()) != first.rowsHash()) {
+    Mutation rest = loaded.mutation().withRows(new Buckets(isRefused, 2).take(loaded.rows(), 0));
+    if (hash(rest, List.of()) != first.rowsHash()) {
       throw otherKeys();
     }
     long[] kept = Arrays.stream(lines).filter(line -> !refused.contains(line)).toArray();
-    return new RowLoader.Loaded(rows, new LongColumn(kept), first.refusals());
+    return new RowLoader.Loaded(rest, new LongColumn(kept), first.refusals());
   }
 
   /** Gives the first try under this name, which may be this one. */

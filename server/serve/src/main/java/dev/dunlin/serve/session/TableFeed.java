@@ -3,10 +3,10 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.copy.NamedRows;
+import dev.dunlin.serve.copy.PartialRule;
 import dev.dunlin.serve.copy.RowLoader;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.sql.Statement;
@@ -40,12 +40,13 @@ public final class TableFeed {
   }
 
   /** If the write is named, {@code request} must cover the rows once they have been read. */
-  public Outcome save(NamedRows rows, Fingerprint request, ClientMemory.Share memory)
+  public Outcome save(
+      NamedRows rows, PartialRule rule, Fingerprint request, ClientMemory.Share memory)
       throws IOException {
     Optional<WriteId> given = session.versions().takeWriteId();
     // A repeat must bring the same rows, so only the shards may judge the age of a named write's.
     Optional<Instant> now = Optional.of(session.transaction().start()).filter(_ -> given.isEmpty());
-    RowLoader.Loaded loaded = new RowLoader(table, session.zone(), now).load(rows, memory);
+    RowLoader.Loaded loaded = new RowLoader(table, session.zone(), now, rule).load(rows, memory);
     if (!loaded.rows().isEmpty()) {
       session.principal().checkMayPut(table, loaded.rows());
     }
@@ -58,7 +59,7 @@ public final class TableFeed {
         writes.save(
             given.map(id -> nameOfRest(id, refusals)),
             table,
-            new Mutation.Put(loaded.rows()),
+            loaded.mutation(),
             false,
             Optional.empty());
     return new Outcome(loaded, saved);
