@@ -88,3 +88,22 @@ SELECT string_agg(t, ',') OVER () FROM a -- as a window function
 SELECT generate_series(1, 2), generate_series(1, 3) -- a second series
 SELECT 1 FROM a WHERE x = generate_series(1, 2) -- a series in WHERE
 SELECT percentile_cont(_version) WITHIN GROUP (ORDER BY x) FROM a -- _version in place of a constant
+SELECT '1'::interval day -- an interval type with units
+SELECT interval '1' second(2) -- a precision
+SELECT x BETWEEN ASYMMETRIC 0 AND 2 FROM a -- ASYMMETRIC
+SELECT ARRAY[[1], [2]] -- an array
+SELECT substring(t SIMILAR 'a' ESCAPE '#') FROM a -- SIMILAR
+SELECT * FROM ROWS FROM (generate_series(1, 2)) -- ROWS FROM
+SELECT * FROM jsonb_to_record('{}') AS t (a int) -- a column definition list
+TABLE ONLY a -- ONLY
+SELECT N'a', U&"a" -- quotes after N or U&
+SELECT U&'a' UESCAPE '!' -- UESCAPE
+SELECT concat(VARIADIC ARRAY['a']) -- VARIADIC
+SELECT OPERATOR(pg_catalog.-) 1 -- OPERATOR()
+SELECT x OPERATOR(pg_catalog.=) ANY ('{1}') FROM a -- OPERATOR()
+SELECT collation for ('a') -- COLLATION FOR
+SELECT 'a'::national character varying -- national character
+SELECT 1 FOR READ ONLY -- FOR READ ONLY
+SELECT * FROM a TABLESAMPLE SYSTEM (1) REPEATABLE (2) -- TABLESAMPLE
+SELECT xmlelement(name a) -- XML
+WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT n FROM t) CYCLE n SET o USING p TABLE t -- WITH RECURSIVE

@@ -310,10 +310,10 @@ operand
   | name '.' '*'                                                               # wholeRow
   | name                                                                       # column
   | QUERY_OPEN query ')'                                                       # scalarQuery
-  | row '.' (label | '*')                                                      # field
+  | row '.' label                                                              # field
   | row                                                                        # nested
   | operand cast='::' type                                                     # postfixCast
-  | operand '[' (expression (':' expression?)? | ':' expression?) ']'          # subscript
+  | operand '[' expression (':' expression)? ']'                               # subscript
   | sign=('+' | '-') operand                                                   # signed
   | operand COLLATE name                                                       # collate
   | operand AT TIME ZONE operand                                               # atTimeZone
@@ -346,6 +346,7 @@ scalarType
   : DOUBLE PRECISION
   | (CHARACTER | CHAR) VARYING modifiers?
   | (TIMESTAMP | TIME) modifiers? (WITH | WITHOUT) TIME ZONE
+  | INTERVAL intervalUnit (TO intervalUnit)? modifiers?
   | name modifiers?
   ;
 
@@ -473,7 +474,7 @@ JUNK_NUMBER : (INTEGER | DECIMAL | PARAMETER) LETTER ;
 
 STRING : '\'' (~'\'' | '\'\'')* '\'' ;
 ESCAPED_STRING : 'e\'' (~['\\] | '\'\'' | '\\' .)* '\'' ;
-UNSUPPORTED_STRING : ('b' | 'x' | 'u&') STRING ;
+UNSUPPORTED_STRING : ('b' | 'x' | 'n' | 'u&') STRING | 'u&' QUOTED_IDENTIFIER ;
 DOLLAR_STRING
   : '$' (LETTER (LETTER | [0-9])*)? '$'
     { if (!Delimited.skipThrough(_input, getText())) setType(UNTERMINATED); }

@@ -71,7 +71,7 @@ public final class Literals {
         int delimiter = text.indexOf('$', 1) + 1;
         yield text.substring(delimiter, text.length() - delimiter);
       }
-      default -> throw Errors.unsupported(node, "a bit string or U& string");
+      default -> throw Errors.unsupported(node, "a bit string, or quotes after N or U&");
     };
   }
 

@@ -31,7 +31,8 @@ public final class StatementParser extends SqlParser {
     try {
       return parser.terminated().statement();
     } catch (ParseCancellationException stopped) {
-      throw Errors.unexpected(
+      throw UnsupportedPhrases.errorAt(
+          tokens,
           stopped.getCause() instanceof RecognitionException cause
               ? cause.getOffendingToken()
               : parser.getCurrentToken());

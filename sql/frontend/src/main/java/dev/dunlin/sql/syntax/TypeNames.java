@@ -67,6 +67,7 @@ public final class TypeNames {
 
   /** The name in PostgreSQL's catalog, which also labels a cast's column. */
   public static String internalName(ScalarTypeContext node) {
+    Errors.refuse(node.intervalUnit(0), "an interval type with units");
     if (node.DOUBLE() != null) {
       return "float8";
     }
