@@ -30,6 +30,7 @@
     <module>testing/chaos</module>
     <module>server/cli</module>
     <module>testing/brokers</module>
+    <module>testing/connectors</module>
     <module>examples</module>
     <module>dist</module>
   </modules>
@@ -213,6 +214,17 @@
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka-clients</artifactId>
         <version>${kafka.version}</version>
+      </dependency>
+      <!-- Maven picks versions anew in each module. The package needs those that the command's manifest names. -->
+      <dependency>
+        <groupId>org.slf4j</groupId>
+        <artifactId>slf4j-api</artifactId>
+        <version>2.0.19</version>
+      </dependency>
+      <dependency>
+        <groupId>com.fasterxml.jackson.core</groupId>
+        <artifactId>jackson-annotations</artifactId>
+        <version>2.23</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>

@@ -8,15 +8,9 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>dunlin-brokers</artifactId>
-  <description>Real Kafka brokers for tests and benchmarks, and the tests of sources and sinks</description>
+  <description>Real Kafka brokers for tests and benchmarks</description>
 
   <dependencies>
-    <!-- The broker would bring an older one than Jackson 3 needs. -->
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-annotations</artifactId>
-      <version>2.23</version>
-    </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka_2.13</artifactId>
@@ -25,12 +19,6 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.dunlin</groupId>
-      <artifactId>dunlin-cli</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -26,21 +26,19 @@ class ExamplesIT {
   @BeforeAll
   static void startCluster() throws Exception {
     unpacked = Unpacked.in(folder);
-    unpacked.run("bin/dunlin", "cluster", "start", "--dir=c", "--nodes=3", "--port=0");
-    String status = unpacked.run("bin/dunlin", "cluster", "status", "--dir=c", "--json");
-    node = Address.parse(JsonMapper.shared().readTree(status).at("/nodes/0/address").asString());
-    sql("-f", "examples/schema.sql");
+    node = unpacked.startCluster();
+    unpacked.sql(node, "-f", "examples/schema.sql");
   }
 
   @AfterAll
   static void stopCluster() throws Exception {
-    unpacked.run("bin/dunlin", "cluster", "stop", "--dir=c");
+    unpacked.stopCluster();
   }
 
   @Test
   void theRuleAlertsOnTheProducersMistakeAndWithdrawsIt() throws Exception {
     // Its alert shows that the rule is listening.
-    sql("-c", "INSERT INTO payments VALUES (-1, -1, 5000, now())");
+    unpacked.sql(node, "-c", "INSERT INTO payments VALUES (-1, -1, 5000, now())");
     Path installed = Path.of("../.build/.python-tools/bin/python3").toAbsolutePath();
     ProcessBuilder python =
         unpacked.command(Files.exists(installed) ? installed : "python3", "examples/fraud_rule.py");
@@ -80,9 +78,5 @@ class ExamplesIT {
         classPath,
         "examples/src/main/java/dev/dunlin/examples/Producer.java",
         node);
-  }
-
-  private static void sql(String option, String value) throws Exception {
-    unpacked.run("bin/dunlin", "sql", "--connect=" + node, option, value);
   }
 }

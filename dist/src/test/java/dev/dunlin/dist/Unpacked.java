@@ -2,6 +2,8 @@ package dev.dunlin.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.node.Address;
+import tools.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,21 @@ record Unpacked(Path home) {
     Path archive = Path.of("target", "dunlin-" + VERSION + ".tar.gz").toAbsolutePath();
     new Unpacked(folder).run("tar", "-xzf", archive);
     return new Unpacked(folder.resolve("dunlin-" + VERSION));
+  }
+
+  /** Gives the address of its first node. */
+  Address startCluster() throws Exception {
+    run("bin/dunlin", "cluster", "start", "--dir=c", "--nodes=3", "--port=0");
+    String status = run("bin/dunlin", "cluster", "status", "--dir=c", "--json");
+    return Address.parse(JsonMapper.shared().readTree(status).at("/nodes/0/address").asString());
+  }
+
+  void stopCluster() throws Exception {
+    run("bin/dunlin", "cluster", "stop", "--dir=c");
+  }
+
+  String sql(Address node, String option, String value) throws Exception {
+    return run("bin/dunlin", "sql", "--connect=" + node, option, value);
   }
 
   /** A command with no environment but the system's own programs and the JDK. */

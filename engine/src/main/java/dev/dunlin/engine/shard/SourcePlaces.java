@@ -18,12 +18,20 @@ import java.util.TreeMap;
  *
  * <p>It follows from the log's records alone. So each half of a shard has that of the whole, and
  * rightly: all the whole's rows up to it were taken.
+ *
+ * <p>Places are counted apart for each leader epoch. Brokers that lose records give their offsets
+ * to others in a later epoch, and those must not pass for repeats. A row's partition has its
+ * epoch in the upper 32 bits, plus one.
  */
 final class SourcePlaces {
-  /** A partition. Its weights add up to the place after the last. */
+  /** A partition with an epoch. Its weights add up to the place after the last. */
   private static final List<Type> TYPES = List.of(Type.BIGINT);
 
   private final Map<Long, Map<Long, Long>> nextBySource = new TreeMap<>();
+
+  /** For each source and partition, the latest epoch that has a place. */
+  private final Map<Long, Map<Long, Long>> epochsBySource = new TreeMap<>();
+
   private final Map<Long, BatchBuilder> changes = new TreeMap<>();
 
   /** Takes a piece, and gives those of its rows that are new. */
@@ -37,13 +45,15 @@ final class SourcePlaces {
     for (int row = 0; row < places.length; ) {
       long partition = partitions[row];
       long first = next.getOrDefault(partition, 0L);
+      long firstFresh = firstFresh(piece.source(), partition, next);
       for (; row < places.length && partitions[row] == partition; row++) {
         fresh[count] = row;
-        count += places[row] >= first ? 1 : 0;
+        count += places[row] >= firstFresh ? 1 : 0;
       }
       long after = places[row - 1] + 1;
       if (piece.passes() && after > first) {
         next.put(partition, after);
+        noteEpoch(piece.source(), partition);
         changes
             .computeIfAbsent((long) piece.source(), _ -> new BatchBuilder(TYPES, 1))
             .add(after - first, partition);
@@ -63,10 +73,27 @@ final class SourcePlaces {
     long[] partitions = ((LongColumn) rows.column(0)).values();
     for (int row = 0; row < partitions.length; row++) {
       next.merge(partitions[row], rows.weights()[row], Long::sum);
+      noteEpoch(source, partitions[row]);
     }
   }
 
   void removeDropped(Connectors connectors) {
     nextBySource.keySet().removeIf(connectors::isDropped);
+    epochsBySource.keySet().removeIf(connectors::isDropped);
+  }
+
+  /** A place that was saved with no epoch holds for every epoch. */
+  private long firstFresh(long source, long partition, Map<Long, Long> next) {
+    long bare = Integer.toUnsignedLong((int) partition);
+    long latest = epochsBySource.getOrDefault(source, Map.of()).getOrDefault(bare, 0L);
+    return partition >>> Integer.SIZE < latest
+        ? Long.MAX_VALUE
+        : Math.max(next.getOrDefault(partition, 0L), next.getOrDefault(bare, 0L));
+  }
+
+  private void noteEpoch(long source, long partition) {
+    epochsBySource
+        .computeIfAbsent(source, _ -> new HashMap<>())
+        .merge(Integer.toUnsignedLong((int) partition), partition >>> Integer.SIZE, Math::max);
   }
 }

@@ -31,6 +31,21 @@ class SourcePlacesTest {
     assertThat(sift(1, 0, false, 4)).isEmpty();
   }
 
+  @Test
+  void aLaterLeaderEpochMayUsePlacesAgainAndEndsTheEarlier() {
+    assertThat(sift(1, 1L << 32, true, 5, 9)).containsExactly(5, 9);
+    assertThat(sift(1, 2L << 32, true, 7)).containsExactly(7);
+    assertThat(sift(1, 2L << 32, true, 7, 9)).containsExactly(9);
+    assertThat(sift(1, 1L << 32, false, 10)).isEmpty();
+  }
+
+  @Test
+  void aPlaceThatWasSavedWithNoEpochHoldsForEveryEpoch() {
+    assertThat(sift(1, 3, true, 5)).containsExactly(5);
+    assertThat(sift(1, 1L << 32 | 3, true, 3)).isEmpty();
+    assertThat(sift(1, 4L << 32 | 3, true, 5, 7)).containsExactly(7);
+  }
+
   /** Each row's one cell is its place. */
   private long[] sift(int source, long partition, boolean passes, long... given) {
     BatchBuilder rows = new BatchBuilder(Collections.nCopies(3, Type.BIGINT), 0);

@@ -90,11 +90,12 @@ public final class RowIds {
 
   /**
    * Whoever reads a record must send it to the same shard, so its id comes from the record alone.
+   * That leaves out the leader epoch, which a format-4 reader did not send.
    */
   private static Batch withIds(Mutation.Sourced sourced) {
     long[] streams =
         Arrays.stream(sourced.partitions())
-            .map(partition -> (long) sourced.source() << Integer.SIZE | partition)
+            .map(partition -> (long) sourced.source() << Integer.SIZE | (int) partition)
             .toArray();
     Batch rows = sourced.rows();
     return rows.withColumns(

@@ -19,6 +19,17 @@ import org.apache.kafka.common.Uuid;
 
 /** Kafka processes on loopback. Each is a broker and a controller, and holds every record. */
 public final class Brokers implements AutoCloseable {
+  /** The settings with which a single broker takes records and transactions. */
+  public static final String ALONE =
+      """
+      min.insync.replicas=1
+      offsets.topic.replication.factor=1
+      offsets.topic.num.partitions=1
+      transaction.state.log.replication.factor=1
+      transaction.state.log.min.isr=1
+      transaction.state.log.num.partitions=1
+      """;
+
   private static final int PATIENCE_MILLIS = 180_000;
 
   private final List<Jvm> processes = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.dunlin.brokers;
 
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,11 @@ public record Jvm(Process process, Path log) implements AutoCloseable {
 
   /** {@code arguments} are the JVM's options, the main class and its own arguments. */
   public static Jvm start(Path folder, String name, List<String> arguments) throws IOException {
+    return start(folder, name, arguments, Map.of());
+  }
+
+  /** The same, with more variables in its environment. */
+  public static Jvm start(Path folder, String name, List<String> arguments, Map<String, String> environment) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -26,7 +32,9 @@ public record Jvm(Process process, Path log) implements AutoCloseable {
                 System.getProperty("java.class.path")));
     command.addAll(arguments);
     Path log = folder.resolve(name + ".log");
-    Jvm jvm = new Jvm(new ProcessBuilder(command).redirectError(log.toFile()).start(), log);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectError(log.toFile());
+    builder.environment().putAll(environment);
+    Jvm jvm = new Jvm(builder.start(), log);
     Runtime.getRuntime().addShutdownHook(new Thread(jvm::close));
     return jvm;
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.testkit;
 
+import java.util.Map;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -88,6 +89,16 @@ public final class PostgresServer {
     return connection;
   }
 
+  /** The variables with which another program reaches a connection's database. */
+  public Map<String, String> environment(Connection connection) throws SQLException {
+    return Map.of(
+        "PGHOST", "127.0.0.1",
+        "PGPORT", Integer.toString(port),
+        "PGDATABASE", connection.getCatalog(),
+        "PGUSER", USER,
+        "PGPASSWORD", password);
+  }
+
   private Connection open(String database) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/" + database, USER, password);
@@ -117,6 +128,7 @@ public final class PostgresServer {
           "-p "
               + port
               + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c timezone=UTC"
+              + " -c wal_level=logical -c wal_writer_delay=10ms"
               + " -c fsync=off -c synchronous_commit=off -c full_page_writes=off -c jit=off -c log_min_messages=fatal";
       if (run(
           "pg_ctl",

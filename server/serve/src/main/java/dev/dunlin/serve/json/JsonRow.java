@@ -131,6 +131,11 @@ public final class JsonRow {
     return tokens[column] != null;
   }
 
+  /** A column's value as it was sent: empty if it has none, or null. */
+  public String given(int column) {
+    return has(column) && tokens[column] != JsonToken.VALUE_NULL ? texts[column] : "";
+  }
+
   /** Whether no field was of a column. */
   public boolean isEmpty() {
     return Arrays.stream(tokens).allMatch(Objects::isNull);

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import org.apache.kafka.common.serialization.Deserializer;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
@@ -57,6 +58,10 @@ final class ClientSettings {
 
   /** A consumer that is told where to read, and sees no record of an aborted transaction. */
   static KafkaConsumer<byte[], byte[]> consumer(Connector connector, Map<String, Object> more) {
+    return consumer(connector, more, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  static KafkaConsumer<byte[], byte[]> consumer(Connector connector, Map<String, Object> more, Deserializer<byte[]> keys, Deserializer<byte[]> values) {
     Map<String, Object> settings = of(connector);
     settings.put("default.api.timeout.ms", PATIENCE_MILLIS);
     settings.put("isolation.level", "read_committed");
@@ -68,7 +73,7 @@ final class ClientSettings {
     settings.put("max.partition.fetch.bytes", 4 << 20);
     settings.put("receive.buffer.bytes", -1);
     settings.putAll(more);
-    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    return new KafkaConsumer<>(settings, keys, values);
   }
 
   static boolean usesTls(Connector connector) {

@@ -28,19 +28,16 @@ import tools.jackson.databind.json.JsonMapper;
  * made.
  */
 final class ConnectValues {
-  /** Stands for a large value that an update left alone, and that the database did not send. */
-  private static final String UNAVAILABLE = "__debezium_unavailable_value";
-
   private static final int DIGITS_MAX = 20_000;
 
   private ConnectValues() {}
 
   /** Only a number in a timestamp column is special, and only if the source has named its unit. */
   static JsonRow.Spelling ofPlainJson(Connector source) {
-    Optional<String> unit = source.option(Option.TIMESTAMPS);
+    TimeUnits units = new TimeUnits(source);
     return (column, token, given) ->
         token == JsonToken.VALUE_NUMBER_INT && isTimestamp(column)
-            ? timestamp(given, unit.orElseThrow(ConnectValues::unknownUnit))
+            ? TextFormat.format(Type.TIMESTAMP, units.timestampMicros(column, whole(given)))
             : null;
   }
 
@@ -48,7 +45,8 @@ final class ConnectValues {
   static JsonRow.Spelling withoutSchema(Connector source) {
     JsonRow.Spelling times = ofPlainJson(source);
     Optional<String> decimals = source.option(Option.DECIMALS);
-    return checked((column, token, given) ->
+    TimeUnits units = new TimeUnits(source);
+    return (column, token, given) ->
         switch (column.type().kind()) {
           case NUMERIC ->
               switch (token) {
@@ -57,28 +55,50 @@ final class ConnectValues {
                 default -> null;
               };
           case DATE -> token == JsonToken.VALUE_NUMBER_INT ? date(given) : null;
-          case INTERVAL -> token.isNumeric() ? given + " microseconds" : null;
+          case INTERVAL -> switch (token) {
+ case VALUE_NUMBER_INT -> span(whole(given), units.spanUnit(column, whole(given)));
+ case VALUE_NUMBER_FLOAT -> given + " microseconds";
+ default -> null;
+ };
           case JSONB -> given;
           default -> times.text(column, token, given);
-        });
+        };
   }
 
   /** By the schema of a change event, or of a key. */
   static JsonRow.Spelling withSchema(JsonNode schema) {
-    JsonNode row = schema;
-    for (JsonNode field : schema.path("fields")) {
-      if (field.path("field").asString("").equals("after") && field.has("fields")) {
-        row = field;
+    Map<String, JsonRow.Spelling> byName = new HashMap<>();
+    for (JsonNode field : rowFields(schema)) {
+      putByName(byName, field, of(field));
+    }
+    return (column, token, given) ->
+        byName.getOrDefault(column.name(), JsonRow.Spelling.PLAIN).text(column, token, given);
+  }
+
+  /** The defaults that the schema of a change event or a key has, by name. */
+  static Map<String, String> defaults(JsonNode schema) {
+    Map<String, String> byName = new HashMap<>();
+    for (JsonNode field : rowFields(schema)) {
+      if (field.has("default")) {
+        putByName(byName, field, ReplicaIdentity.text(field.path("default")));
       }
     }
-    Map<String, JsonRow.Spelling> byName = new HashMap<>();
-    for (JsonNode field : row.path("fields")) {
-      String name = field.path("field").asString("");
-      byName.put(name, of(field));
-      byName.putIfAbsent(name.toLowerCase(Locale.ROOT), of(field));
+    return byName;
+  }
+
+  private static <T> void putByName(Map<String, T> byName, JsonNode field, T value) {
+    String name = field.path("field").asString("");
+    byName.put(name, value);
+    byName.putIfAbsent(name.toLowerCase(Locale.ROOT), value);
+  }
+
+  private static JsonNode rowFields(JsonNode schema) {
+    for (JsonNode field : schema.path("fields")) {
+      if (field.path("field").asString("").equals("after") && field.has("fields")) {
+        return field.path("fields");
+      }
     }
-    return checked((column, token, given) ->
-        byName.getOrDefault(column.name(), JsonRow.Spelling.PLAIN).text(column, token, given));
+    return schema.path("fields");
   }
 
   static long micros(long count, String unit) {
@@ -106,21 +126,11 @@ final class ConnectValues {
       case "Timestamp" -> (_, _, given) -> timestamp(given, "millis");
       case "MicroTimestamp" -> (_, _, given) -> timestamp(given, "micros");
       case "NanoTimestamp" -> (_, _, given) -> timestamp(given, "nanos");
-      case "Time" -> (_, _, given) -> span(micros(whole(given), "millis"));
-      case "MicroTime", "MicroDuration" -> (_, _, given) -> span(whole(given));
-      case "NanoTime", "NanoDuration" -> (_, _, given) -> span(micros(whole(given), "nanos"));
+      case "Time" -> (_, _, given) -> span(whole(given), "millis");
+      case "MicroTime", "MicroDuration" -> (_, _, given) -> span(whole(given), "micros");
+      case "NanoTime", "NanoDuration" -> (_, _, given) -> span(whole(given), "nanos");
       case "Json" -> (_, _, given) -> given;
       default -> JsonRow.Spelling.PLAIN;
-    };
-  }
-
-  private static JsonRow.Spelling checked(JsonRow.Spelling spelling) {
-    return (column, token, given) -> {
-      if (given.equals(UNAVAILABLE)) {
-        throw new SqlException(SqlState.INVALID_TEXT, "the database did not send this value")
-            .withDetail("Give its table REPLICA IDENTITY FULL.");
-      }
-      return spelling.text(column, token, given);
     };
   }
 
@@ -168,7 +178,8 @@ final class ConnectValues {
     return TextFormat.format(Type.TIMESTAMP, micros(whole(count), unit));
   }
 
-  private static String span(long micros) {
+  private static String span(long count, String unit) {
+    long micros = unit.equals("micros") ? count : micros(count, unit);
     return TextFormat.format(Type.INTERVAL, new Interval(0, 0, micros));
   }
 
@@ -179,12 +190,6 @@ final class ConnectValues {
   private static boolean isTimestamp(Field column) {
     return column.type().kind() == Type.Kind.TIMESTAMP
         || column.type().kind() == Type.Kind.TIMESTAMPTZ;
-  }
-
-  private static SqlException unknownUnit() {
-    return new SqlException(
-            SqlState.INVALID_DATETIME, "nothing says in which unit this number counts time")
-        .withDetail("Set the source's option timestamps to 'millis', 'micros' or 'nanos'.");
   }
 
   private static SqlException bad(String what, String given) {

@@ -27,6 +27,7 @@ public final class ConnectorHost implements AutoCloseable {
 
   private final Database database;
   private final Map<Duty, Shift> shifts = new HashMap<>();
+  private final SourceBudget budget = new SourceBudget();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private Connectors placed = Connectors.NONE;
   private long placedRoster;
@@ -87,7 +88,7 @@ public final class ConnectorHost implements AutoCloseable {
       return;
     }
     duties.forEach(duty ->
-        shifts.computeIfAbsent(duty, _ -> Shift.start(database, duty.connector(), duty.parts())));
+        shifts.computeIfAbsent(duty, _ -> Shift.start(database, duty.connector(), duty.parts(), budget)));
     placed = connectors;
     placedRoster = status.roster().number();
   }

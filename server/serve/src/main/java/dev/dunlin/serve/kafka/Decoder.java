@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import java.util.Map;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
@@ -21,126 +22,93 @@ final class Decoder {
   /** Both rows have all the table's columns. A row that is deleted goes first. */
   @SuppressWarnings("ArrayRecordComponent") // They are handed on, and never compared.
   record Effect(
-      @Nullable Object @Nullable [] deleted,
-      @Nullable Object @Nullable [] stored,
-      boolean truncates) {
-    static final Effect NONE = new Effect(null, null, false);
+      @Nullable Object @Nullable [] deleted, @Nullable Object @Nullable [] stored, Needs needs) {
+    static final Effect NONE = new Effect(null, null, Needs.NONE);
+    static final Effect TRUNCATE = new Effect(null, null, Needs.NONE);
+
+    @SuppressWarnings("ReferenceEquality") // It has the components of NONE.
+    boolean truncates() {
+      return this == TRUNCATE;
+    }
+
+    boolean needsStoredRow() {
+      return !needs.unsent().isEmpty() || needs.movesOn() || needs.expected() != null;
+    }
   }
+
+  /**
+   * What an effect asks of {@link StoredRows}.
+   *
+   * @param unsent the columns that keep their stored values
+   * @param movedFrom the key that has those values, if an earlier record has deleted it
+   * @param movesOn whether a later record stores the deleted row under another key
+   * @param expected cells that the deleted row must have, by column
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Needs(
+      List<Integer> unsent,
+      @Nullable Object @Nullable [] movedFrom,
+      boolean movesOn,
+      @Nullable Map<Integer, @Nullable Object> expected) {
+    static final Needs NONE = new Needs(List.of(), null, false, null);
+  }
+
+  final RowMaker rows;
 
   private final String format;
   private final Relation.Table table;
-  private final OptionalInt timestampColumn;
   private final JsonRow value;
   private final JsonRow key;
-  private final Envelope valueEnvelope;
-  private final Envelope keyEnvelope;
-  private final ChangeEvent event;
   private final JsonRow.Spelling plain;
-  private List<@Nullable Object> defaults = List.of();
+  private final DebeziumDecoder events;
 
   Decoder(Connector source, Relation.Table table) {
-
     this.table = table;
     format = source.format();
-    timestampColumn = ConnectorTables.timestampColumn(source, table);
+    rows = new RowMaker(source, table);
     value = new JsonRow(table.fields());
     key = new JsonRow(table.fields());
-    event = new ChangeEvent(table.fields());
-    valueEnvelope = new Envelope(source);
-    keyEnvelope = new Envelope(source);
     plain = ConnectValues.ofPlainJson(source);
+    events = new DebeziumDecoder(source, table, rows);
   }
 
-  /** Works out {@code now()} for the records that follow. */
-  void renewDefaults() {
-    defaults = RowDefaults.forRepeatable(table, Instant.now());
+  static byte[] requireKey(ConsumerRecord<byte[], byte[]> record) {
+    if (record.key() == null) {
+      throw new SqlException(
+          SqlState.NOT_NULL_VIOLATION, "the record deletes a row, but has no key");
+    }
+    return record.key();
   }
 
   Effect decode(ConsumerRecord<byte[], byte[]> record) {
+    Effect effect = format.equals("debezium") ? events.decode(record) : decodeRow(record);
+    rows.pass(record, effect.deleted() != null);
+    return effect;
+  }
+
+  private Effect decodeRow(ConsumerRecord<byte[], byte[]> record) {
     byte[] bytes = record.value();
     if (bytes == null) {
       if (format.equals("json")) {
         throw new SqlException(SqlState.INVALID_TEXT, "the record has no value")
             .withDetail("For tombstones, use the format upsert.");
       }
-      return new Effect(keyOf(record), null, false);
-    }
-    if (format.equals("debezium")) {
-      return decodeEvent(record);
+      return new Effect(keyOf(record), null, Needs.NONE);
     }
     JsonRow.parse(bytes, 0, bytes.length, value::read);
-    @Nullable Object[] row = row(value, plain, record);
+    @Nullable Object[] row = rows.row(value, List.of(), plain, record);
     if (format.equals("upsert") && record.key() != null) {
       takeKey(keyOf(record), row);
     }
-    return new Effect(null, row, false);
-  }
-
-  private Effect decodeEvent(ConsumerRecord<byte[], byte[]> record) {
-    JsonRow.Spelling spelling = valueEnvelope.open(record.value(), event::read);
-    boolean hasOldKey = table.primaryKey().stream().allMatch(event.before::has);
-    return switch (event.op()) {
-      case "c", "r" -> new Effect(null, row(event.after, spelling, record), false);
-      case "u" -> {
-        @Nullable Object[] row = row(event.after, spelling, record);
-        @Nullable Object[] old = hasOldKey ? key(event.before, spelling, record) : row;
-        boolean hasMoved =
-            table.primaryKey().stream()
-                .anyMatch(c -> old[c] != null && !Objects.equals(old[c], row[c]));
-        yield new Effect(hasMoved ? old : null, row, false);
-      }
-      case "d" ->
-          new Effect(hasOldKey ? key(event.before, spelling, record) : keyOf(record), null, false);
-      case "t" -> new Effect(null, null, true);
-      default ->
-          throw new SqlException(SqlState.INVALID_TEXT, "the record is not a Debezium change event")
-              .withDetail("Its op must be c, r, u, d or t.");
-    };
-  }
-
-  private @Nullable Object[] row(
-      JsonRow given, JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
-    if (given.isEmpty()) {
-      throw new SqlException(
-          SqlState.UNDEFINED_COLUMN, "the record has no column of \"%s\"".formatted(table.name()));
-    }
-    @Nullable Object[] cells = new Object[defaults.size()];
-    for (int c = 0; c < cells.length; c++) {
-      cells[c] = given.has(c) ? given.cell(c, spelling) : defaults.get(c);
-    }
-    return stamped(cells, record);
-  }
-
-  private @Nullable Object[] key(
-      JsonRow given, JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
-    @Nullable Object[] cells = new Object[defaults.size()];
-    table.primaryKey().forEach(c -> cells[c] = given.cell(c, spelling));
-    return stamped(cells, record);
-  }
-
-  private @Nullable Object[] stamped(
-      @Nullable Object[] cells, ConsumerRecord<byte[], byte[]> record) {
-    timestampColumn.ifPresent(c ->
-        cells[c] =
-            record.timestamp() < 0
-                ? null
-                : (Object) ConnectValues.micros(record.timestamp(), "millis"));
-    return cells;
+    return new Effect(null, row, Needs.NONE);
   }
 
   /** A key is an object, or for one column a JSON string or the bare text. */
   private @Nullable Object[] keyOf(ConsumerRecord<byte[], byte[]> record) {
-    byte[] bytes = record.key();
-    if (bytes == null) {
-      throw new SqlException(
-          SqlState.NOT_NULL_VIOLATION, "the record deletes a row, but has no key");
-    }
+    byte[] bytes = requireKey(record);
     byte first = bytes.length == 0 ? 0 : bytes[0];
-    JsonRow.Spelling spelling = plain;
     key.clear();
-    if (format.equals("debezium")) {
-      spelling = keyEnvelope.open(bytes, key::read);
-    } else if (first == '{' || table.primaryKey().size() > 1) {
+    if (first == '{' || table.primaryKey().size() > 1) {
       JsonRow.parse(bytes, 0, bytes.length, key::read);
     } else if (first == '"') {
       JsonRow.parse(
@@ -151,7 +119,7 @@ final class Decoder {
           JsonToken.VALUE_STRING,
           Utf8.decode(bytes, 0, bytes.length));
     }
-    return key(key, spelling, record);
+    return rows.key(key, plain, record);
   }
 
   /** A tombstone has only the key, so the key must be the row's. */

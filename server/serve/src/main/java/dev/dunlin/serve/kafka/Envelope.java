@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import java.util.Map;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonRow;
 import java.util.Arrays;
@@ -25,9 +26,9 @@ final class Envelope {
   private byte[] head = {};
 
   private JsonRow.Spelling withSchema;
+  private Map<String, String> defaults = Map.of();
 
   Envelope(Connector source) {
-
     withoutSchema = ConnectValues.withoutSchema(source);
     withSchema = withoutSchema;
   }
@@ -49,6 +50,11 @@ final class Envelope {
     return withSchema;
   }
 
+  /** The columns' defaults in the database, by the last schema. */
+  Map<String, String> defaults() {
+    return defaults;
+  }
+
   private boolean hasKnownHead(byte[] bytes) {
     return head.length > 0
         && bytes.length > head.length
@@ -68,6 +74,7 @@ final class Envelope {
         return false;
       }
       withSchema = schema.isObject() ? ConnectValues.withSchema(schema) : withoutSchema;
+      defaults = ConnectValues.defaults(schema);
       head = Arrays.copyOf(bytes, (int) parser.currentTokenLocation().getByteOffset());
       return true;
     } catch (JacksonException failure) {

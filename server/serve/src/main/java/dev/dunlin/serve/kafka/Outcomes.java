@@ -17,6 +17,8 @@ import java.util.concurrent.TimeoutException;
 /** Waits for futures, and puts their failures into words. */
 final class Outcomes {
   private static final int CHARACTERS_MAX = 1000;
+  private static final String NO_LIBRARY =
+      "a library could not be loaded. Snappy and zstd unpack theirs into java.io.tmpdir: start the node with one that it can write to and run from";
 
   private Outcomes() {}
 
@@ -54,6 +56,9 @@ final class Outcomes {
     }
     List<String> causes = new ArrayList<>();
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof Error && !causes.contains(NO_LIBRARY)) {
+        causes.addFirst(NO_LIBRARY);
+      }
       causes.add(cause.getClass().getSimpleName() + ": " + cause.getMessage());
     }
     String text = String.join(". ", causes);

@@ -25,10 +25,11 @@ public final class Preflight {
               create.ifNotExists());
       case ConnectorChange.Alter alter -> {
         Map<Option, String> options = new TreeMap<>(alter.options());
-        options.putAll(
-            learn(
-                after.require(alter.kind(), alter.name()),
-                catalog.connectors().find(alter.name())));
+        Connector altered = after.require(alter.kind(), alter.name());
+        if (altered.option(Option.REWIND).isPresent()) {
+          options.putAll(Offsets.rewound(altered));
+        }
+        options.putAll(learn(altered.with(options), catalog.connectors().find(alter.name())));
         yield new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);
       }
 
@@ -37,6 +38,7 @@ public final class Preflight {
   }
 
   private static Map<Option, String> learn(Connector connector, Optional<Connector> before) {
+    var _ = new TimeUnits(connector);
     try (Topic topic = new Topic(connector)) {
       Topic.Shape shape = topic.shape();
       Map<Option, String> learned = new TreeMap<>();
@@ -52,7 +54,7 @@ public final class Preflight {
       return learned;
     } catch (SqlException error) {
       throw error;
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | LinkageError failure) {
       throw new SqlException(
               SqlState.CONNECTION_FAILURE,
               "could not use topic \"%s\"".formatted(connector.topic()))
@@ -72,7 +74,9 @@ public final class Preflight {
                     : topic.starts(count));
     Offsets.startsOf(source)
         .forEach((partition, offset) -> {
-          if (offset > ends.getOrDefault(partition, -1L)) {
+          // One that is not changed may be past the end of a partition that has lost records.
+          boolean isChanged = before.isEmpty() || !offset.equals(starts.get(partition));
+          if (isChanged && offset > ends.getOrDefault(partition, -1L)) {
             throw Option.START_OFFSETS.invalid("The topic ends at " + Offsets.text(ends) + ".");
           }
           starts.put(partition, offset);

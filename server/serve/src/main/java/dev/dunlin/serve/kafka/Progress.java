@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position for a source, an offset before which all is saved. For a sink, a version that is
  *     in its topic
+ * @param rewinds how often the partition had been rewound
  * @param error the last, which stays when the part has got over it
  */
 public record Progress(
     int connector,
     int part,
+    long rewinds,
     long position,
+    @Nullable LastRecord last,
     @Nullable Long lag,
     @Nullable Long node,
     boolean stalled,
@@ -36,9 +39,16 @@ public record Progress(
     @Nullable Long reportedAtMicros) {
   private static final Relation.Table TABLE = ConnectorTables.PROGRESS;
 
+  /** The stored position never falls, so it has the rewinds above these bits. */
+  private static final int POSITION_BITS = 52;
+
   /** Of a part that has not reported yet. */
   public static Progress none(int connector, int part) {
-    return new Progress(connector, part, 0, null, null, false, null, null, null);
+    return none(connector, part, 0);
+  }
+
+  static Progress none(int connector, int part, long rewinds) {
+    return new Progress(connector, part, rewinds, 0, null, null, null, false, null, null, null);
   }
 
   public static CompletableFuture<List<Progress>> readAll(Database database) {
@@ -55,17 +65,22 @@ public record Progress(
       Database database, Collection<Progress> all, long weight) {
     BatchBuilder rows = new BatchBuilder(TABLE.types(), all.size());
     for (Progress each : all) {
+      LastRecord last = each.last;
       rows.add(
           weight,
           (long) each.connector,
           (long) each.part,
-          each.position,
+          each.rewinds << POSITION_BITS | each.position,
           each.lag,
           each.node,
           each.stalled ? 1L : 0L,
           each.error,
           each.errorAtMicros,
-          each.reportedAtMicros);
+          each.reportedAtMicros,
+last == null ? null : (Object) last.offset(),
+last == null ? null : (Object) (long) last.leaderEpoch(),
+last == null ? null : (Object) last.checksum(),
+last == null ? null : (Object) last.nextStampMicros());
     }
     return database.write(
         new Database.Write(Optional.empty(), TABLE, new Mutation.Put(rows.build()), false));
@@ -75,26 +90,28 @@ public record Progress(
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
-  Progress at(long newPosition, long newLag) {
+  Progress at(long newPosition, @Nullable LastRecord newLast, long newLag) {
     return new Progress(
-        connector, part, newPosition, newLag, node, false, error, errorAtMicros, reportedAtMicros);
+        connector, part, rewinds, newPosition, newLast, newLag, node, false, error, errorAtMicros, reportedAtMicros);
   }
 
   Progress stalledBy(String cause, @Nullable Long newLag) {
     return new Progress(
-        connector, part, position, newLag, node, true, cause, nowMicros(), reportedAtMicros);
+        connector, part, rewinds, position, last, newLag, node, true, cause, nowMicros(), reportedAtMicros);
   }
 
   Progress reportedBy(long reporter) {
     return new Progress(
-        connector, part, position, lag, reporter, stalled, error, errorAtMicros, nowMicros());
+        connector, part, rewinds, position, last, lag, reporter, stalled, error, errorAtMicros, nowMicros());
   }
 
   private static Progress of(List<@Nullable Object> cells) {
     return new Progress(
         (int) number(cells.get(0)),
         (int) number(cells.get(1)),
-        number(cells.get(2)),
+number(cells.get(2)) >>> POSITION_BITS,
+number(cells.get(2)) & ((1L << POSITION_BITS) - 1),
+cells.get(9) == null ? null : new LastRecord(number(cells.get(9)), (int) number(cells.get(10)), number(cells.get(11)), number(cells.get(12))),
         (Long) cells.get(3),
         (Long) cells.get(4),
         number(cells.get(5)) != 0,

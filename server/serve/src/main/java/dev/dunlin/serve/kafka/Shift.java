@@ -2,6 +2,7 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.connect.Connector;
 import java.lang.System.Logger.Level;
@@ -31,6 +32,7 @@ final class Shift {
   final Database database;
   final Connector connector;
   final List<Integer> parts;
+  final SourceBudget budget;
 
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();
@@ -40,14 +42,15 @@ final class Shift {
   private long pauseMillis;
   private String trouble = "";
 
-  private Shift(Database database, Connector connector, List<Integer> parts) {
+  private Shift(Database database, Connector connector, List<Integer> parts, SourceBudget budget) {
     this.database = database;
     this.connector = connector;
     this.parts = parts;
+    this.budget = budget;
   }
 
-  static Shift start(Database database, Connector connector, List<Integer> parts) {
-    Shift shift = new Shift(database, connector, parts);
+  static Shift start(Database database, Connector connector, List<Integer> parts, SourceBudget budget) {
+    Shift shift = new Shift(database, connector, parts, budget);
     Thread.ofPlatform()
         .daemon()
         .name(connector.kind().word() + "-" + connector.id())
@@ -87,6 +90,7 @@ final class Shift {
   Map<Integer, Progress> saved() {
     return await(Progress.readAll(database)).stream()
         .filter(row -> row.connector() == connector.id())
+        .filter(row -> row.rewinds() >= Offsets.rewindsOf(connector, row.part()))
         .collect(Collectors.toMap(Progress::part, row -> row));
   }
 
@@ -94,9 +98,13 @@ final class Shift {
     return requireNonNull(progress.get(part)).position();
   }
 
+  @Nullable LastRecord lastRecord(int part) {
+    return requireNonNull(progress.get(part)).last();
+  }
+
   /** A part is working, and has come this far. */
-  void reached(int part, long position, long lag) {
-    progress.put(part, requireNonNull(progress.get(part)).at(position, lag));
+  void reached(int part, long position, @Nullable LastRecord last, long lag) {
+    progress.put(part, requireNonNull(progress.get(part)).at(position, last, lag));
     pauseMillis = 0;
     if (!trouble.isEmpty()) {
       LOG.log(Level.INFO, connector + " is running again");
@@ -137,7 +145,10 @@ final class Shift {
     while (!Outcomes.await(stopped, pauseMillis)) {
       try {
         work();
-      } catch (RuntimeException failure) {
+      } catch (VirtualMachineError | AssertionError fatal) {
+        throw fatal;
+      } catch (RuntimeException | Error failure) {
+        // A codec whose native library cannot be loaded throws an Error, and harms nothing else.
         if (!stopped.isDone()) {
           stall(Outcomes.describe(failure, connector));
         }
@@ -155,10 +166,16 @@ final class Shift {
   private void work() {
     Map<Integer, Progress> saved = saved();
     for (int part : parts) {
+      long rewinds = Offsets.rewindsOf(connector, part);
+      if (saved.containsKey(part) && saved.get(part).rewinds() > rewinds) {
+        // The host is about to replace this shift.
+        pause(PAUSE_MILLIS_MIN);
+        return;
+      }
       progress.merge(
           part,
-          saved.getOrDefault(part, Progress.none(connector.id(), part)),
-          (own, read) -> own.position() > read.position() ? own : read);
+          saved.getOrDefault(part, Progress.none(connector.id(), part, rewinds)),
+          (own, read) -> own.position() >= read.position() ? own : read);
     }
     // That read has brought this node's roster and catalog up to date. The host may have to see
     // them yet.

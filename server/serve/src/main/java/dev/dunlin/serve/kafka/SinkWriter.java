@@ -242,9 +242,9 @@ final class SinkWriter {
     isOpen = false;
     committedAtMillis = Shift.nowMillis();
     if (hadRecords) {
-      shift.reached(0, version, Math.max(0, shift.database.status().version() - version));
+      shift.reached(0, version, null, Math.max(0, shift.database.status().version() - version));
     } else {
-      shift.reached(0, shift.position(0), 0);
+      shift.reached(0, shift.position(0), null, 0);
     }
     return topic.shape().id().equals(shape.id());
   }

@@ -2,6 +2,7 @@ package dev.dunlin.serve.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Lists;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceBatch {
   private static final int RECORDS_MAX = 32_768;
-  private static final long BYTES_MAX = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+  private static final int PARTITION_BITS = 20;
   private static final int QUOTED_BYTES_MAX = 1 << 16;
 
   /** {@code rows} are as {@link Mutation.Sourced} has them. */
@@ -40,12 +41,15 @@ final class SourceBatch {
   private final BatchBuilder rows;
   private final BatchBuilder rejects;
   private final List<ConsumerRecord<byte[], byte[]>> recordOfRow = new ArrayList<>();
-  private long bytes;
+  private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+  private final List<Decoder.Effect> effects = new ArrayList<>();
+  private final Map<Integer, Long> rewinds;
 
   SourceBatch(Connector source, Relation.Table table, Decoder decoder) {
     this.source = source;
     this.table = table;
     this.decoder = decoder;
+    rewinds = Offsets.rewindsOf(source);
     rows = new BatchBuilder(Lists.concat(table.types(), List.of(Type.BIGINT, Type.BIGINT)), 0);
     rejects = new BatchBuilder(ConnectorTables.rejects(source).types(), 0);
   }
@@ -55,29 +59,54 @@ final class SourceBatch {
     return 2 * offset;
   }
 
+  /** A record's partition, as {@link Mutation.Sourced} has it. One that is rewound is another. */
+  static long partition(ConsumerRecord<byte[], byte[]> record, Map<Integer, Long> rewinds) {
+    return (record.leaderEpoch().orElse(-1) + 1L) << Integer.SIZE
+        | rewinds.getOrDefault(record.partition(), 0L) << PARTITION_BITS
+        | record.partition();
+  }
+
   boolean isFull() {
-    return rows.size() + rejects.size() >= RECORDS_MAX || bytes >= BYTES_MAX;
+    return records.size() + rejects.size() >= RECORDS_MAX;
   }
 
   /** A truncate is left to the caller. */
   Decoder.Effect add(ConsumerRecord<byte[], byte[]> record, int partitionCount) {
-    if (bytes == 0) {
-      decoder.renewDefaults();
+    if (records.size() + rejects.size() == 0) {
+      decoder.rows.renewDefaults();
     }
-    bytes +=
-        1L + Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
     try {
       Decoder.Effect effect = decoder.decode(record);
       if (effect.truncates()) {
         checkTruncate(partitionCount);
       }
-      addRow(effect.deleted(), -1, record);
-      addRow(effect.stored(), 1, record);
+      records.add(record);
+      effects.add(effect);
       return effect;
     } catch (RuntimeException failure) {
       // Even a bug in reading one record must not hold up its partition.
       reject(record, SqlException.of(failure));
       return Decoder.Effect.NONE;
+    }
+  }
+
+  /** Makes the rows. To be called once, when the batch before is saved. */
+  void complete(Shift shift, Map<List<@Nullable Object>, @Nullable Object[]> moving) {
+    StoredRows stored =
+        effects.stream().anyMatch(Decoder.Effect::needsStoredRow)
+            ? new StoredRows(shift, table, effects, moving)
+            : null;
+    for (int i = 0; i < effects.size(); i++) {
+      Decoder.Effect effect = effects.get(i);
+      try {
+        if (stored != null) {
+          stored.apply(effect);
+        }
+        addRow(effect.deleted(), -1, records.get(i));
+        addRow(effect.stored(), 1, records.get(i));
+      } catch (SqlException error) {
+        reject(records.get(i), error);
+      }
     }
   }
 
@@ -120,16 +149,18 @@ final class SourceBatch {
     for (int c = 0; c < cells.length; c++) {
       rows.column(c).add(cells[c]);
     }
-    rows.column(cells.length).addLong(record.partition());
+    rows.column(cells.length).addLong(partition(record, rewinds));
     rows.column(cells.length + 1).addLong(place(record.offset()) + (weight > 0 ? 1 : 0));
     rows.endRow(weight);
     recordOfRow.add(record);
   }
 
   private void reject(ConsumerRecord<byte[], byte[]> record, SqlException error) {
+    // After a rewind, an offset is another record's.
+    long rewind = rewinds.getOrDefault(record.partition(), 0L);
     rejects.add(
         1,
-        source.option(Option.TOPIC_ID).orElse(""),
+        source.option(Option.TOPIC_ID).orElse("") + (rewind == 0 ? "" : "/" + rewind),
         (long) record.partition(),
         record.offset(),
         Progress.nowMicros(),

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.serve.kafka.Continuity.Position;
+import java.util.HashMap;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
@@ -33,60 +35,92 @@ final class SourceReader {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final SourceWrites writes;
   private final NewPartitions newPartitions;
+  private final SourceBudget.Account account;
+  private final Continuity continuity;
   private final Decoder decoder;
 
-  /** For each partition, the offset after what has been sent to be saved. */
-  private Map<Integer, Long> sent = new TreeMap<>();
+  /** For each partition, how far it has been sent to be saved. */
+  private Map<Integer, Position> sent = new TreeMap<>();
 
   private Map<Integer, Long> ends = Map.of();
   private int partitionCount;
   private long lookAtMillis = Shift.nowMillis();
 
-  private SourceReader(Shift shift, Topic topic, KafkaConsumer<byte[], byte[]> consumer) {
+  private SourceReader(
+      Shift shift, Topic topic, KafkaConsumer<byte[], byte[]> consumer, SourceBudget.Account account) {
     this.shift = shift;
     this.topic = topic;
     this.consumer = consumer;
+    this.account = account;
     source = shift.connector;
     writes = new SourceWrites(shift);
     decoder = new Decoder(source, writes.table());
     Map<Integer, Long> starts = Offsets.startsOf(source);
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
     for (int part : shift.parts) {
-      sent.put(part, Math.max(shift.position(part), starts.getOrDefault(part, 0L)));
+      long start = starts.getOrDefault(part, 0L);
+      sent.put(
+          part,
+          start > shift.position(part)
+              ? new Position(start, null)
+              : new Position(shift.position(part), shift.lastRecord(part)));
     }
-    sent.forEach((part, offset) -> consumer.seek(topic.partition(part), offset));
+    seek();
     newPartitions = new NewPartitions(shift, topic, consumer, writes.table());
+    continuity = new Continuity(shift, topic, consumer, account);
   }
 
-  /** Ends by throwing, or if the table has been altered. */
+  /** Ends by throwing, or if the table or this source's share of memory has changed. */
   static void run(Shift shift) {
+    int fetchBytes = fetchBytes(shift);
     try (Topic topic = new Topic(shift.connector);
-        KafkaConsumer<byte[], byte[]> consumer =
-            ClientSettings.consumer(shift.connector, Map.of())) {
-      SourceReader reader = new SourceReader(shift, topic, consumer);
+        SourceBudget.Account account = shift.budget.new Account();
+        KafkaConsumer<byte[], byte[]> consumer = account.consumer(shift.connector, fetchBytes)) {
+      SourceReader reader = new SourceReader(shift, topic, consumer, account);
       reader.look();
+      reader.resume();
       while (reader.step()) {
         shift.checkRunning();
+        if (fetchBytes != fetchBytes(shift)) {
+          reader.settle();
+          return;
+        }
       }
     } catch (OffsetOutOfRangeException beyond) {
-      throw lost(beyond.getMessage());
+      // The next try finds out at which end, and says what to do.
+      throw new SqlException(SqlState.VERSION_TOO_OLD, "Kafka does not have the next offset")
+          .withDetail(String.valueOf(beyond.getMessage()));
     }
+  }
+
+  private static int fetchBytes(Shift shift) {
+    return SourceBudget.fetchBytes(shift.database.catalog().connectors());
   }
 
   private boolean step() {
     SourceBatch batch = new SourceBatch(source, writes.table(), decoder);
-    Optional<ConsumerRecord<byte[], byte[]>> truncate = gather(batch);
-    Map<Integer, Long> gathered = new TreeMap<>();
-    shift.parts.forEach(part -> gathered.put(part, consumer.position(topic.partition(part))));
-    truncate.ifPresent(record -> gathered.put(record.partition(), record.offset()));
+    Map<Integer, ConsumerRecord<byte[], byte[]>> lastRecords = new HashMap<>();
+    Optional<ConsumerRecord<byte[], byte[]>> truncate = gather(batch, lastRecords);
+    Map<Integer, Position> gathered = new TreeMap<>();
+    sent.forEach((part, before) -> {
+      ConsumerRecord<byte[], byte[]> last = lastRecords.get(part);
+      long offset =
+          truncate.map(ConsumerRecord::offset).orElseGet(() -> consumer.position(topic.partition(part)));
+      gathered.put(part, new Position(offset, last == null ? before.last() : lastRecord(last)));
+    });
     if (!gathered.equals(sent) || truncate.isPresent()) {
       // The consumer would read on in a topic that was made anew.
       partitionCount = topic.shape().partitions();
+    }
+    if (continuity.isInDoubt()) {
+      resume();
+      return true;
     }
     settle();
     if (writes.isTableAltered()) {
       return false;
     }
+    account.nextBatch();
     writes.start(batch);
     sent = gathered;
     truncate.ifPresent(this::truncate);
@@ -96,15 +130,40 @@ final class SourceReader {
     return true;
   }
 
-  /** Stops before a record that truncates the table, and gives it. */
-  private Optional<ConsumerRecord<byte[], byte[]>> gather(SourceBatch batch) {
+  /** Reads on after what was sent, if the topic still has that. What was gathered is dropped. */
+  private void resume() {
+    if (!writes.isSettled()) {
+      settle();
+    }
+    account.releaseAll();
+    partitionCount = topic.shape().partitions();
+    sent = continuity.check(sent);
+    seek();
+  }
+
+  private void seek() {
+    sent.forEach((part, at) -> {
+      consumer.seek(topic.partition(part), at.offset());
+      decoder.rows.stamps.setNext(part, at.last() == null ? 0 : at.last().nextStampMicros());
+    });
+  }
+
+  private LastRecord lastRecord(ConsumerRecord<byte[], byte[]> record) {
+    return LastRecord.of(record, decoder.rows.stamps.next(record.partition()));
+  }
+
+  /** Stops before a record that truncates the table, and gives it. Its topic has one partition. */
+  private Optional<ConsumerRecord<byte[], byte[]>> gather(
+      SourceBatch batch, Map<Integer, ConsumerRecord<byte[], byte[]>> lastRecords) {
     Duration wait = writes.isSettled() ? IDLE_POLL : BUSY_POLL;
-    while (!batch.isFull()) {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
+    account.awaitRoom(shift);
+    while (!batch.isFull() && account.hasRoom()) {
+      ConsumerRecords<byte[], byte[]> records = account.poll(consumer, wait);
       for (ConsumerRecord<byte[], byte[]> record : records) {
         if (batch.add(record, partitionCount).truncates()) {
           return Optional.of(record);
         }
+        lastRecords.put(record.partition(), record);
       }
       if (records.isEmpty() && !writes.isBusy()) {
         break;
@@ -117,19 +176,20 @@ final class SourceReader {
 
   private void settle() {
     writes.finish();
-    sent.forEach((part, offset) ->
-        shift.reached(part, offset, Math.max(0, ends.getOrDefault(part, 0L) - offset)));
+    sent.forEach((part, at) ->
+        shift.reached(
+            part, at.offset(), at.last(), Math.max(0, ends.getOrDefault(part, 0L) - at.offset())));
     shift.report();
   }
 
   /** No later row may be saved until no reader can start before the truncate. */
   private void truncate(ConsumerRecord<byte[], byte[]> record) {
     settle();
-    writes.truncate(record.partition(), record.offset());
-    sent.put(record.partition(), record.offset() + 1);
+    writes.truncate(record);
+    sent.put(record.partition(), new Position(record.offset() + 1, lastRecord(record)));
     settle();
     shift.reportNow();
-    consumer.seek(topic.partition(record.partition()), record.offset() + 1);
+    seek();
   }
 
   /** A poll says nothing of brokers that are down, or of partitions that were added. */
@@ -152,17 +212,13 @@ final class SourceReader {
         .entrySet()
         .removeIf(start -> start.getValue() <= consumer.position(topic.partition(start.getKey())));
     if (!starts.isEmpty()) {
-      throw lost("It now starts at " + Offsets.text(starts) + ".");
+      throw new SqlException(
+              SqlState.VERSION_TOO_OLD, "Kafka no longer has the next records of the topic")
+          .withDetail(
+              "It now starts at %s. To go on without them, use ALTER SOURCE ... SET (start_offsets = 'partition:offset')."
+                  .formatted(Offsets.text(starts)));
     }
     ends = topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     newPartitions.review(ends);
-  }
-
-  private static SqlException lost(@Nullable String what) {
-    return new SqlException(
-            SqlState.VERSION_TOO_OLD, "Kafka no longer has the next records of the topic")
-        .withDetail(
-            what
-                + " To go on without them, use ALTER SOURCE ... SET (start_offsets = 'partition:offset').");
   }
 }

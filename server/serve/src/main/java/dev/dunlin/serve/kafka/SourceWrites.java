@@ -1,5 +1,9 @@
 package dev.dunlin.serve.kafka;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Lists;
@@ -32,6 +36,7 @@ final class SourceWrites {
 
   private final Shift shift;
   private final Relation.Table table;
+  private final Map<List<@Nullable Object>, @Nullable Object[]> moving = new HashMap<>();
   private Optional<Sent> sent = Optional.empty();
 
   SourceWrites(Shift shift) {
@@ -60,6 +65,7 @@ final class SourceWrites {
    * shards have passed it while it is in neither table.
    */
   void start(SourceBatch batch) {
+    batch.complete(shift, moving);
     SourceBatch.Sorted sorted = batch.sort(shift.database.clockMicros());
     if (!sorted.rejects().isEmpty()) {
       Relation.Table made = ConnectorTables.rejects(shift.connector);
@@ -97,9 +103,11 @@ final class SourceWrites {
    * that was left behind deletes nothing new. It would find those rows for ever, but for its look
    * at the progress.
    */
-  void truncate(int partition, long offset) {
+  void truncate(ConsumerRecord<byte[], byte[]> record) {
+    long partition = SourceBatch.partition(record, Offsets.rewindsOf(shift.connector));
+    long offset = record.offset();
     Query some = new Query(table.scan(), table.fields(), List.of(), 0, TRUNCATE_ROWS);
-    while (shift.saved().getOrDefault(partition, Progress.none(0, 0)).position() <= offset) {
+    while (shift.saved().getOrDefault(record.partition(), Progress.none(0, 0)).position() <= offset) {
       shift.checkRunning();
       Database.Answer answer = shift.await(shift.database.read(some, 0, false));
       Batch rows = answer.rows();

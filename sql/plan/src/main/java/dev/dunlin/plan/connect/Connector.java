@@ -1,5 +1,6 @@
 package dev.dunlin.plan.connect;
 
+import java.util.List;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -30,6 +31,11 @@ public record Connector(
 
   public Optional<String> option(Option option) {
     return Optional.ofNullable(options.get(option)).filter(value -> !value.isEmpty());
+  }
+
+  /** The entries of an option that has commas between them. */
+  public List<String> list(Option option) {
+    return option(option).map(text -> List.of(text.split(",", -1))).orElse(List.of());
   }
 
   public String topic() {

@@ -26,7 +26,9 @@ public enum Option {
   TIMESTAMP_COLUMN(Use.FIXED_SOURCE),
   START_OFFSETS(Use.SOURCE),
   DECIMALS(Use.SOURCE, "base64", "text"),
-  TIMESTAMPS(Use.SOURCE, "millis", "micros", "nanos"),
+  TIMESTAMPS(Use.SOURCE),
+  REWIND(Use.ALTERED_SOURCE),
+  REWINDS(Use.LEARNED),
   TOPIC_ID(Use.LEARNED),
   PARTITIONS(Use.LEARNED);
 
@@ -36,6 +38,7 @@ public enum Option {
     FIXED,
     SOURCE,
     FIXED_SOURCE,
+    ALTERED_SOURCE,
     /** The brokers tell it, and no user does. */
     LEARNED
   }
@@ -61,6 +64,7 @@ public enum Option {
               case FIXED -> creates;
               case SOURCE -> kind == Connector.Kind.SOURCE;
               case FIXED_SOURCE -> creates && kind == Connector.Kind.SOURCE;
+              case ALTERED_SOURCE -> !creates && kind == Connector.Kind.SOURCE;
               case LEARNED -> false;
             })
         .toList();

@@ -176,6 +176,13 @@ class SourceTest {
     rig.producer.send(new ProducerRecord<>("timed", 0, now - 1, "2", "{\"n\": 1}")).get();
     rig.awaitRead("timed");
     assertThat(rig.sql("SELECT id, n FROM timed")).containsExactly("1|2");
+
+    // In one partition and millisecond, the later record wins.
+    for (String value : Arrays.asList("{'n': 1}", null, "{'n': 2}", null, "{'n': 3}")) {
+      rig.producer.send(new ProducerRecord<>("timed", 0, now, "3", Rig.json(value))).get();
+      rig.awaitRead("timed");
+      assertThat(rig.sql("SELECT n FROM timed WHERE id = 3")).hasSize(value == null ? 0 : 1);
+    }
   }
 
   @Test

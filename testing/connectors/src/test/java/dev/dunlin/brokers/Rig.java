@@ -57,13 +57,7 @@ final class Rig implements AutoCloseable {
             """
             listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,SASL_SSL://%s
             listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
-            min.insync.replicas=1
             auto.create.topics.enable=false
-            offsets.topic.replication.factor=1
-            offsets.topic.num.partitions=1
-            transaction.state.log.replication.factor=1
-            transaction.state.log.min.isr=1
-            transaction.state.log.num.partitions=1
             log.cleaner.backoff.ms=200
             log.cleaner.dedupe.buffer.size=4000000
             broker.session.timeout.ms=2000
@@ -73,7 +67,7 @@ final class Rig implements AutoCloseable {
             listener.name.sasl_ssl.ssl.client.auth=required
             """
                     .formatted(port, port + 1, secureAddress)
-                + certificate.brokerSettings());
+                + Brokers.ALONE + certificate.brokerSettings());
     Path directory = folder.resolve("cluster");
     List<String> start =
         new ArrayList<>(
@@ -140,8 +134,13 @@ final class Rig implements AutoCloseable {
             DriverManager.getConnection(
                 "jdbc:postgresql://"
                     + cluster.addresses().get(gateway)
-                    + "/dunlin?user=test&socketTimeout=90");
-        Statement statement = connection.createStatement()) {
+                    + "/dunlin?user=test&socketTimeout=90")) {
+      return rows(connection, text);
+    }
+  }
+
+  static List<String> rows(Connection connection, String text) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
       List<String> rows = new ArrayList<>();
       ResultSet results = statement.execute(text) ? statement.getResultSet() : null;
       while (results != null && results.next()) {
@@ -159,22 +158,26 @@ final class Rig implements AutoCloseable {
     await(() -> sql(query), List.of(rows));
   }
 
-  /** Waits until all that the topic has now is saved, by the source's own word. */
-  void awaitRead(String source) throws Exception {
+  /** The sum of the end offsets of a topic's partitions. */
+  long end(String topic) throws Exception {
     Map<TopicPartition, OffsetSpec> all = new HashMap<>();
     admin
-        .describeTopics(List.of(source))
+        .describeTopics(List.of(topic))
         .allTopicNames()
         .get()
-        .get(source)
+        .get(topic)
         .partitions()
         .forEach(partition ->
-            all.put(new TopicPartition(source, partition.partition()), OffsetSpec.latest()));
-    long total =
+            all.put(new TopicPartition(topic, partition.partition()), OffsetSpec.latest()));
+    return
         admin.listOffsets(all).all().get().values().stream().mapToLong(end -> end.offset()).sum();
+  }
+
+  /** Waits until all that the topic has now is saved, by the source's own word. */
+  void awaitRead(String source) throws Exception {
     awaitRows(
         "SELECT CASE WHEN sum(next_offset) >= %d THEN 'read' ELSE max(last_error) END FROM dunlin.sources WHERE name = '%s'"
-            .formatted(total, source),
+            .formatted(end(source), source),
         "read");
   }
 

@@ -63,7 +63,7 @@ class DebeziumTest {
     feed.event(1, "c", null, "{'id':1,'amount':'19.99'}");
     feed.event(2, "c", null, "{'id':2,'amount':'1234'}");
     feed.event(3, "c", null, "{'id':3,'made':1529507596945}");
-    feed.event(1, "u", null, "{'id':1,'note':'__debezium_unavailable_value'}");
+    feed.event(4, "u", null, "{'id':4,'note':'__debezium_unavailable_value'}");
     feed.event(null, "t", null, null);
     rig.awaitRead("vague");
     assertThat(rig.sql("SELECT id, amount FROM vague")).containsExactly("1|19.99");
@@ -75,6 +75,28 @@ class DebeziumTest {
                 "REPLICA IDENTITY FULL",
                 "several partitions"),
             (reason, advice) -> assertThat(reason).contains(advice));
+  }
+
+  @Test
+  void aUnitForAllColumnsIsNotTrustedWhereAnotherFitsToo(Rig rig) throws Exception {
+    Feed feed = new Feed(rig, "mixed", false, 1, 2, ", timestamps = 'micros'");
+    String both = "{'id':1,'made':1529507596945104,'seen':1529507596945}";
+    feed.event(1, "c", null, both);
+    feed.event(2, "c", null, "{'id':2,'took':36005123}");
+    rig.awaitRead("mixed");
+    assertThat(rig.sql("SELECT * FROM mixed")).isEmpty();
+    assertThat(rig.sql("SELECT reason FROM mixed_rejects ORDER BY kafka_offset"))
+        .zipSatisfy(
+            List.of("seen:millis", "took:millis"),
+            (reason, advice) -> assertThat(reason).contains(advice));
+    rig.sql("ALTER SOURCE mixed SET (timestamps = 'micros, seen:millis, took:millis')");
+    // A reader with the old options may run for a moment more.
+    Rig.await(
+        () -> {
+          feed.event(1, "c", null, both.replace("}", ",'took':36005123}"));
+          return rig.sql("SELECT made, seen, took FROM mixed");
+        },
+        List.of("2018-06-20 15:13:16.945104|2018-06-20 15:13:16.945|10:00:05.123"));
   }
 
   private record Feed(Rig rig, String name, boolean hasSchemas) {

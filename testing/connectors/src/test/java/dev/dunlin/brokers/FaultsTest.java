@@ -153,7 +153,7 @@ class FaultsTest {
         UTF_8);
   }
 
-  private static void signal(String name, NodeProcess node) throws Exception {
+  static void signal(String name, NodeProcess node) throws Exception {
     assertThat(
             new ProcessBuilder(
                     "sh", "-c", "kill -" + name + " " + node.process().orElseThrow().pid())

@@ -1,0 +1,46 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * PostgreSQL sends only a deleted row's replica identity, which may be an index in place of the
+ * primary key. Debezium puts a <em>filler</em> in each column that was not sent, even in the key:
+ * null, the column's default, or its type's zero. So a key with a filler may name the wrong row.
+ */
+final class ReplicaIdentity {
+  private static final Pattern ZERO =
+      Pattern.compile(
+          "|false|0(\\.0*)?|AA==|\\{}|\\[]|\\{\"scale\":0,\"value\":\"AA==\"}|0{8}(-0{4}){3}-0{12}"
+              + "|1970-01-01T00:00:00(\\.0+)?Z|00:00:00Z|P0Y0M0DT0H0M0S");
+
+  private ReplicaIdentity() {}
+
+  /** {@code defaults} are the schema's, by name. */
+  static boolean isFiller(String name, String text, Map<String, String> defaults) {
+    return text.equals(defaults.get(name)) || ZERO.matcher(text).matches();
+  }
+
+  /** The fields of a row that the database must have sent. */
+  static List<String> sentFields(JsonNode row, Map<String, String> defaults) {
+    return row.properties().stream()
+        .filter(field -> !field.getValue().isNull())
+        .filter(field -> !isFiller(field.getKey(), text(field.getValue()), defaults))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  static String text(JsonNode value) {
+    return value.isString() ? value.asString() : value.toString();
+  }
+
+  static SqlException keyNotSent() {
+    return new SqlException(
+            SqlState.INVALID_TEXT, "the database may not have sent the key of the deleted row")
+        .withDetail("Give its table REPLICA IDENTITY DEFAULT or FULL.");
+  }
+}

@@ -1,0 +1,82 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.serve.json.JsonRow;
+import dev.dunlin.serve.session.RowDefaults;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalInt;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a table's rows of a record's fields, the columns' defaults and the record's timestamp. */
+final class RowMaker {
+  final RecordStamps stamps;
+
+  private final Relation.Table table;
+  private final OptionalInt timestampColumn;
+  private final boolean stampsAreRevisions;
+  private List<@Nullable Object> defaults = List.of();
+
+  RowMaker(Connector source, Relation.Table table) {
+    this.table = table;
+    timestampColumn = ConnectorTables.timestampColumn(source, table);
+    stampsAreRevisions =
+        timestampColumn.isPresent() && timestampColumn.equals(table.options().revision());
+    stamps = new RecordStamps(source.format().equals("debezium"));
+  }
+
+  /** Works out {@code now()} for the records that follow. */
+  void renewDefaults() {
+    defaults = RowDefaults.forRepeatable(table, Instant.now());
+  }
+
+  boolean isStamped(int column) {
+    return timestampColumn.orElse(-1) == column;
+  }
+
+  /** The columns {@code unsent} are left to the caller. */
+  @Nullable Object[] row(
+      JsonRow given,
+      List<Integer> unsent,
+      JsonRow.Spelling spelling,
+      ConsumerRecord<byte[], byte[]> record) {
+    if (given.isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN, "the record has no column of \"%s\"".formatted(table.name()));
+    }
+    @Nullable Object[] cells = new Object[defaults.size()];
+    for (int c = 0; c < cells.length; c++) {
+      if (unsent.isEmpty() || !unsent.contains(c)) {
+        cells[c] = given.has(c) ? given.cell(c, spelling) : defaults.get(c);
+      }
+    }
+    return stamped(cells, record);
+  }
+
+  /** A row with only its key and its timestamp. */
+  @Nullable Object[] key(
+      JsonRow given, JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
+    @Nullable Object[] cells = new Object[defaults.size()];
+    table.primaryKey().forEach(c -> cells[c] = given.cell(c, spelling));
+    return stamped(cells, record);
+  }
+
+  /** All of a record's rows are made. */
+  void pass(ConsumerRecord<byte[], byte[]> record, boolean deletes) {
+    if (stampsAreRevisions && record.timestamp() >= 0) {
+      stamps.pass(record, deletes);
+    }
+  }
+
+  private @Nullable Object[] stamped(
+      @Nullable Object[] cells, ConsumerRecord<byte[], byte[]> record) {
+    timestampColumn.ifPresent(
+        c -> cells[c] = record.timestamp() < 0 ? null : (Object) stamps.of(record));
+    return cells;
+  }
+}

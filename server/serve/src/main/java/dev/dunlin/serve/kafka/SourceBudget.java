@@ -1,0 +1,140 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Connectors;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.errors.SerializationException;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * The memory that all of a node's sources share: one part for what they have fetched, which may be
+ * compressed, and one for records that are unpacked and not yet saved.
+ */
+final class SourceBudget {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long UNPACKED_BYTES_MAX = HEAP_BYTES / 8;
+  private static final long FETCHED_BYTES_MAX = HEAP_BYTES / 16;
+  private static final long BATCH_BYTES_MAX = 80 << 20;
+  private static final int FETCH_BYTES_MIN = 16 << 10;
+  private static final int FETCH_BYTES_MAX = 4 << 20;
+
+  /** A record is held as bytes, as cells, as columns and as a message. */
+  private static final int COPIES = 4;
+
+  private static final int RECORD_OVERHEAD_BYTES = 400;
+  private static final long WAIT_MILLIS = 10;
+
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicInteger holders = new AtomicInteger();
+
+  /**
+   * What one source may ask of a broker at once. It holds one answer while the next arrives. Few
+   * sizes are used, since another size takes another consumer.
+   */
+  static int fetchBytes(Connectors connectors) {
+    long sources =
+        connectors.all().stream().filter(each -> each.kind() == Connector.Kind.SOURCE).count();
+    long share = FETCHED_BYTES_MAX / (2 * Math.max(1, sources));
+    return Math.clamp(Long.highestOneBit(share), FETCH_BYTES_MIN, FETCH_BYTES_MAX);
+  }
+
+  /** One reader's part: the batch that it gathers, and the one that is being saved. */
+  final class Account implements AutoCloseable {
+    private long gatheredBytes;
+    private long sentBytes;
+    private int keysInPoll;
+    private int valuesInPoll;
+
+    /**
+     * A poll unpacks hundreds of records, however large. But it ends before one whose deserializer
+     * throws, and the next poll tries that again. Its first record is always taken.
+     */
+    KafkaConsumer<byte[], byte[]> consumer(Connector source, int fetchBytes) {
+      Gate keys = data -> admit(data, keysInPoll++ == 0 && valuesInPoll == 0);
+      Gate values = data -> admit(data, valuesInPoll++ == 0 && keysInPoll <= 1);
+      return ClientSettings.consumer(
+          source,
+          Map.of("fetch.max.bytes", fetchBytes, "max.partition.fetch.bytes", fetchBytes),
+          keys,
+          values);
+    }
+
+    ConsumerRecords<byte[], byte[]> poll(KafkaConsumer<byte[], byte[]> consumer, Duration wait) {
+      keysInPoll = 0;
+      valuesInPoll = 0;
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
+      hold(gatheredBytes + (long) records.count() * RECORD_OVERHEAD_BYTES, sentBytes);
+      return records;
+    }
+
+    /** The readers that are busy have equal shares, each of two batches. */
+    boolean hasRoom() {
+      long share = UNPACKED_BYTES_MAX / (2L * Math.max(1, holders.get()));
+      return gatheredBytes < Math.min(share, BATCH_BYTES_MAX)
+          && heldBytes.get() < UNPACKED_BYTES_MAX;
+    }
+
+    /** Only a reader that holds nothing may wait, or readers could wait for each other. */
+    void awaitRoom(Shift shift) {
+      shift.checkRunning();
+      while (gatheredBytes + sentBytes == 0 && !hasRoom()) {
+        shift.pause(WAIT_MILLIS);
+      }
+    }
+
+    /** The last batch is saved, and what was gathered is sent. */
+    void nextBatch() {
+      hold(0, gatheredBytes);
+    }
+
+    void releaseAll() {
+      hold(0, 0);
+    }
+
+    @Override
+    public void close() {
+      releaseAll();
+    }
+
+    private byte[] admit(ByteBuffer data, boolean isFirst) {
+      if (!isFirst && !hasRoom()) {
+        throw new SerializationException("no room");
+      }
+      hold(gatheredBytes + (long) COPIES * data.remaining(), sentBytes);
+      return Utils.toArray(data);
+    }
+
+    private void hold(long gathered, long sent) {
+      long before = gatheredBytes + sentBytes;
+      gatheredBytes = gathered;
+      sentBytes = sent;
+      heldBytes.addAndGet(gathered + sent - before);
+      if ((before == 0) != (gathered + sent == 0)) {
+        holders.addAndGet(before == 0 ? 1 : -1);
+      }
+    }
+  }
+
+  /** Sees the bytes before they are copied. */
+  private interface Gate extends Deserializer<byte[]> {
+    byte[] admit(ByteBuffer data);
+
+    @Override
+    default byte[] deserialize(String topic, byte[] data) {
+      return admit(ByteBuffer.wrap(data));
+    }
+
+    @Override
+    default byte[] deserialize(String topic, Headers headers, ByteBuffer data) {
+      return admit(data);
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.dunlin.brokers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Lists;
+import java.util.concurrent.Callable;
+import dev.dunlin.testkit.PostgresServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** PostgreSQL, Debezium in Kafka Connect with the example's configuration, a broker and nodes. */
+@ExtendWith(SharedRig.class)
+@Timeout(600)
+class RealDebeziumTest {
+  private static final Path EXAMPLE = Path.of("../../examples/debezium/postgres.properties");
+  private static final int NEVER_MILLIS = 3_600_000;
+  private static final List<String> TABLES =
+      List.of(
+          "kinds", "unfit", "nulls", "toasted", "reborn", "emptied", "by_index", "by_row",
+          "long_keys");
+
+  /** For each table that must equal PostgreSQL's, the columns as both can show them. */
+  private static final Map<String, String> COMPARED =
+      Map.of(
+          "kinds",
+          "id, price, rate, made, seen, paid, day, took, opens, closes, tag, extra, weight, share, done, fit, big",
+          "nulls", "*",
+          "reborn", "id, state",
+          "emptied", "*",
+          "by_row", "*",
+          "long_keys", "*");
+
+  @TempDir Path folder;
+
+  @Test
+  void tablesEqualTheDatabasesAlsoAfterConnectSendsAgain(Rig rig) throws Exception {
+    try (Connection postgres = PostgresServer.shared().connect()) {
+      Map<String, String> login = PostgresServer.shared().environment(postgres);
+      Rig.rows(postgres, script("tables.sql"));
+      rig.sql(script("dunlin.sql"));
+      Set<String> topics = TABLES.stream().map(RealDebeziumTest::topic).collect(Collectors.toSet());
+      try (Jvm connect = KafkaConnect.start(folder, rig, EXAMPLE, 200, login)) {
+        awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().containsAll(topics));
+        for (String table : TABLES) {
+          rig.sql(
+              "CREATE SOURCE %s INTO %s WITH (%s, format = 'debezium'%s)"
+                  .formatted(
+                      table,
+                      table,
+                      rig.options(topic(table)),
+                      table.equals("reborn") ? ", timestamp_column = 'at'" : ""));
+        }
+        Rig.rows(postgres, "INSERT INTO nulls (id) VALUES (9)");
+        // Only an offset from after the snapshot has a last commit, or a processed position.
+        Path offsets = KafkaConnect.offsets(folder);
+        awaitWhileAlive(
+            connect,
+            () ->
+                Files.exists(offsets)
+                    && new String(Files.readAllBytes(offsets), UTF_8).contains("lsn_proc"));
+      }
+      for (String transaction : script("changes.sql").lines().skip(1).toList()) {
+        Rig.rows(postgres, transaction);
+      }
+      long first = sendChanges(rig, postgres, login, 100);
+      // A change that comes again may find its row gone, and is then listed.
+      for (String table : Lists.concat(List.copyOf(COMPARED.keySet()), List.of("toasted"))) {
+        assertThat(rig.sql("SELECT reason FROM " + table + "_rejects")).as(table).isEmpty();
+      }
+      long second = sendChanges(rig, postgres, login, 101);
+      assertThat(second - first).as("records that were sent again").isGreaterThanOrEqualTo(300);
+    }
+  }
+
+  /** Runs a worker that saves no offset, and kills it. Gives the end of one topic. */
+  private long sendChanges(Rig rig, Connection postgres, Map<String, String> login, int lastId)
+      throws Exception {
+    try (Jvm connect = KafkaConnect.start(folder, rig, EXAMPLE, NEVER_MILLIS, login)) {
+      // Topics are not in order with each other, so each gets a last row of its own.
+      for (String table : List.of("unfit", "nulls", "kinds", "toasted", "emptied")) {
+        Rig.rows(postgres, "INSERT INTO %s (id) VALUES (%d)".formatted(table, lastId));
+      }
+      for (String table : List.of("reborn", "by_index", "by_row")) {
+        Rig.rows(postgres, "INSERT INTO %s VALUES (%d, '%d')".formatted(table, 900 + lastId, lastId));
+      }
+      Rig.rows(postgres, "INSERT INTO long_keys VALUES (%d, now(), now())".formatted(lastId));
+      for (String table : TABLES) {
+        String last = "SELECT max(%s) FROM %s".formatted(table.equals("long_keys") ? "price" : "id", table);
+        awaitWhileAlive(connect, () -> rig.sql(last).equals(Rig.rows(postgres, last)));
+      }
+    }
+    check(rig, postgres);
+    return rig.end(topic("reborn"));
+  }
+
+  private static void check(Rig rig, Connection postgres) throws Exception {
+    for (Map.Entry<String, String> table : COMPARED.entrySet()) {
+      String query = "SELECT %s FROM %s ORDER BY 1".formatted(table.getValue(), table.getKey());
+      assertThat(rig.sql(query)).as(query).isEqualTo(Rig.rows(postgres, query));
+    }
+    assertThat(rig.sql("SELECT count(*) FROM reborn WHERE state = 'new'")).containsExactly("100");
+    assertThat(rig.sql("SELECT * FROM toasted ORDER BY id"))
+        .isEqualTo(
+            Rig.rows(
+                postgres,
+                """
+                SELECT id, n, words, doc, replace(encode(raw, 'base64'), E'\\n', ''), to_jsonb(pairs), to_jsonb(texts),
+                  to_jsonb(ints), to_jsonb(longs), to_jsonb(tags) FROM toasted ORDER BY id\
+                """));
+
+    // No column of Dunlin's holds a NaN decimal or an infinite time.
+    assertThat(rig.sql("SELECT * FROM unfit WHERE id < 100")).isEmpty();
+    assertThat(rig.sql("SELECT count(DISTINCT key) FROM unfit_rejects")).containsExactly("12");
+
+    // PostgreSQL does not send the deleted row's key, so that row stays, and no other goes.
+    assertThat(rig.sql("SELECT * FROM by_index WHERE id < 100 ORDER BY id"))
+        .containsExactly("0|zero|0", "1|one|1", "2|deux|2");
+    assertThat(rig.sql("SELECT DISTINCT reason FROM by_index_rejects"))
+        .singleElement()
+        .asString()
+        .contains("REPLICA IDENTITY DEFAULT or FULL");
+  }
+
+  private static void awaitWhileAlive(Jvm connect, Callable<Boolean> isDone)
+      throws Exception {
+    Rig.await(
+        () -> {
+          if (!connect.process().isAlive()) {
+            throw connect.failure();
+          }
+          return isDone.call();
+        },
+        true);
+  }
+
+  private static String topic(String table) {
+    return "shop.public." + table;
+  }
+
+  private static String script(String name) throws IOException {
+    try (InputStream in = RealDebeziumTest.class.getResourceAsStream("debezium/" + name)) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+-- PostgreSQL's tables, and the rows that the snapshot finds.
+CREATE EXTENSION hstore;
+CREATE TYPE size AS ENUM ('small', 'large');
+
+CREATE TABLE kinds (id int PRIMARY KEY, price numeric(12, 2), rate numeric, made timestamp, seen timestamp(3),
+  paid timestamptz, day date, took interval, opens time, closes time(3), tag uuid, extra jsonb, weight real,
+  share float8, done bool, fit size, big bigint);
+CREATE FUNCTION add_kinds(first int) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO kinds VALUES (first, 19.99, 1.2300, '2026-03-04 10:00:05.123456', '2026-03-04 10:00:05.123',
+    '2026-03-04 10:00:05.123456+02', '2026-03-04', '1 day 02:03:04.5', '10:00:05.123456', '10:00:05.123',
+    'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '{"a": [1.10, null]}', 1.1, 0.1, true, 'large', 9223372036854775807);
+  INSERT INTO kinds (id, price, rate, made, day, took, share, extra) VALUES
+    (first + 1, -0.01, -1e-20, '1969-12-31 23:59:59.5', '0001-01-01', '1 year 1 month', 'NaN', 'null'),
+    (first + 2, 9999999999.99, 1e40, '9999-12-31 23:59:59.999999', '9999-12-31', '-1 day +1 second', '-Infinity', '"hi"'),
+    (first + 3, 0, 0, '1500-03-01 01:02:03', '1970-01-01', '0', 5e-324, '{}');
+$$;
+SELECT add_kinds(10);
+
+CREATE TABLE unfit (id int PRIMARY KEY, price numeric(12, 2), made timestamp, paid timestamptz, day date);
+CREATE FUNCTION add_unfit(first int) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO unfit VALUES (first, 'NaN', NULL, NULL, NULL), (first + 1, NULL, 'infinity', NULL, NULL),
+    (first + 2, NULL, '-infinity', NULL, NULL), (first + 3, NULL, NULL, 'infinity', NULL),
+    (first + 4, NULL, NULL, NULL, 'infinity'), (first + 5, NULL, NULL, NULL, '-infinity');
+$$;
+SELECT add_unfit(10);
+
+CREATE TABLE nulls (id int PRIMARY KEY, status text DEFAULT 'new', amount int DEFAULT 1, at timestamp DEFAULT now());
+INSERT INTO nulls VALUES (1, NULL, NULL, NULL);
+
+CREATE TABLE toasted (id int PRIMARY KEY, n int, words text, doc jsonb, raw bytea, pairs hstore, texts text[],
+  ints int[], longs bigint[], tags uuid[]);
+INSERT INTO toasted SELECT id, 0, string_agg(hash, ''), jsonb_agg(hash), decode(string_agg(hash, ''), 'hex'),
+    hstore(array_agg(g::text), array_agg(hash)), array_agg(hash), array_agg(hashint4(g)),
+    array_agg(hashint4extended(g, 1)), array_agg(hash::uuid)
+  FROM generate_series(1, 2) id, generate_series(1, 1000) g, md5(id || '-' || g) hash GROUP BY id;
+
+CREATE TABLE reborn (id int PRIMARY KEY, state text NOT NULL);
+INSERT INTO reborn SELECT g, 'old' FROM generate_series(0, 100) g;
+
+CREATE TABLE emptied (id int PRIMARY KEY);
+INSERT INTO emptied VALUES (1), (2);
+
+CREATE TABLE by_index (id int PRIMARY KEY, code text NOT NULL UNIQUE, n int);
+ALTER TABLE by_index REPLICA IDENTITY USING INDEX by_index_code_key;
+INSERT INTO by_index VALUES (0, 'zero', 0), (1, 'one', 1), (2, 'two', 2);
+
+CREATE TABLE by_row (id int PRIMARY KEY, code text NOT NULL, n int);
+ALTER TABLE by_row REPLICA IDENTITY FULL;
+INSERT INTO by_row VALUES (0, 'zero', 0), (1, 'one', 1);
+
+CREATE TABLE long_keys (price numeric(8, 2), day date, at timestamp, n int, words text, PRIMARY KEY (price, day, at));
+INSERT INTO long_keys SELECT id + 0.5, '2026-03-04', '2026-03-04 10:00:00.5', id, words FROM toasted;
