@@ -3,12 +3,12 @@ package dev.dunlin.dist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.node.Address;
-import tools.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The package, unpacked in a folder of its own. */
 record Unpacked(Path home) {

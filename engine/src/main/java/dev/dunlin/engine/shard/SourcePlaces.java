@@ -20,8 +20,8 @@ import java.util.TreeMap;
  * rightly: all the whole's rows up to it were taken.
  *
  * <p>Places are counted apart for each leader epoch. Brokers that lose records give their offsets
- * to others in a later epoch, and those must not pass for repeats. A row's partition has its
- * epoch in the upper 32 bits, plus one.
+ * to others in a later epoch, and those must not pass for repeats. A row's partition has its epoch
+ * in the upper 32 bits, plus one.
  */
 final class SourcePlaces {
   /** A partition with an epoch. Its weights add up to the place after the last. */

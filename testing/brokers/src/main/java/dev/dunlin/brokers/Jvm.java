@@ -1,11 +1,11 @@
 package dev.dunlin.brokers;
 
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A child process on this one's JDK and class path. It ends with this one. */
 public record Jvm(Process process, Path log) implements AutoCloseable {
@@ -17,7 +17,9 @@ public record Jvm(Process process, Path log) implements AutoCloseable {
   }
 
   /** The same, with more variables in its environment. */
-  public static Jvm start(Path folder, String name, List<String> arguments, Map<String, String> environment) throws IOException {
+  public static Jvm start(
+      Path folder, String name, List<String> arguments, Map<String, String> environment)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(

@@ -57,15 +57,15 @@ class LostRecordsTest {
       send(rig, 300, 310);
       rig.awaitRead("cut");
       for (NodeProcess node : rig.cluster.nodes()) {
- FaultsTest.signal("STOP", node);
-}
+        FaultsTest.signal("STOP", node);
+      }
       rig.brokers.close();
       copy(folder.resolve("disk"), data);
       rig.brokers.start();
       send(rig, 400, 430);
       for (NodeProcess node : rig.cluster.nodes()) {
- FaultsTest.signal("CONT", node);
-}
+        FaultsTest.signal("CONT", node);
+      }
       awaitStall(rig, "before offset 140");
       assertThat(rig.sql("SELECT count(*) FROM cut")).containsExactly("150");
       rig.sql("ALTER SOURCE cut SET (rewind = '0:130:2')");
@@ -77,7 +77,8 @@ class LostRecordsTest {
     Rig.await(
         () ->
             rig.sql(STATE).stream()
-                .map(row -> row.startsWith("stalled|") && row.contains(reason) ? "as expected" : row)
+                .map(
+                    row -> row.startsWith("stalled|") && row.contains(reason) ? "as expected" : row)
                 .toList(),
         List.of("as expected"));
   }

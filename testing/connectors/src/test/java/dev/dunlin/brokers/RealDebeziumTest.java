@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Lists;
-import java.util.concurrent.Callable;
 import dev.dunlin.testkit.PostgresServer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +13,7 @@ import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,7 +28,14 @@ class RealDebeziumTest {
   private static final int NEVER_MILLIS = 3_600_000;
   private static final List<String> TABLES =
       List.of(
-          "kinds", "unfit", "nulls", "toasted", "reborn", "emptied", "by_index", "by_row",
+          "kinds",
+          "unfit",
+          "nulls",
+          "toasted",
+          "reborn",
+          "emptied",
+          "by_index",
+          "by_row",
           "long_keys");
 
   /** For each table that must equal PostgreSQL's, the columns as both can show them. */
@@ -36,11 +43,16 @@ class RealDebeziumTest {
       Map.of(
           "kinds",
           "id, price, rate, made, seen, paid, day, took, opens, closes, tag, extra, weight, share, done, fit, big",
-          "nulls", "*",
-          "reborn", "id, state",
-          "emptied", "*",
-          "by_row", "*",
-          "long_keys", "*");
+          "nulls",
+          "*",
+          "reborn",
+          "id, state",
+          "emptied",
+          "*",
+          "by_row",
+          "*",
+          "long_keys",
+          "*");
 
   @TempDir Path folder;
 
@@ -93,11 +105,13 @@ class RealDebeziumTest {
         Rig.rows(postgres, "INSERT INTO %s (id) VALUES (%d)".formatted(table, lastId));
       }
       for (String table : List.of("reborn", "by_index", "by_row")) {
-        Rig.rows(postgres, "INSERT INTO %s VALUES (%d, '%d')".formatted(table, 900 + lastId, lastId));
+        Rig.rows(
+            postgres, "INSERT INTO %s VALUES (%d, '%d')".formatted(table, 900 + lastId, lastId));
       }
       Rig.rows(postgres, "INSERT INTO long_keys VALUES (%d, now(), now())".formatted(lastId));
       for (String table : TABLES) {
-        String last = "SELECT max(%s) FROM %s".formatted(table.equals("long_keys") ? "price" : "id", table);
+        String last =
+            "SELECT max(%s) FROM %s".formatted(table.equals("long_keys") ? "price" : "id", table);
         awaitWhileAlive(connect, () -> rig.sql(last).equals(Rig.rows(postgres, last)));
       }
     }
@@ -133,8 +147,7 @@ class RealDebeziumTest {
         .contains("REPLICA IDENTITY DEFAULT or FULL");
   }
 
-  private static void awaitWhileAlive(Jvm connect, Callable<Boolean> isDone)
-      throws Exception {
+  private static void awaitWhileAlive(Jvm connect, Callable<Boolean> isDone) throws Exception {
     Rig.await(
         () -> {
           if (!connect.process().isAlive()) {

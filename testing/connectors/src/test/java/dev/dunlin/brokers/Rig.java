@@ -67,7 +67,8 @@ final class Rig implements AutoCloseable {
             listener.name.sasl_ssl.ssl.client.auth=required
             """
                     .formatted(port, port + 1, secureAddress)
-                + Brokers.ALONE + certificate.brokerSettings());
+                + Brokers.ALONE
+                + certificate.brokerSettings());
     Path directory = folder.resolve("cluster");
     List<String> start =
         new ArrayList<>(
@@ -131,10 +132,10 @@ final class Rig implements AutoCloseable {
   /** Each row's cells, joined by bars. */
   List<String> sql(String text) throws SQLException {
     try (Connection connection =
-            DriverManager.getConnection(
-                "jdbc:postgresql://"
-                    + cluster.addresses().get(gateway)
-                    + "/dunlin?user=test&socketTimeout=90")) {
+        DriverManager.getConnection(
+            "jdbc:postgresql://"
+                + cluster.addresses().get(gateway)
+                + "/dunlin?user=test&socketTimeout=90")) {
       return rows(connection, text);
     }
   }
@@ -169,8 +170,9 @@ final class Rig implements AutoCloseable {
         .partitions()
         .forEach(partition ->
             all.put(new TopicPartition(topic, partition.partition()), OffsetSpec.latest()));
-    return
-        admin.listOffsets(all).all().get().values().stream().mapToLong(end -> end.offset()).sum();
+    return admin.listOffsets(all).all().get().values().stream()
+        .mapToLong(end -> end.offset())
+        .sum();
   }
 
   /** Waits until all that the topic has now is saved, by the source's own word. */

@@ -91,9 +91,9 @@ class SinkTest {
             "INSERT INTO stock SELECT g, 0, repeat(g::text, 10000) FROM generate_series(100, 199) g");
         rig.sql("DELETE FROM stock WHERE id BETWEEN 100 AND 199");
       }
-      // Until now that row has failed every snapshot too.
+      // Until now that row has failed every snapshot too. The limit stays, or one that is still
+      // being written would get through.
       rig.sql("DELETE FROM stock WHERE id = 200");
-      limitMessages(rig, 1 << 20);
       Rig.await(reader::rows, List.of("3|3|null", "4|4|null"));
       assertThat(reader.changes)
           .filteredOn(change -> change.value() == null)

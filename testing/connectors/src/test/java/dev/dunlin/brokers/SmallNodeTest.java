@@ -88,7 +88,8 @@ class SmallNodeTest {
         IntStream.range(0, count)
             .mapToObj(n ->
                 producer.send(
-                    new ProducerRecord<>(topic, "{\"n\": " + n + ", \"pad\": \"" + padding + "\"}")))
+                    new ProducerRecord<>(
+                        topic, "{\"n\": " + n + ", \"pad\": \"" + padding + "\"}")))
             .toList();
     for (Future<RecordMetadata> each : sent) {
       each.get();

@@ -1,6 +1,5 @@
 package dev.dunlin.testkit;
 
-import java.util.Map;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -92,11 +92,16 @@ public final class PostgresServer {
   /** The variables with which another program reaches a connection's database. */
   public Map<String, String> environment(Connection connection) throws SQLException {
     return Map.of(
-        "PGHOST", "127.0.0.1",
-        "PGPORT", Integer.toString(port),
-        "PGDATABASE", connection.getCatalog(),
-        "PGUSER", USER,
-        "PGPASSWORD", password);
+        "PGHOST",
+        "127.0.0.1",
+        "PGPORT",
+        Integer.toString(port),
+        "PGDATABASE",
+        connection.getCatalog(),
+        "PGUSER",
+        USER,
+        "PGPASSWORD",
+        password);
   }
 
   private Connection open(String database) throws SQLException {

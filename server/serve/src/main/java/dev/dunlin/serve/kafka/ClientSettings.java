@@ -1,6 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import org.apache.kafka.common.serialization.Deserializer;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
@@ -17,6 +16,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.Deserializer;
 
 /**
  * Turns a connector's options into a Kafka client's settings. No option can name a class or a file.
@@ -61,7 +61,11 @@ final class ClientSettings {
     return consumer(connector, more, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  static KafkaConsumer<byte[], byte[]> consumer(Connector connector, Map<String, Object> more, Deserializer<byte[]> keys, Deserializer<byte[]> values) {
+  static KafkaConsumer<byte[], byte[]> consumer(
+      Connector connector,
+      Map<String, Object> more,
+      Deserializer<byte[]> keys,
+      Deserializer<byte[]> values) {
     Map<String, Object> settings = of(connector);
     settings.put("default.api.timeout.ms", PATIENCE_MILLIS);
     settings.put("isolation.level", "read_committed");

@@ -55,11 +55,12 @@ final class ConnectValues {
                 default -> null;
               };
           case DATE -> token == JsonToken.VALUE_NUMBER_INT ? date(given) : null;
-          case INTERVAL -> switch (token) {
- case VALUE_NUMBER_INT -> span(whole(given), units.spanUnit(column, whole(given)));
- case VALUE_NUMBER_FLOAT -> given + " microseconds";
- default -> null;
- };
+          case INTERVAL ->
+              switch (token) {
+                case VALUE_NUMBER_INT -> span(whole(given), units.spanUnit(column, whole(given)));
+                case VALUE_NUMBER_FLOAT -> given + " microseconds";
+                default -> null;
+              };
           case JSONB -> given;
           default -> times.text(column, token, given);
         };

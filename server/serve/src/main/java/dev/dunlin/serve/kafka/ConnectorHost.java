@@ -88,7 +88,8 @@ public final class ConnectorHost implements AutoCloseable {
       return;
     }
     duties.forEach(duty ->
-        shifts.computeIfAbsent(duty, _ -> Shift.start(database, duty.connector(), duty.parts(), budget)));
+        shifts.computeIfAbsent(
+            duty, _ -> Shift.start(database, duty.connector(), duty.parts(), budget)));
     placed = connectors;
     placedRoster = status.roster().number();
   }

@@ -1,18 +1,14 @@
 package dev.dunlin.serve.kafka;
 
-import java.util.Map;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.json.JsonRow;
-import dev.dunlin.serve.session.RowDefaults;
 import dev.dunlin.serve.wire.Utf8;
-import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;

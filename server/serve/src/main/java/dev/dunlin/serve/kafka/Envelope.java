@@ -1,9 +1,9 @@
 package dev.dunlin.serve.kafka;
 
-import java.util.Map;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonRow;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;

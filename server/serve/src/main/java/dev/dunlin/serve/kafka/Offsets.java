@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 /** Offsets by partition, in the form {@code 0:120,1:98}. */
 final class Offsets {
   private static final Pattern PAIR = Pattern.compile("\\s*(\\d{1,9}):(\\d{1,18})\\s*");
-  private static final Pattern REWIND = Pattern.compile("\\s*(\\d{1,9}):(\\d{1,15}):(\\d{1,3})\\s*");
+  private static final Pattern REWIND =
+      Pattern.compile("\\s*(\\d{1,9}):(\\d{1,15}):(\\d{1,3})\\s*");
 
   private Offsets() {}
 

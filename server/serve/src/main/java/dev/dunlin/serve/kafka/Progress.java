@@ -77,10 +77,10 @@ public record Progress(
           each.error,
           each.errorAtMicros,
           each.reportedAtMicros,
-last == null ? null : (Object) last.offset(),
-last == null ? null : (Object) (long) last.leaderEpoch(),
-last == null ? null : (Object) last.checksum(),
-last == null ? null : (Object) last.nextStampMicros());
+          last == null ? null : (Object) last.offset(),
+          last == null ? null : (Object) (long) last.leaderEpoch(),
+          last == null ? null : (Object) last.checksum(),
+          last == null ? null : (Object) last.nextStampMicros());
     }
     return database.write(
         new Database.Write(Optional.empty(), TABLE, new Mutation.Put(rows.build()), false));
@@ -92,26 +92,62 @@ last == null ? null : (Object) last.nextStampMicros());
 
   Progress at(long newPosition, @Nullable LastRecord newLast, long newLag) {
     return new Progress(
-        connector, part, rewinds, newPosition, newLast, newLag, node, false, error, errorAtMicros, reportedAtMicros);
+        connector,
+        part,
+        rewinds,
+        newPosition,
+        newLast,
+        newLag,
+        node,
+        false,
+        error,
+        errorAtMicros,
+        reportedAtMicros);
   }
 
   Progress stalledBy(String cause, @Nullable Long newLag) {
     return new Progress(
-        connector, part, rewinds, position, last, newLag, node, true, cause, nowMicros(), reportedAtMicros);
+        connector,
+        part,
+        rewinds,
+        position,
+        last,
+        newLag,
+        node,
+        true,
+        cause,
+        nowMicros(),
+        reportedAtMicros);
   }
 
   Progress reportedBy(long reporter) {
     return new Progress(
-        connector, part, rewinds, position, last, lag, reporter, stalled, error, errorAtMicros, nowMicros());
+        connector,
+        part,
+        rewinds,
+        position,
+        last,
+        lag,
+        reporter,
+        stalled,
+        error,
+        errorAtMicros,
+        nowMicros());
   }
 
   private static Progress of(List<@Nullable Object> cells) {
     return new Progress(
         (int) number(cells.get(0)),
         (int) number(cells.get(1)),
-number(cells.get(2)) >>> POSITION_BITS,
-number(cells.get(2)) & ((1L << POSITION_BITS) - 1),
-cells.get(9) == null ? null : new LastRecord(number(cells.get(9)), (int) number(cells.get(10)), number(cells.get(11)), number(cells.get(12))),
+        number(cells.get(2)) >>> POSITION_BITS,
+        number(cells.get(2)) & ((1L << POSITION_BITS) - 1),
+        cells.get(9) == null
+            ? null
+            : new LastRecord(
+                number(cells.get(9)),
+                (int) number(cells.get(10)),
+                number(cells.get(11)),
+                number(cells.get(12))),
         (Long) cells.get(3),
         (Long) cells.get(4),
         number(cells.get(5)) != 0,

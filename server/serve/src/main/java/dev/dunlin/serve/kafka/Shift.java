@@ -2,7 +2,6 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.connect.Connector;
 import java.lang.System.Logger.Level;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's work on some parts of a connector. After any failure it says why, waits, and starts
@@ -49,7 +49,8 @@ final class Shift {
     this.budget = budget;
   }
 
-  static Shift start(Database database, Connector connector, List<Integer> parts, SourceBudget budget) {
+  static Shift start(
+      Database database, Connector connector, List<Integer> parts, SourceBudget budget) {
     Shift shift = new Shift(database, connector, parts, budget);
     Thread.ofPlatform()
         .daemon()

@@ -2,7 +2,6 @@ package dev.dunlin.serve.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Map;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Lists;
@@ -18,6 +17,7 @@ import dev.dunlin.serve.session.RowDefaults;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

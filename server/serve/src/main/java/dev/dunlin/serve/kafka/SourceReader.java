@@ -1,14 +1,14 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.serve.kafka.Continuity.Position;
-import java.util.HashMap;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.kafka.Continuity.Position;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -18,7 +18,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions into a table. One batch is saved while the next is gathered, and none is
@@ -47,7 +46,10 @@ final class SourceReader {
   private long lookAtMillis = Shift.nowMillis();
 
   private SourceReader(
-      Shift shift, Topic topic, KafkaConsumer<byte[], byte[]> consumer, SourceBudget.Account account) {
+      Shift shift,
+      Topic topic,
+      KafkaConsumer<byte[], byte[]> consumer,
+      SourceBudget.Account account) {
     this.shift = shift;
     this.topic = topic;
     this.consumer = consumer;
@@ -105,7 +107,9 @@ final class SourceReader {
     sent.forEach((part, before) -> {
       ConsumerRecord<byte[], byte[]> last = lastRecords.get(part);
       long offset =
-          truncate.map(ConsumerRecord::offset).orElseGet(() -> consumer.position(topic.partition(part)));
+          truncate
+              .map(ConsumerRecord::offset)
+              .orElseGet(() -> consumer.position(topic.partition(part)));
       gathered.put(part, new Position(offset, last == null ? before.last() : lastRecord(last)));
     });
     if (!gathered.equals(sent) || truncate.isPresent()) {

@@ -1,9 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Lists;
@@ -18,10 +14,14 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.ConnectorTables;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves a reader's batches, one at a time. What the cluster refuses is sent again, and holds the
@@ -107,7 +107,8 @@ final class SourceWrites {
     long partition = SourceBatch.partition(record, Offsets.rewindsOf(shift.connector));
     long offset = record.offset();
     Query some = new Query(table.scan(), table.fields(), List.of(), 0, TRUNCATE_ROWS);
-    while (shift.saved().getOrDefault(record.partition(), Progress.none(0, 0)).position() <= offset) {
+    while (shift.saved().getOrDefault(record.partition(), Progress.none(0, 0)).position()
+        <= offset) {
       shift.checkRunning();
       Database.Answer answer = shift.await(shift.database.read(some, 0, false));
       Batch rows = answer.rows();

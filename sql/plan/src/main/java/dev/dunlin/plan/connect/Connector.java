@@ -1,10 +1,10 @@
 package dev.dunlin.plan.connect;
 
-import java.util.List;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;

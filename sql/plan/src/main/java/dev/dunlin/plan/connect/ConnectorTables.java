@@ -1,6 +1,5 @@
 package dev.dunlin.plan.connect;
 
-import java.util.Collections;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -11,6 +10,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 public final class ConnectorTables {
   /**
    * How far each part of each connector has come. Every catalog has it by id, and none by name. The
-   * position is its revision column, so a reader that was left behind cannot move it back. The
-   * last four columns count as added, since stored rows may lack them.
+   * position is its revision column, so a reader that was left behind cannot move it back. The last
+   * four columns count as added, since stored rows may lack them.
    */
   public static final Relation.Table PROGRESS =
       table(
@@ -37,11 +37,16 @@ public final class ConnectorTables {
               new Field("error", Type.TEXT, true),
               new Field("error_at", Type.TIMESTAMPTZ, true),
               new Field("reported_at", Type.TIMESTAMPTZ, true),
-new Field("last_offset", Type.BIGINT, true),
-new Field("last_leader_epoch", Type.BIGINT, true),
-new Field("last_checksum", Type.BIGINT, true),
-new Field("next_stamp", Type.BIGINT, true))
-          .with(new TableOptions(OptionalInt.of(2), Optional.empty(), Collections.nCopies(4, new Expr.Literal(Type.BIGINT, null)), List.of()))
+              new Field("last_offset", Type.BIGINT, true),
+              new Field("last_leader_epoch", Type.BIGINT, true),
+              new Field("last_checksum", Type.BIGINT, true),
+              new Field("next_stamp", Type.BIGINT, true))
+          .with(
+              new TableOptions(
+                  OptionalInt.of(2),
+                  Optional.empty(),
+                  Collections.nCopies(4, new Expr.Literal(Type.BIGINT, null)),
+                  List.of()))
           .withId(new RelationId(Integer.MAX_VALUE));
 
   private ConnectorTables() {}
