@@ -4,6 +4,7 @@ import dev.dunlin.chaos.Patience;
 import dev.dunlin.chaos.history.ListTable;
 import dev.dunlin.chaos.history.Outcome;
 import dev.dunlin.chaos.history.Promise;
+import dev.dunlin.chaos.history.Way;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +56,13 @@ final class ListLoad implements AutoCloseable {
   Map<String, Client> workers() {
     Map<String, Client> clients = new LinkedHashMap<>();
     for (int i = 0; i < CLIENTS_OF_A_KIND; i++) {
-      clients.put("appender-" + i, new SqlAppender(lists, "appender-" + i, randoms.get()));
+      clients.put("appender-" + i, new SqlAppender(lists, Way.SQL, "appender-" + i, randoms.get()));
+      clients.put(
+          "committer-" + i,
+          new SqlAppender(lists, Way.TRANSACTION, "committer-" + i, randoms.get()));
+      clients.put(
+          "transaction-" + i,
+          new TransactionAppender(lists, session("transaction-" + i), randoms.get()));
       clients.put("http-" + i, new HttpAppender(lists, http, "http-" + i, randoms.get()));
       clients.put(
           "list-reader-" + i, new ListReader(lists, session("list-reader-" + i), randoms.get()));

@@ -46,7 +46,7 @@ abstract class NamedAppender implements Client {
 
   final Lists lists;
   final Random random;
-  private final Way way;
+  final Way way;
   private final String name;
   private final String producer;
   private final List<Saved> saved = new ArrayList<>();
@@ -147,7 +147,10 @@ abstract class NamedAppender implements Client {
   private Answer attempt(Request request, String writeId, boolean expectsRefusal)
       throws InterruptedException {
     Answer answer = send(request, writeId);
+    boolean isConflict =
+        way == Way.TRANSACTION && answer.state().equals(TransactionAppender.CONFLICT);
     if (answer.outcome() != Outcome.SAVED
+        && !isConflict
         && (!expectsRefusal || Outcome.isPassing(answer.state()))) {
       lists.stage.failed(name, answer.node(), "append", answer.state(), answer.text());
       disconnect();

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
-/** Appends through JDBC, with {@code write_id}. */
+/** Appends through JDBC, with {@code write_id}. It names a statement, or a whole transaction. */
 final class SqlAppender extends NamedAppender {
   private static final int SEARCH_ONE_IN = 8;
 
@@ -19,8 +19,8 @@ final class SqlAppender extends NamedAppender {
   /** A saved row with no key, which has only this item. */
   private Lists.@Nullable Item loneItem;
 
-  SqlAppender(Lists lists, String name, Random random) {
-    super(lists, Way.SQL, name, random);
+  SqlAppender(Lists lists, Way way, String name, Random random) {
+    super(lists, way, name, random);
     session = new Session(lists.stage, name, random);
   }
 
@@ -52,12 +52,18 @@ final class SqlAppender extends NamedAppender {
   Answer send(Request request, String writeId) throws InterruptedException {
     Connection connection = session.open();
     try (Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(way != Way.TRANSACTION);
       statement.execute("SET write_id = '" + writeId + "'");
       int count = statement.executeUpdate(request.text());
+      // This commits.
+      connection.setAutoCommit(true);
       long version = Jdbc.number(connection, "SHOW last_version");
       return new Answer(
           session.node(), "", count + " rows at version " + version, version, List.of());
     } catch (SQLException e) {
+      if (way == Way.TRANSACTION) {
+        session.close();
+      }
       return Answer.failure(session.node(), Session.state(e), String.valueOf(e.getMessage()));
     }
   }
