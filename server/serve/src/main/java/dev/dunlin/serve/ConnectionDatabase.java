@@ -1,5 +1,8 @@
 package dev.dunlin.serve;
 
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.membership.Tenure;
@@ -34,11 +37,34 @@ final class ConnectionDatabase extends ForwardingDatabase {
     return endingIfOutdated(super.define(definition, author, sentIn));
   }
 
+  @Override
+  public void drain(NodeId node) {
+    checkCurrent();
+    super.drain(node);
+  }
+
+  @Override
+  public void remove(NodeId node) {
+    checkCurrent();
+    super.remove(node);
+  }
+
+  private void checkCurrent() {
+    if (isOutdated()) {
+      connection.endInput();
+      throw new SqlException(SqlState.UNAVAILABLE, "this node was out of the cluster: ask again");
+    }
+  }
+
+  private boolean isOutdated() {
+    return !tenure().lastsInto(super.tenure());
+  }
+
   /** A pool would otherwise keep a connection on which no write can ever succeed. */
   private <T> CompletableFuture<T> endingIfOutdated(CompletableFuture<T> request) {
     var _ =
         request.whenComplete((_, failure) -> {
-          if (failure != null && !tenure().lastsInto(super.tenure())) {
+          if (failure != null && isOutdated()) {
             connection.endInput();
           }
         });
