@@ -10,7 +10,7 @@ import asyncpg  # type: ignore[import-untyped]
 
 class Asyncpg(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self) -> None:
-        self.pool = await asyncpg.create_pool(min_size=1, max_size=1, reset=lambda db: db.execute("RESET ALL"))
+        self.pool = await asyncpg.create_pool(min_size=1, max_size=1)
         self.addAsyncCleanup(self.pool.close)
         await self.pool.execute("DROP TABLE IF EXISTS things")
 

@@ -143,7 +143,7 @@ visit("queries can be sorted, searched and opened", "queries", async (page) => {
   await page.getByText("Query version 2").waitFor();
   await page.getByText("Query version 1").waitFor();
   await page.getByRole("button", { name: "Watch live" }).click();
-  await page.locator(".result").getByRole("cell", { name: "2" }).waitFor();
+  await page.locator(".result").getByRole("cell", { name: "2", exact: true }).waitFor();
 });
 
 for (const [text, from, to] of [
@@ -195,12 +195,12 @@ visit("a double click, a held key or a click while it waits runs a write once", 
   const go = page.getByRole("button", { name: "Run" });
   await editorOf(page).fill("UPDATE tally SET n = n + 1 RETURNING n");
   await page.mouse.click(...(await middle(go)));
-  await page.getByRole("cell", { name: "1" }).waitFor();
+  await page.getByRole("cell", { name: "1", exact: true }).waitFor();
   await page.mouse.down({ clickCount: 2 });
   await page.mouse.up({ clickCount: 2 });
   await page.keyboard.down("Control");
   await page.keyboard.down("Enter");
-  await page.getByRole("cell", { name: "2" }).waitFor();
+  await page.getByRole("cell", { name: "2", exact: true }).waitFor();
   await page.keyboard.down("Enter");
   await page.keyboard.up("Enter");
   await page.keyboard.up("Control");

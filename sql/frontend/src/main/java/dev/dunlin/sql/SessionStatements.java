@@ -17,6 +17,7 @@ import dev.dunlin.sql.grammar.SqlParser.ShowOrResetContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.grammar.SqlParser.TransactionModeContext;
 import dev.dunlin.sql.grammar.SqlParser.TransactionModesContext;
+import dev.dunlin.sql.grammar.SqlParser.UnlistenContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.Scope;
@@ -47,6 +48,7 @@ final class SessionStatements {
               : new Statement.Reset(setting(named));
       case BeginContext begin ->
           new Statement.Begin(modes(begin.transactionModes()), begin.START() != null);
+      case UnlistenContext _ -> new Statement.Unlisten();
       case EndContext end -> end(end);
       case SavepointContext point ->
           point.RELEASE() == null

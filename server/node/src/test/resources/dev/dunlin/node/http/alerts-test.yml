@@ -1,4 +1,4 @@
-rule_files: [../../../../../../../../examples/prometheus/alerts.yml]
+rule_files: [../../../../../../../../../examples/prometheus/alerts.yml]
 evaluation_interval: 15s
 
 tests:

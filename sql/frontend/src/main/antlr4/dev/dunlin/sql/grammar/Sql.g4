@@ -165,6 +165,7 @@ session
     (FROM | IN)? cursor=identifier                                                # fetch
   | (SAVEPOINT | RELEASE SAVEPOINT?) identifier                                   # savepoint
   | (CLOSE | DEALLOCATE PREPARE?) (ALL | identifier)                              # release
+  | UNLISTEN ('*' | identifier)                                                   # unlisten
   | DISCARD (ALL | identifier)                                                    # discard
   ;
 
@@ -374,7 +375,7 @@ identifier
   | RELEASE | REPEATABLE | REPLACE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
   | SERIALIZABLE | SESSION | SET | SETS | SHOW | SINK | SNAPSHOT | SOURCE | START | STDIN | STDOUT | SUBSCRIBE
   | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
-  | UNKNOWN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
+  | UNKNOWN | UNLISTEN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
   | DATABASE | GRANT | OWNED | PASSWORD | PRIVILEGES | REASSIGN | REVOKE | ROLE
   | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED
   ;
@@ -449,7 +450,7 @@ TABLE : 'table' ;  TABLESAMPLE : 'tablesample' ;  TABLESPACE : 'tablespace' ;  T
 TIES : 'ties' ;  TIME : 'time' ;  TIMESTAMP : 'timestamp' ;  TO : 'to' ;  TRAILING : 'trailing' ;
 TRANSACTION : 'transaction' ;  TRIM : 'trim' ;  TRUNCATE : 'truncate' ;  TRUE : 'true' ;
 UNCOMMITTED : 'uncommitted' ;  UNION : 'union' ;  UNIQUE : 'unique' ;  UNKNOWN : 'unknown' ;
-UNBOUNDED : 'unbounded' ;  UPDATE : 'update' ;  USER : 'user' ;  USING : 'using' ;
+UNBOUNDED : 'unbounded' ;  UNLISTEN : 'unlisten' ;  UPDATE : 'update' ;  USER : 'user' ;  USING : 'using' ;
 VALUES : 'values' ;  VARYING : 'varying' ;  VERBOSE : 'verbose' ;  VIEW : 'view' ;
 WHEN : 'when' ;  WHERE : 'where' ;  WINDOW : 'window' ;  WITH : 'with' ;  WITHIN : 'within' ;
 WITHOUT : 'without' ;  WORK : 'work' ;  WRITE : 'write' ;

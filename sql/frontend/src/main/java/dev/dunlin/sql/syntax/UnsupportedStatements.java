@@ -12,8 +12,7 @@ public final class UnsupportedStatements {
       words(
           """
           ANALYZE CALL CHECKPOINT CLUSTER COMMENT DO IMPORT LISTEN LOAD LOCK MERGE
-          NOTIFY REFRESH REINDEX SECURITY
-          UNLISTEN VACUUM\
+          NOTIFY REFRESH REINDEX SECURITY VACUUM\
           """);
 
   /** The words that may stand between CREATE and the kind of object. */
