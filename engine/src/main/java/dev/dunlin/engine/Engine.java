@@ -18,6 +18,7 @@ import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.Sentry;
+import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
@@ -215,6 +216,9 @@ public final class Engine {
     Optional<Member> self = roster.memberAt(address);
     gateway.events().adopted(roster, self.map(Member::id));
     if (self.isPresent() && self.get().process() == process) {
+      Awaited.explain(roster.awaited()).ifPresent(environment.observer()::log);
+    }
+    if (self.isPresent() && self.get().process() == process) {
       takeSeat(new Seat(self.get().id(), roster, environment.network()));
     } else {
       standDown();
@@ -267,7 +271,7 @@ public final class Engine {
       run.queueTurn();
     }
     keeper.adopt(next);
-    log.adopt(next.roster, next.self, next.roster::isInDoubt);
+    log.adopt(next.roster, next.self);
     // The log is short, so an old copy would save nothing, and it would keep segments from going.
     for (ShardId shard : log.held()) {
       if (!next.ring.has(shard) || !next.ring.shard(shard).holders().contains(next.self)) {
@@ -290,6 +294,9 @@ public final class Engine {
     }
     if (run != null) {
       run.queueTurn();
+      run.epochs()
+          .commonEpoch()
+          .ifPresent(epoch -> membership.reportCommonEpoch(rosterNumber, epoch));
     }
     if (++ticks % TICKS_PER_SWEEP == 0) {
       keeper.sweep();

@@ -414,7 +414,7 @@ final class Run implements Cluster, Residents.Listener {
       } else if (route == Routes.MUSTER) {
         for (ShardId shard : epochs.mustered(delivery.forNode())) {
           observer.log(
-              "waiting for a node that has the log of shard %d: all copies that are up are old. Start the nodes that are down"
+              "shard %d cannot go on: all its copies are older than those of the other shards. Put back a current copy of one replica's folder"
                   .formatted(shard.number()));
         }
         queueTurn();

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,13 +67,7 @@ public final class InputLog {
    * adopt the roster earlier or later.
    */
   public void adopt(Roster roster, NodeId self) {
-    adopt(roster, self, _ -> false);
-  }
 
-  /**
-   * The same, but a shard that is in doubt only finds its tail, and then waits for {@link #open}.
-   */
-  public void adopt(Roster roster, NodeId self, Predicate<Shard> isInDoubt) {
     check(
         roster.number() > lastAdopted,
         "roster %d does not come after %d",
@@ -85,12 +78,14 @@ public final class InputLog {
     List<Shard> held =
         roster.shards().stream().filter(shard -> shard.holders().contains(self)).toList();
     storage.adopt(roster.number(), held.stream().map(shard -> shard.id().number()).toList());
+    held.forEach(
+        shard -> storage.discardIfBefore(shard.id().number(), roster.histories().firstRoster()));
     Post fresh = new Post(out, limits.pieceBytes(), roster.number());
     post = fresh;
     Runnable advanced = () -> hasAdvanced = true;
     for (Shard shard : held) {
       if (shard.active() && shard.owner().equals(self)) {
-        owners.add(new Owner(shard, roster, isInDoubt.test(shard), storage, fresh, advanced));
+        owners.add(new Owner(shard, roster, storage, fresh, advanced));
         roles.put(shard.id().number(), owners.getLast());
       } else if (shard.active()) {
         roles.put(shard.id().number(), new Replica(shard, storage, fresh, advanced));
@@ -111,14 +106,9 @@ public final class InputLog {
     hasAdvanced = false;
   }
 
-  /** Whether every active shard that it owns is open, or waits only for {@link #open}. */
-  public boolean knowsTails() {
-    return post != null && owners.stream().allMatch(Owner::knowsTail);
-  }
-
-  /** Lets the shards that were in doubt go on from the tails that were found. */
-  public void open() {
-    owners.forEach(Owner::openIfWaiting);
+  /** Whether every active shard that it owns is open. */
+  public boolean isOpen() {
+    return post != null && owners.stream().allMatch(Owner::isLevel);
   }
 
   /** Whether, as owner or follower, it holds every committed record under this roster. */
@@ -236,7 +226,7 @@ public final class InputLog {
   }
 
   private Owner owner(ShardId shard) {
-    if (roles.get(shard.number()) instanceof Owner owner && owner.knowsTail()) {
+    if (roles.get(shard.number()) instanceof Owner owner && owner.isLevel()) {
       return owner;
     }
     throw new IllegalStateException("shard " + shard.number() + " is not open on this node");

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * recovering   its own copy is brought to the most recent tail (see Recovery)
- * waiting      if the tail is in doubt, it writes nothing until it is told to open
  * opening      it has added an opening record, and sends each follower what that one lacks
  * open         the opening record is committed, and so is all before it. It takes appends
  * </pre>
@@ -47,40 +46,22 @@ final class Owner implements Role, Reading {
   private long opening = Long.MAX_VALUE;
   private long synced;
   private long committed;
-  private boolean isWaiting;
 
-  Owner(
-      Shard shard,
-      Roster roster,
-      boolean isInDoubt,
-      Storage storage,
-      Post post,
-      Runnable advanced) {
+  Owner(Shard shard, Roster roster, Storage storage, Post post, Runnable advanced) {
+
     this.shard = shard.id().number();
     this.storage = storage;
     history = storage.history(this.shard);
     this.post = post;
     this.advanced = advanced;
     survey = new Survey(shard, roster);
-    recovery =
-        new Recovery(shard, survey, storage, post, isInDoubt ? this::waitToOpen : this::open);
+    recovery = new Recovery(shard, survey, storage, post, this::open);
     shard.group().stream().skip(1).map(Follower::new).forEach(followers::add);
   }
 
   @Override
   public boolean isLevel() {
     return committed > 0;
-  }
-
-  boolean knowsTail() {
-    return isLevel() || isWaiting;
-  }
-
-  void openIfWaiting() {
-    if (isWaiting) {
-      isWaiting = false;
-      open();
-    }
   }
 
   @Override
@@ -145,11 +126,6 @@ final class Owner implements Role, Reading {
 
   private Cursor cursor() {
     return requireNonNull(cursor, "a cursor is placed before it is read");
-  }
-
-  private void waitToOpen() {
-    isWaiting = true;
-    advanced.run();
   }
 
   private void open() {

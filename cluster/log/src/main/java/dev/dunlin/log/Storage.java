@@ -95,6 +95,17 @@ final class Storage {
     }
   }
 
+  /**
+   * Drops a copy that has taken no part in the history which began with this roster. It may hold
+   * records that were committed and then given up, and the whole group has a later copy anyway.
+   */
+  void discardIfBefore(int shard, long firstRoster) {
+    History history = histories.get(shard);
+    if (history != null && history.last() > 0 && history.summary().joined() < firstRoster) {
+      discard(shard);
+    }
+  }
+
   /** Adds a record that fits next. */
   void add(LogRecord record) {
     Header header = record.header();

@@ -78,7 +78,8 @@ record Amendment(Roster changed, List<NodeId> left) {
         roster.standby(),
         roster.nextNodeNumber(),
         places,
-        roster.shardsPerNode());
+        roster.shardsPerNode(),
+        roster.histories());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

@@ -7,8 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A candidate's petitions under one roster. It says when to propose, and what. */
@@ -38,7 +40,7 @@ final class Desk {
 
   private final View view;
   private final Drafter drafter;
-  private final Absences absences;
+
   private final boolean isAmongFirst;
 
   private final int slowdown;
@@ -49,10 +51,10 @@ final class Desk {
   private long pressedMillis = Self.NEVER;
   private long servingMillis;
 
-  Desk(View view, Drafter drafter, Absences absences) {
+  Desk(View view, Drafter drafter) {
     this.view = view;
     this.drafter = drafter;
-    this.absences = absences;
+
     slowdown = Tempo.slowdown(view.roster.members().size());
     servingMillis = view.adoptedMillis;
     isAmongFirst = rank(List.of()) < View.CANDIDATES_ASKED;
@@ -69,6 +71,13 @@ final class Desk {
 
   void stillRecovering() {
     servingMillis = view.self.now();
+  }
+
+  /** The members that an operator has asked to remove. */
+  Set<NodeId> removals() {
+    return filed.values().stream()
+        .flatMap(entry -> entry.petition().remove().stream())
+        .collect(Collectors.toSet());
   }
 
   boolean wantsChange() {
@@ -163,6 +172,6 @@ final class Desk {
     filed.values().removeIf(entry -> now - entry.millis() > PETITION_MILLIS);
     Map<String, Petition> petitions = new LinkedHashMap<>();
     filed.forEach((address, entry) -> petitions.put(address, entry.petition()));
-    return new Evidence(view, petitions, absences.longDown(now));
+    return new Evidence(view, petitions);
   }
 }

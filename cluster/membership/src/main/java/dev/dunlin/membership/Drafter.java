@@ -50,7 +50,10 @@ final class Drafter {
             .sorted(Comparator.comparing(Member::id))
             .toList();
     List<Shard> shards = next.get().shards();
-    boolean isSame = members.equals(roster.members()) && shards.equals(roster.shards());
+    boolean isSame =
+        members.equals(roster.members())
+            && shards.equals(roster.shards())
+            && next.get().histories().equals(roster.histories());
     return isSame && !facts.renew()
         ? Optional.empty()
         : Optional.of(

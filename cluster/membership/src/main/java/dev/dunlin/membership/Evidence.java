@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,7 +26,7 @@ final class Evidence {
   final Verdict verdict;
 
   private final View view;
-  private final Set<NodeId> longDown;
+
   private final Map<NodeId, Petition> seated = new TreeMap<>();
   private final List<Facts.Started> started = new ArrayList<>();
   private final Set<NodeId> restarted = new TreeSet<>();
@@ -40,9 +41,9 @@ final class Evidence {
    * Only petitions made under this roster come here. A process that knows the roster and is not the
    * one named in it must be the later one, so a late message displaces nobody.
    */
-  Evidence(View view, Map<String, Petition> petitions, Set<NodeId> longDown) {
+  Evidence(View view, Map<String, Petition> petitions) {
     this.view = view;
-    this.longDown = longDown;
+
     petitions.forEach(this::add);
     verdict = Verdict.of(view, seated, restarted);
   }
@@ -131,8 +132,8 @@ final class Evidence {
         petition.warm().forEach(shard -> warm.add(new Facts.Replica(shard, node)));
       }
     });
-    Set<NodeId> stillDown = new TreeSet<>(longDown);
-    stillDown.removeAll(returned);
-    return new Facts(started, down, stillDown, drain, stop, remove, complete, warm, renew);
+    OptionalLong commonEpoch =
+        seated.values().stream().flatMapToLong(petition -> petition.commonEpoch().stream()).min();
+    return new Facts(started, down, drain, stop, remove, complete, warm, commonEpoch, renew);
   }
 }

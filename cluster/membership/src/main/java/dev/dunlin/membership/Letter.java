@@ -58,7 +58,8 @@ record Letter(long cluster, long rosterNumber, Message message) {
       case Message.Noted _ -> out.writeEnum(Kind.NOTED);
       case Message.Prepare prepare -> {
         prepare.ballot().write(out.writeEnum(Kind.PREPARE));
-        out.writeBoolean(prepare.hasQuorum());
+        out.writeBoolean(prepare.hasQuorum())
+            .writeInts(prepare.awaited().stream().map(NodeId::number).toList());
       }
       case Message.Promise promise -> {
         promise.pledge().write(out.writeEnum(Kind.PROMISE));
@@ -106,7 +107,9 @@ record Letter(long cluster, long rosterNumber, Message message) {
       case NEWEST -> new Message.Newest(RosterCodec.read(in), in.readBoolean());
       case PLEA -> new Message.Plea(Petition.read(in));
       case NOTED -> new Message.Noted();
-      case PREPARE -> new Message.Prepare(Ballot.read(in), in.readBoolean());
+      case PREPARE ->
+          new Message.Prepare(
+              Ballot.read(in), in.readBoolean(), in.readInts().stream().map(NodeId::new).toList());
       case PROMISE ->
           new Message.Promise(Pledge.read(in), in.readEnum(Memory.class), Petition.read(in));
       case ACCEPT -> new Message.Accept(Pledge.Vote.read(in));

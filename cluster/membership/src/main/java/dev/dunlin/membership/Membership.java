@@ -9,6 +9,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
+import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
@@ -61,7 +62,7 @@ public final class Membership {
   private final Drafter drafter;
   private final Watch watch;
   private final Petitioner petitioner;
-  private final Absences absences = new Absences();
+
   private @Nullable Sitting sitting;
   private @Nullable Contact contact;
   private @Nullable Runnable onHandedOver;
@@ -175,6 +176,13 @@ public final class Membership {
     }
   }
 
+  /** The last epoch that all logs have closed, as found under a roster whose history is pending. */
+  public void reportCommonEpoch(long rosterNumber, long epoch) {
+    if (rosterNumber == newestNumber()) {
+      petitioner.reportCommonEpoch(epoch);
+    }
+  }
+
   /**
    * The cluster does not serve yet under the newest roster. To be called again and again until it
    * does.
@@ -198,6 +206,11 @@ public final class Membership {
   /** Whether a roster has named this process, and the newest does not. */
   boolean isVotedOut() {
     return wasNamed && sitting != null && sitting.view.seat.isEmpty();
+  }
+
+  /** The members whose silence keeps restarted nodes from deciding a roster. */
+  List<Member> awaited() {
+    return sitting == null ? List.of() : sitting.awaited();
   }
 
   /** The longest that it stays in touch with no more news. */
@@ -268,6 +281,7 @@ public final class Membership {
               ? "no answer yet from " + String.join(", ", self.origin().seeds())
               : "not serving under roster %d: waiting to reach, and be taken in by, a majority of its %d members, not counting one that has restarted"
                   .formatted(newestNumber(), sitting.view.roster.members().size()));
+      Awaited.explain(awaited()).ifPresent(out::log);
     }
   }
 
@@ -343,17 +357,10 @@ public final class Membership {
     }
     watch.adopt(view);
     petitioner.adopt(view);
-    absences.adopt(view);
+
     contact = new Contact(view, contact);
     sitting =
-        new Sitting(
-            view,
-            file,
-            memory,
-            petitioner,
-            new Desk(view, drafter, absences),
-            this::learn,
-            out::log);
+        new Sitting(view, file, memory, petitioner, new Desk(view, drafter), this::learn, out::log);
     if (isDropped) {
       sitting.end();
     } else {

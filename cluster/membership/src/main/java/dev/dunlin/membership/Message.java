@@ -36,8 +36,9 @@ sealed interface Message {
    * Asks for promises.
    *
    * @param hasQuorum whether the proposer only waits for stragglers, and should be left to finish
+   * @param awaited the members that a proposer with a majority cannot do without, for people to see
    */
-  record Prepare(Ballot ballot, boolean hasQuorum) implements OfRoster {}
+  record Prepare(Ballot ballot, boolean hasQuorum, List<NodeId> awaited) implements OfRoster {}
 
   record Promise(Pledge pledge, Memory memory, Petition petition) implements OfRoster {}
 

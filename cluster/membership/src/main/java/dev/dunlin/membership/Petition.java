@@ -6,6 +6,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * All that one process has to say about the next roster. A later one replaces it.
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param seat present if it asks to be named
  * @param stopping whether the process has been told to end
  * @param renew whether it needs a new roster, even one with no change
+ * @param commonEpoch as in {@link dev.dunlin.overlay.Facts}
  */
 record Petition(
     long process,
@@ -25,6 +27,7 @@ record Petition(
     List<Complaint> complaints,
     List<ShardId> complete,
     List<ShardId> warm,
+    OptionalLong commonEpoch,
     List<NodeId> drain,
     List<NodeId> remove) {
 
@@ -48,6 +51,7 @@ record Petition(
         && !stopping
         && complete.isEmpty()
         && warm.isEmpty()
+        && commonEpoch.isEmpty()
         && drain.isEmpty()
         && remove.isEmpty();
   }
@@ -73,6 +77,7 @@ record Petition(
         complaints,
         complete,
         warm,
+        commonEpoch,
         drain,
         remove);
   }
@@ -90,6 +95,7 @@ record Petition(
             complaints, (it, list) -> list.writeInt(it.about().number()).writeEnum(it.trouble()))
         .writeList(complete, (shard, list) -> list.writeInt(shard.number()))
         .writeList(warm, (shard, list) -> list.writeInt(shard.number()))
+        .writeList(commonEpoch.stream().boxed().toList(), (epoch, list) -> list.writeLong(epoch))
         .writeList(drain, (node, list) -> list.writeInt(node.number()))
         .writeList(remove, (node, list) -> list.writeInt(node.number()));
   }
@@ -106,6 +112,7 @@ record Petition(
             list -> new Complaint(new NodeId(list.readInt()), list.readEnum(Trouble.class))),
         in.readList(list -> new ShardId(list.readInt())),
         in.readList(list -> new ShardId(list.readInt())),
+        in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst(),
         in.readList(list -> new NodeId(list.readInt())),
         in.readList(list -> new NodeId(list.readInt())));
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,6 +32,7 @@ final class Petitioner {
 
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
+  private OptionalLong commonEpoch = OptionalLong.empty();
   private boolean healthy = true;
   private boolean stopping;
   private long sequence;
@@ -46,12 +48,17 @@ final class Petitioner {
   void adopt(View view) {
     comeback.adopt(view);
     report(List.of(), List.of());
+    commonEpoch = OptionalLong.empty();
     sent = null;
   }
 
   void report(List<ShardId> nowComplete, List<ShardId> nowWarm) {
     complete = List.copyOf(nowComplete);
     warm = List.copyOf(nowWarm);
+  }
+
+  void reportCommonEpoch(long epoch) {
+    commonEpoch = OptionalLong.of(epoch);
   }
 
   void setHealthy(boolean isHealthy) {
@@ -139,6 +146,7 @@ final class Petitioner {
         watch.complaints(),
         complete,
         warm,
+        commonEpoch,
         List.copyOf(drain),
         List.copyOf(remove.keySet()));
   }

@@ -1,10 +1,12 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -46,7 +48,8 @@ final class Proposer {
     }
   }
 
-  private record Accepting(Pledge.Vote vote, Quorum votes, List<String> grounds) implements Phase {}
+  private record Accepting(
+      Pledge.Vote vote, Quorum votes, Set<NodeId> givenUp, List<String> grounds) implements Phase {}
 
   private final View view;
   private final Desk desk;
@@ -110,10 +113,12 @@ final class Proposer {
   }
 
   void accepted(String from, Message.Accepted accepted) {
-    if (phase instanceof Accepting(Pledge.Vote vote, Quorum votes, List<String> grounds)
+    if (phase
+            instanceof
+            Accepting(Pledge.Vote vote, Quorum votes, Set<NodeId> givenUp, List<String> grounds)
         && vote.ballot().equals(accepted.ballot())
         && votes.add(from, accepted.memory())
-        && votes.isEnough()) {
+        && votes.isEnough(givenUp)) {
       phase = new Idle();
       chosen.accept(new Message.Chosen(vote.amendment(), grounds));
     }
@@ -121,7 +126,7 @@ final class Proposer {
 
   private void proposeIfReady(Preparing preparing) {
     Quorum promises = preparing.promises;
-    if (!promises.isEnough()) {
+    if (!promises.isEnough(desk.removals())) {
       return;
     }
     long now = view.self.now();
@@ -142,6 +147,7 @@ final class Proposer {
           new Accepting(
               new Pledge.Vote(preparing.ballot, amendment.get()),
               new Quorum(view),
+              desk.removals(),
               desk.grounds(amendment.get())));
     } else {
       phase = new Idle();
@@ -164,14 +170,17 @@ final class Proposer {
     switch (phase) {
       case Idle _ -> {}
       // Those who have promised are asked again too, which keeps their petitions fresh.
-      case Preparing preparing ->
-          ask(
-              new Message.Prepare(preparing.ballot, preparing.promises.isEnough()),
-              preparing.promises,
-              directCalls);
+      case Preparing preparing -> ask(prepareOf(preparing), preparing.promises, directCalls);
       case Accepting accepting ->
           ask(new Message.Accept(accepting.vote()), accepting.votes(), directCalls);
     }
+  }
+
+  private Message.Prepare prepareOf(Preparing preparing) {
+    boolean hasQuorum = preparing.promises.isEnough(desk.removals());
+    boolean isHeldUp = !hasQuorum && view.self.now() >= preparing.lastNewMillis + STRAGGLER_MILLIS;
+    return new Message.Prepare(
+        preparing.ballot, hasQuorum, isHeldUp ? preparing.promises.awaited() : List.of());
   }
 
   private void ask(Message.OfRoster question, Quorum answers, int directCalls) {

@@ -1,7 +1,11 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Member;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The answers to one phase of a ballot.
@@ -12,6 +16,10 @@ import java.util.Set;
  * the others. That holds for votes as for promises, since it may have forgotten either.
  */
 final class Quorum {
+  /** Two of a shard's three replicas may lose their disks, so two voters may have. */
+  private static final int OLD_DISKS_MAX = 2;
+
+  private final View view;
   private final int memberCount;
   private final int majority;
   private final Set<String> answered = new HashSet<>();
@@ -19,6 +27,7 @@ final class Quorum {
   private int blank;
 
   Quorum(View view) {
+    this.view = view;
     memberCount = view.roster.members().size();
     majority = view.majority();
   }
@@ -42,9 +51,31 @@ final class Quorum {
     return outweighs(unsure) || answered.size() == memberCount;
   }
 
-  /** It is enough if only the blank disks have forgotten, or any one disk. */
-  boolean isEnough() {
-    return isBeyondDoubt() || outweighs(Math.max(1, blank));
+  /**
+   * It is enough if only the blank disks have forgotten, or any two of the restarted ones.
+   *
+   * @param givenUp members that an operator is removing. What only they know is lost anyway, so the
+   *     rest need not wait for them to outweigh a second old disk
+   */
+  boolean isEnough(Set<NodeId> givenUp) {
+    if (isBeyondDoubt()) {
+      return true;
+    }
+    if (!outweighs(Math.max(1, blank))) {
+      return false;
+    }
+    // A majority keeps its disks, so of three or four members only one can have forgotten.
+    int forgetful = Math.min(Math.min(unsure, OLD_DISKS_MAX), memberCount - majority);
+    return silent().filter(node -> !givenUp.contains(node)).count() + forgetful < majority;
+  }
+
+  /** Those that have not answered, if a majority has, so that only old disks stand in the way. */
+  List<NodeId> awaited() {
+    return answered.size() >= majority ? silent().toList() : List.of();
+  }
+
+  private Stream<NodeId> silent() {
+    return view.roster.members().stream().filter(member -> !has(member.address())).map(Member::id);
   }
 
   private boolean outweighs(int forgetful) {

@@ -6,6 +6,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Sentry {
   private final Membership membership;
   private volatile long inTouchUntilMillis = Self.LONG_AGO;
   private volatile boolean hasHubMoved;
+  private volatile List<Member> awaited = List.of();
   private boolean hasStarted;
   private long stillLooks;
   private volatile long lookedMillis;
@@ -85,6 +87,11 @@ public final class Sentry {
     return loop.nowMillis() - lookedMillis > TENURE_PAUSE_MILLIS_MAX ? Tenure.OUT : tenure;
   }
 
+  /** The members whose silence keeps restarted nodes from deciding a roster. */
+  public List<Member> awaited() {
+    return awaited;
+  }
+
   public void linkBroken(String address) {
     loop.execute(() -> membership.linkBroken(address));
   }
@@ -104,6 +111,10 @@ public final class Sentry {
   /** Nobody may change the lists afterwards. */
   public void report(long rosterNumber, List<ShardId> complete, List<ShardId> warm) {
     loop.execute(() -> membership.report(rosterNumber, complete, warm));
+  }
+
+  public void reportCommonEpoch(long rosterNumber, long epoch) {
+    loop.execute(() -> membership.reportCommonEpoch(rosterNumber, epoch));
   }
 
   public void setHealthy(boolean healthy) {
@@ -151,6 +162,7 @@ public final class Sentry {
 
   /** As a deadline, since after a pause the hub may ask before this loop has run. */
   private void publishTouch() {
+    awaited = membership.awaited();
     if (membership.isVotedOut()) {
       tenure = Tenure.OUT;
     } else if (tenure.equals(Tenure.OUT) && membership.isInTouch()) {

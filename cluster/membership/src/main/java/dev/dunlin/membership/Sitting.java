@@ -1,5 +1,7 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Member;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -9,6 +11,9 @@ final class Sitting {
   private static final long REVIEW_MILLIS = 5;
 
   private static final long CALL_MILLIS = 2_000;
+
+  /** Spans the gap between one proposer's ballot and the next one's. */
+  private static final long AWAITED_MILLIS = 10_000;
 
   final View view;
 
@@ -21,6 +26,8 @@ final class Sitting {
   private boolean isReviewQueued;
   private boolean isOver;
   private long calledMillis;
+  private List<Member> awaited = List.of();
+  private long awaitedMillis;
 
   Sitting(
       View view,
@@ -42,6 +49,11 @@ final class Sitting {
 
   void stillRecovering() {
     desk.stillRecovering();
+  }
+
+  /** The members without which no roster can be decided, as a proposer has lately said. */
+  List<Member> awaited() {
+    return view.self.now() - awaitedMillis < AWAITED_MILLIS ? awaited : List.of();
   }
 
   void end() {
@@ -102,6 +114,10 @@ final class Sitting {
       }
       case Message.Noted _ -> petitioner.noted();
       case Message.Prepare prepare -> {
+        if (!prepare.awaited().isEmpty()) {
+          awaited = prepare.awaited().stream().flatMap(node -> view.member(node).stream()).toList();
+          awaitedMillis = view.self.now();
+        }
         proposer.saw(prepare.ballot(), prepare.hasQuorum());
         acceptor.prepare(from, prepare.ballot(), () -> petitioner.next(view, needsSuccessor()));
       }

@@ -8,6 +8,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Placement;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
@@ -34,7 +35,7 @@ class RestartTest {
       World world = World.running(seed, 9);
       long number = world.newest().number();
       world.hosts.forEach(Host::cutPower);
-      List<Host> back = world.pick(6);
+      List<Host> back = world.pick(7);
       back.forEach(Host::start);
       world.await(10_000, () -> back.stream().allMatch(Host::isSeated));
       assertThat(world.newest().number()).as(world::toString).isEqualTo(number + 1);
@@ -88,6 +89,47 @@ class RestartTest {
       assertThat(forgetful.isSeated()).isFalse();
       witness.start();
       world.await(10_000, world::isWhole);
+    }
+  }
+
+  /** Three of five decide a roster, two of them forget it, and the other two never heard of it. */
+  @Test
+  void twoNodesThatForgotTheirVotesWaitForTheThirdUntilItIsRemoved() {
+    for (int seed = 0; seed < 20; seed++) {
+      World world = World.running(seed, 5);
+      List<Host> hosts = world.pick(5);
+      List<Host> ignorant = hosts.subList(0, 2);
+      List<Host> forgetful = hosts.subList(2, 4);
+      Host witness = hosts.getLast();
+      NodeId witnessId = world.id(witness);
+      List<Map<String, byte[]>> old = forgetful.stream().map(host -> host.disk.backUp()).toList();
+      ignorant.forEach(Host::cutPower);
+      world.await(5_000, () -> ignorant.stream().noneMatch(world::isUp));
+      hosts.subList(2, 5).forEach(Host::cutPower);
+      world.run(100);
+      forgetful.getFirst().disk.restore(old.getFirst());
+      forgetful.getLast().disk.restore(seed % 2 == 0 ? old.getLast() : Map.of());
+      List<Host> back = hosts.subList(0, 4);
+      back.forEach(Host::start);
+      world.assertStill(30_000);
+      for (Host host : back) {
+        assertThat(host.isSeated()).isFalse();
+        assertThat(host.membership().awaited()).extracting(Member::id).containsExactly(witnessId);
+      }
+      witness.start();
+      world.await(10_000, world::isWhole);
+
+      hosts.forEach(Host::cutPower);
+      back.forEach(Host::start);
+      world.assertStill(10_000);
+      // As the command does, it asks until a roster shows it.
+      world.await(
+          10_000,
+          () -> {
+            back.getFirst().membership().remove(witnessId);
+            return world.newest().member(witnessId).isEmpty();
+          });
+      world.await(2_000, () -> back.stream().allMatch(Host::isSeated));
     }
   }
 

@@ -93,6 +93,7 @@ final class Draft {
   List<Group> groups;
   private final Map<NodeId, Integer> kept = new HashMap<>();
   int nextNodeNumber;
+  Histories histories;
 
   Draft(Roster roster) {
     before = roster;
@@ -100,6 +101,7 @@ final class Draft {
     groups = roster.shards().stream().map(Group::new).toList();
     countKept();
     nextNodeNumber = roster.nextNodeNumber();
+    histories = roster.histories();
   }
 
   int shardsPerNode() {
@@ -114,6 +116,11 @@ final class Draft {
 
   int totalWeight() {
     return groups.stream().mapToInt(group -> group.weight).sum();
+  }
+
+  /** Notes that the next roster gives up a holder that may have had the end of some log. */
+  void beginHistory() {
+    histories = histories.beginIn(before.number() + 1);
   }
 
   boolean wantsStandby() {
@@ -212,7 +219,8 @@ final class Draft {
         before.standby(),
         nextNodeNumber,
         before.places().fitTo(all, before.gridWidth()),
-        before.shardsPerNode());
+        before.shardsPerNode(),
+        histories);
   }
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {

@@ -3,6 +3,7 @@ package dev.dunlin.overlay;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -11,23 +12,23 @@ import java.util.Set;
  * @param started processes that ask to take part: of a member that is down or has restarted, or of
  *     a new node
  * @param down members that are up in the roster, and have failed
- * @param longDown members that are down in the roster, and have been so for the grace period
  * @param stop members whose process has been told to end
  * @param complete replicas that report holding all of a shard
  * @param warm successors that report having a shard's state in memory, and owners that have that of
  *     its halves
+ * @param commonEpoch for a pending history, the last epoch that every recovered log has closed
  * @param renew whether a message may have been lost, which takes a new roster even if nothing else
  *     changes
  */
 public record Facts(
     List<Started> started,
     Set<NodeId> down,
-    Set<NodeId> longDown,
     Set<NodeId> drain,
     Set<NodeId> stop,
     Set<NodeId> remove,
     Set<Replica> complete,
     Set<Replica> warm,
+    OptionalLong commonEpoch,
     boolean renew) {
   /** A running process of a node. */
   public record Started(String address, String machine, String zone, long process) {}

@@ -22,6 +22,9 @@ public final class Placement {
   /** The next roster. Empty if nothing would change and no renewal is asked for. */
   public static Optional<Roster> next(Roster roster, Facts facts) {
     Draft draft = new Draft(roster);
+    if (draft.histories.isPending()) {
+      facts.commonEpoch().ifPresent(epoch -> draft.histories = draft.histories.forkAfter(epoch));
+    }
     Set<NodeId> interrupted = updateMembers(draft, facts);
     draft.weigh(Splits.shardCountWanted(draft));
     new Repair(draft, facts, interrupted).run();
@@ -62,7 +65,9 @@ public final class Placement {
       group.successor = null;
       group.active = false;
     }
-    return draft.build(roster.number() + SALVAGE_JUMP);
+    long number = roster.number() + SALVAGE_JUMP;
+    draft.histories = draft.histories.beginIn(number);
+    return draft.build(number);
   }
 
   /** Returns the members whose process has ended, whether or not another has taken its place. */
@@ -104,6 +109,9 @@ public final class Placement {
         draft.members.remove(id);
         interrupted.add(id);
         draft.groups.forEach(group -> {
+          if (group.isHeldBy(id) && interrupted.containsAll(group.complete)) {
+            draft.beginHistory();
+          }
           group.nodes.remove(id);
           group.formers.remove(id);
           if (group.owner().equals(group.successor)) {

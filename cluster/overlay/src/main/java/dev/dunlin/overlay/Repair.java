@@ -62,20 +62,13 @@ final class Repair {
   /**
    * The owner will hear every holder that is up. A complete replica has been in each group that
    * could commit, so it both has every committed record and fences all earlier owners. Without one,
-   * hearing all holders but one means hearing two of each such group.
+   * every holder has restarted, and any two may have come back with old disks. An old disk looks
+   * sound, so only hearing all of them is sure to find every acknowledged record. No time limit
+   * ends that wait: only an operator who removes a holder does.
    */
   private boolean isSafe(Draft.Group group) {
-    if (!group.complete.isEmpty()) {
-      return true;
-    }
-    List<NodeId> missing =
-        Stream.concat(group.nodes.stream(), group.formers.stream())
-            .filter(node -> !draft.isUp(node))
-            .toList();
-    return missing.isEmpty()
-        || (missing.size() == 1
-            && facts.longDown().containsAll(missing)
-            && group.nodes.stream().filter(draft::isUp).count() >= 2);
+    return !group.complete.isEmpty()
+        || Stream.concat(group.nodes.stream(), group.formers.stream()).allMatch(draft::isUp);
   }
 
   /**

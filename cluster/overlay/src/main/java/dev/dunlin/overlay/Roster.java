@@ -26,7 +26,8 @@ public record Roster(
     boolean standby,
     int nextNodeNumber,
     Places places,
-    int shardsPerNode) {
+    int shardsPerNode,
+    Histories histories) {
   /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
@@ -45,7 +46,8 @@ public record Roster(
         standby,
         nextNodeNumber,
         Places.of(members, gridWidth),
-        shards.size() / Math.max(1, members.size()));
+        shards.size() / Math.max(1, members.size()),
+        Histories.FIRST);
   }
 
   public Optional<Member> member(NodeId id) {
@@ -59,11 +61,23 @@ public record Roster(
     return members.stream().filter(member -> member.address().equals(address)).findFirst();
   }
 
-  /** Whether a shard rests on restarted disks alone, while one that might know more is down. */
-  public boolean isInDoubt(Shard shard) {
+  /** The holders without which a shard cannot go on: those that are down, if none is complete. */
+  public List<Member> awaitedBy(Shard shard) {
     return shard.complete().isEmpty()
-        && !shard.holders().stream()
-            .allMatch(node -> member(node).filter(Member::isUp).isPresent());
+        ? shard.holders().stream()
+            .flatMap(node -> member(node).stream())
+            .filter(holder -> !holder.isUp())
+            .toList()
+        : List.of();
+  }
+
+  /** The members that some shard waits for. */
+  public List<Member> awaited() {
+    return shards.stream()
+        .flatMap(shard -> awaitedBy(shard).stream())
+        .distinct()
+        .sorted(Comparator.comparing(Member::id))
+        .toList();
   }
 
   /** Whether the last version can be read: every shard is active, or its owner has all of it. */

@@ -6,10 +6,12 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The binary form of a roster. Equal rosters give equal bytes. */
 public final class RosterCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int VERSION_WITHOUT_HISTORIES = 1;
 
   private RosterCodec() {}
 
@@ -24,12 +26,16 @@ public final class RosterCodec {
         .writeInt(roster.nextNodeNumber())
         .writeInts(roster.places().radices())
         .writeList(roster.places().nodes(), RosterCodec::writeNode)
-        .writeInt(roster.shardsPerNode());
+        .writeInt(roster.shardsPerNode())
+        .writeList(
+            roster.histories().forks(),
+            (fork, to) -> to.writeLong(fork.roster()).writeLong(fork.commonEpoch()))
+        .writeLong(roster.histories().pendingSince().orElse(0));
   }
 
   public static Roster read(WireReader in) {
     int version = in.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != VERSION_WITHOUT_HISTORIES) {
       throw new MalformedException("a roster has the unknown format version " + version);
     }
     return new Roster(
@@ -41,7 +47,16 @@ public final class RosterCodec {
         in.readBoolean(),
         in.readInt(),
         new Places(in.readInts(), readNodes(in)),
-        in.readInt());
+        in.readInt(),
+        version == VERSION_WITHOUT_HISTORIES ? Histories.FIRST : readHistories(in));
+  }
+
+  private static Histories readHistories(WireReader in) {
+    List<Histories.Fork> forks =
+        in.readList(each -> new Histories.Fork(each.readLong(), each.readLong()));
+    long pendingSince = in.readLong();
+    return new Histories(
+        forks, pendingSince == 0 ? OptionalLong.empty() : OptionalLong.of(pendingSince));
   }
 
   private static void writeMember(Member member, WireWriter out) {

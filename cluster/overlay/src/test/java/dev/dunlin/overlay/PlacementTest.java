@@ -6,6 +6,7 @@ import dev.dunlin.core.NodeId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,10 +25,7 @@ class PlacementTest {
   void anOwnerThatFailsAndIsRemovedAtOnceLeavesNoShardAsItsOwnSuccessor() {
     Roster before = founded(5, 4, 5, true);
     for (Member member : before.members()) {
-      Set<NodeId> gone = Set.of(member.id());
-      Facts facts =
-          new Facts(List.of(), gone, Set.of(), Set.of(), Set.of(), gone, Set.of(), Set.of(), false);
-      assertThat(Placement.next(before, facts).orElseThrow().shards())
+      assertThat(remove(before, member.id()).shards())
           .noneMatch(shard -> shard.successor().equals(Optional.of(shard.owner())));
     }
   }
@@ -36,7 +34,7 @@ class PlacementTest {
   void aDownOwnerGivesWayToACompleteReplicaAndANewThirdIsNamed() {
     Roster before = founded(5, 4, 5, false);
     NodeId dead = new NodeId(2);
-    Roster after = next(before, Set.of(dead), List.of(), Set.of());
+    Roster after = next(before, Set.of(dead), List.of());
     assertThat(after.isActive()).isTrue();
     for (Shard shard : after.shards()) {
       Shard was = new Ring(before).shard(shard.id());
@@ -51,38 +49,40 @@ class PlacementTest {
   }
 
   @Test
-  void aGroupWithNoCompleteReplicaWaitsForAllOrForTwoAfterTheGrace() {
+  void aGroupWithNoCompleteReplicaWaitsForAllItsHoldersUntilOneIsRemoved() {
     Roster roster = founded(9, 2, 9, false);
     List<NodeId> group = roster.shards().getFirst().group();
-    roster = next(roster, Set.copyOf(group), List.of(), Set.of());
+    roster = next(roster, Set.copyOf(group), List.of());
     assertThat(roster.shards().getFirst().group()).isEqualTo(group);
-    roster =
-        next(
-            roster,
-            Set.of(),
-            List.of(start(group.get(1).number(), 9)),
-            Set.of(group.get(0), group.get(2)));
+    roster = next(roster, Set.of(), List.of(start(group.get(1).number(), 9)));
     assertThat(roster.shards().getFirst().active())
         .as("one of three is not enough, however long")
         .isFalse();
-    roster = next(roster, Set.of(), List.of(start(group.get(2).number(), 9)), Set.of());
-    assertThat(roster.shards().getFirst().active()).as("two of three, before the grace").isFalse();
-    Shard shard = next(roster, Set.of(), List.of(), Set.of(group.get(0))).shards().getFirst();
+    roster = next(roster, Set.of(), List.of(start(group.get(2).number(), 9)));
+    assertThat(roster.shards().getFirst().active()).as("nor are two").isFalse();
+    assertThat(roster.awaited()).extracting(Member::id).containsExactly(group.get(0));
+
+    Roster returned = next(roster, Set.of(), List.of(start(group.get(0).number(), 9)));
+    assertThat(returned.shards().getFirst().active()).isTrue();
+    assertThat(returned.awaited()).isEmpty();
+    assertThat(returned.histories()).isEqualTo(Histories.FIRST);
+
+    Roster without = remove(roster, group.get(0));
+    assertThat(without.histories().pendingSince()).hasValue(without.number());
+    Shard shard = without.shards().getFirst();
     assertThat(shard.active()).isTrue();
     assertThat(shard.group()).contains(group.get(1), group.get(2));
-    assertThat(shard.formers()).containsExactly(group.get(0));
   }
 
   @Test
   void threeNodesWaitForTheThirdAndASalvagedOneForTwoNewOnes() {
-    Roster roster = next(founded(3, 2, 3, false), Set.of(new NodeId(0)), List.of(), Set.of());
+    Roster roster = next(founded(3, 2, 3, false), Set.of(new NodeId(0)), List.of());
     assertThat(roster.shards()).noneMatch(Shard::active);
     Roster salvaged =
         next(
             Placement.salvage(roster, new NodeId(1)),
             Set.of(),
-            List.of(start(1, 3), start(7, 9), start(8, 9)),
-            Set.of());
+            List.of(start(1, 3), start(7, 9), start(8, 9)));
     assertThat(salvaged.isActive()).isTrue();
     assertThat(salvaged.shards()).allMatch(shard -> shard.owner().equals(new NodeId(1)));
   }
@@ -93,7 +93,7 @@ class PlacementTest {
     Roster roster = founded(3, 32, 20, standby);
     for (int node = 3; node < 20; node++) {
       Roster before = roster;
-      roster = settle(next(roster, Set.of(), List.of(start(node, 20)), Set.of()));
+      roster = settle(next(roster, Set.of(), List.of(start(node, 20))));
       assertEven(roster);
       assertThat(copiesMade(before, roster)).isLessThanOrEqualTo(1.5 * 3 / (node + 1));
     }
@@ -103,8 +103,15 @@ class PlacementTest {
             Placement.next(
                     roster,
                     new Facts(
-                        List.of(), Set.of(), Set.of(), leaving, Set.of(), Set.of(), Set.of(),
-                        Set.of(), false))
+                        List.of(),
+                        Set.of(),
+                        leaving,
+                        Set.of(),
+                        Set.of(),
+                        Set.of(),
+                        Set.of(),
+                        OptionalLong.empty(),
+                        false))
                 .orElseThrow());
     assertThat(roster.members()).hasSize(5);
     assertEven(roster);
@@ -120,8 +127,7 @@ class PlacementTest {
             next(
                 roster,
                 Set.of(),
-                IntStream.range(3, nodes).mapToObj(node -> start(node, nodes)).toList(),
-                Set.of()));
+                IntStream.range(3, nodes).mapToObj(node -> start(node, nodes)).toList()));
     assertThat((double) roster.shards().size() / nodes)
         .isBetween(0.75 * shardsPerNode, Math.max(1.5 * shardsPerNode, 8));
     assertNoneOverloaded(roster);
@@ -133,8 +139,15 @@ class PlacementTest {
             Placement.next(
                     roster,
                     new Facts(
-                        List.of(), Set.of(), Set.of(), leaving, Set.of(), Set.of(), Set.of(),
-                        Set.of(), false))
+                        List.of(),
+                        Set.of(),
+                        leaving,
+                        Set.of(),
+                        Set.of(),
+                        Set.of(),
+                        Set.of(),
+                        OptionalLong.empty(),
+                        false))
                 .orElseThrow());
     assertThat(roster.members()).hasSize(5);
     assertNoneOverloaded(roster);
@@ -144,15 +157,14 @@ class PlacementTest {
   void noSizeOnTheWayToSixtyNodesLeavesOneOverloaded() {
     Roster roster = founded(3, 3, 60, false);
     for (int node = 3; node < 60; node++) {
-      roster = settle(next(roster, Set.of(), List.of(start(node, 60)), Set.of()));
+      roster = settle(next(roster, Set.of(), List.of(start(node, 60))));
       assertNoneOverloaded(roster);
     }
   }
 
   @Test
   void aFailureSplitsNothing() {
-    Roster roster =
-        settle(next(founded(5, 1, 5, false), Set.of(new NodeId(2)), List.of(), Set.of()));
+    Roster roster = settle(next(founded(5, 1, 5, false), Set.of(new NodeId(2)), List.of()));
     assertThat(roster.shards()).hasSize(5);
   }
 
@@ -167,8 +179,8 @@ class PlacementTest {
         int node = random.nextInt(nodes);
         roster =
             switch (random.nextInt(3)) {
-              case 0 -> next(roster, Set.of(new NodeId(node)), List.of(), Set.of());
-              case 1 -> next(roster, Set.of(), List.of(start(node, machines)), Set.of());
+              case 0 -> next(roster, Set.of(new NodeId(node)), List.of());
+              case 1 -> next(roster, Set.of(), List.of(start(node, machines)));
               default -> Placement.next(roster, reports(roster)).orElse(roster);
             };
       }
@@ -181,8 +193,7 @@ class PlacementTest {
                   last.members().stream()
                       .filter(member -> !member.isUp())
                       .map(member -> start(member.id().number(), machines))
-                      .toList(),
-                  Set.of()));
+                      .toList()));
       for (Shard shard : settled.shards()) {
         assertThat(shard.complete()).as("seed " + seed).hasSize(3);
         assertThat(shard.group().stream().map(node -> node.number() % machines).distinct())
@@ -240,20 +251,43 @@ class PlacementTest {
                 new Member(
                     new NodeId(node), started.get(node).address(), started.get(node).machine(), ""))
             .toList();
-    return settle(
-        next(Founding.roster(members, shardsPerNode, 32, standby), Set.of(), started, Set.of()));
+    return settle(next(Founding.roster(members, shardsPerNode, 32, standby), Set.of(), started));
   }
 
   private Facts.Started start(int node, int machines) {
     return new Facts.Started("host:" + node, "machine" + node % machines, "", ++processes);
   }
 
-  private static Roster next(
-      Roster roster, Set<NodeId> down, List<Facts.Started> started, Set<NodeId> longDown) {
+  private static Roster next(Roster roster, Set<NodeId> down, List<Facts.Started> started) {
     return Placement.next(
             roster,
             new Facts(
-                started, down, longDown, Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), true))
+                started,
+                down,
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                OptionalLong.empty(),
+                true))
+        .orElseThrow();
+  }
+
+  private static Roster remove(Roster roster, NodeId node) {
+    Set<NodeId> gone = Set.of(node);
+    return Placement.next(
+            roster,
+            new Facts(
+                List.of(),
+                gone,
+                Set.of(),
+                Set.of(),
+                gone,
+                Set.of(),
+                Set.of(),
+                OptionalLong.empty(),
+                false))
         .orElseThrow();
   }
 
@@ -281,6 +315,14 @@ class PlacementTest {
       shard.successor().ifPresent(node -> warm.add(new Facts.Replica(shard.id(), node)));
     }
     return new Facts(
-        List.of(), Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), complete, warm, false);
+        List.of(),
+        Set.of(),
+        Set.of(),
+        Set.of(),
+        Set.of(),
+        complete,
+        warm,
+        OptionalLong.empty(),
+        false);
   }
 }

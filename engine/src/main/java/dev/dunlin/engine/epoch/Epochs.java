@@ -86,6 +86,7 @@ public final class Epochs {
   private final Map<Long, Word> earlyWords = new HashMap<>();
   private boolean reported;
   private @Nullable Muster muster;
+  private OptionalLong commonEpoch = OptionalLong.empty();
   private int connectedCount;
   private long trimmedThrough = -1;
   private long shortages;
@@ -127,6 +128,11 @@ public final class Epochs {
             && residents.finished() >= muster.lastClosed()
         ? OptionalLong.of(muster.lastClosed())
         : OptionalLong.empty();
+  }
+
+  /** Where a pending history forks, once that is known. Nothing runs until a roster records it. */
+  public OptionalLong commonEpoch() {
+    return commonEpoch;
   }
 
   public boolean isBehindWithCheckpoints() {
@@ -217,9 +223,12 @@ public final class Epochs {
           .map(index -> ring.roster().shards().get(index).id())
           .toList();
     }
-    muster = found;
-    log.open();
-    pace.wantAtOnce(found.firstLive());
+    if (!ring.roster().histories().isPending()) {
+      muster = found;
+      pace.wantAtOnce(found.firstLive());
+    } else if (isActive) {
+      commonEpoch = OptionalLong.of(found.commonEpoch());
+    }
     return List.of();
   }
 
@@ -264,7 +273,7 @@ public final class Epochs {
 
   private void reportIfRecovered() {
     reported =
-        log.knowsTails()
+        log.isOpen()
             && (!isActive
                 || shards.values().stream().allMatch(progress -> progress.surveyedCut.isPresent()));
     if (!reported) {
@@ -291,9 +300,8 @@ public final class Epochs {
     residents.restore(start.safeCut());
     for (Resident resident : residents.owned()) {
       Progress progress = progress(resident.id());
-      if (!progress.connected
-          && (log.isLevel(resident.id()) || !ring.shard(resident.id()).active())
-          && residents.isRestored(resident, start.safeCut())) {
+      if (!progress.connected && residents.isRestored(resident, start.safeCut())) {
+
         progress.connected = true;
         connectedCount++;
         log.seek(resident.id(), resident.closed(), resident.inputsTaken());

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  * @param wordsAfter the last epoch whose word no node needs
  * @param firstLive the first epoch that no shard had closed
  * @param lastClosed the last epoch that every shard is known to have closed
+ * @param commonEpoch the last epoch that every shard's log, as it is now, has closed
  * @param outdated the ring indexes of shards whose logs have lost epochs that they once closed. No
  *     two shards are ever more than one epoch apart, so this shows disks that were rolled back
  */
@@ -29,6 +30,7 @@ record Muster(
     long wordsAfter,
     long firstLive,
     long lastClosed,
+    long commonEpoch,
     List<Integer> outdated) {
   private static final List<Type> TYPES = Collections.nCopies(5, Type.BIGINT);
 
@@ -68,8 +70,15 @@ record Muster(
             .mapToObj(row -> (int) ringIndexes[row])
             .sorted()
             .toList();
+    long commonEpoch = Arrays.stream(open).min().orElseThrow() - 1;
     return new Muster(
-        safeCut, new LongColumn(neededAfter), wordsAfter, firstLive, lastClosed, outdated);
+        safeCut,
+        new LongColumn(neededAfter),
+        wordsAfter,
+        firstLive,
+        lastClosed,
+        commonEpoch,
+        outdated);
   }
 
   private static long[] longs(Batch rows, int column) {

@@ -44,8 +44,8 @@ final class Desk {
 
   @Nullable Standstill standstill;
 
-  /** Why this node cannot reach all shards, if it knows that it cannot. */
-  @Nullable String obstacle;
+  /** Why this node cannot reach all shards, if it knows that it cannot. Any thread may read it. */
+  volatile @Nullable String obstacle;
 
   Desk(Environment environment) {
     hub = environment.hub();
@@ -120,6 +120,12 @@ final class Desk {
     return new SqlException(
             SqlState.UNAVAILABLE, "this node was out of the cluster, and the request was not run")
         .withDetail("It may be older than what was saved meanwhile. Send it on a new connection.");
+  }
+
+  /** Says what the cluster waits for, if that is known. Any thread may call. */
+  SqlException outage() {
+    String why = obstacle;
+    return why == null ? unavailable() : unavailable().withDetail(why);
   }
 
   static SqlException unavailable() {

@@ -23,6 +23,8 @@ import dev.dunlin.engine.rules.Rulebook;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.membership.Sentry;
 import dev.dunlin.membership.Tenure;
+import dev.dunlin.overlay.Awaited;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
@@ -219,7 +221,7 @@ public final class Gateway implements Database {
   @Override
   public NodeStatus status() {
     NodeStatus known = standing;
-    return new NodeStatus(known.node(), known.roster(), live, finished);
+    return new NodeStatus(known.node(), known.roster(), live, finished, known.silent());
   }
 
   @Override
@@ -291,7 +293,7 @@ public final class Gateway implements Database {
   private Rules rules() {
     Rules current = rules;
     if (current == null) {
-      throw Desk.unavailable();
+      throw desk.outage();
     }
     return current;
   }
@@ -350,7 +352,8 @@ public final class Gateway implements Database {
       self.ifPresent(id -> desk.setPlace(new Desk.Place(id, new Ring(roster))));
       rosterObstacle =
           !roster.isReadable()
-              ? "No node that is up is known to have all of some shard."
+              ? Awaited.explain(roster.awaited())
+                  .orElse("No node that is up is known to have all of some shard.")
               : self.isEmpty() || desk.place().ring().ownedBy(self.get()).isEmpty()
                   ? "This node owns no shard. Use another."
                   : null;
@@ -396,8 +399,15 @@ public final class Gateway implements Database {
       if (desk.readable() != null && !isInTouch) {
         lose();
       }
+      // This stays until the next roster is adopted here, so that the two always fit together.
+      List<Member> silent = membership.awaited();
+      if (!silent.isEmpty()) {
+        standing = new NodeStatus(standing.node(), standing.roster(), false, 0, silent);
+      }
       desk.obstacle =
-          isInTouch ? rosterObstacle : "This node cannot reach a majority of the members.";
+          Awaited.explain(silent)
+              .orElse(
+                  isInTouch ? rosterObstacle : "This node cannot reach a majority of the members.");
       var _ = reviewTenure();
       writes.tick();
       reads.advance();

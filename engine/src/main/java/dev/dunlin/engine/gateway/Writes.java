@@ -71,7 +71,7 @@ final class Writes {
     if (heldBytes > desk.memory.heldWriteBytesMax()
         || (cluster != null && cluster.isBehindWithCheckpoints())) {
       shedding.refusedOne(desk.nowMillis());
-      write.result.completeExceptionally(cluster == null ? Desk.unavailable() : overloaded());
+      write.result.completeExceptionally(cluster == null ? desk.outage() : overloaded());
       return;
     }
     write.movedAtMillis = desk.nowMillis();
@@ -159,7 +159,7 @@ final class Writes {
             write,
             write.mayBeLogged
                 ? Violations.unknownOutcome("the cluster did not answer")
-                : Desk.unavailable());
+                : desk.outage());
       } else if (write.phase == PendingWrite.Phase.QUEUED
           && desk.cluster() != null
           && now - write.movedAtMillis > ROOM_WAIT_MILLIS + graceMillis()) {

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.resident;
 
+import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.Chunk;
@@ -14,6 +15,7 @@ import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.shard.Footprint;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.engine.shard.WorkerThread;
+import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.store.StateBudget;
@@ -57,6 +59,7 @@ public final class Residents {
   private List<Resident> owned = List.of();
   private List<ShardWorker> ownedWorkers = List.of();
   private @Nullable Listener listener;
+  private int history;
 
   public Residents(
       Ledger ledger,
@@ -122,6 +125,7 @@ public final class Residents {
   /** Keeps what is still of use under a new roster, and makes room for what is new. */
   public void adopt(Ring ring, NodeId self) {
     listener = null;
+    long sharedEpoch = enter(ring.roster().histories());
     shards.clear();
     for (Shard shard : ring.keptBy(self)) {
       if (shard.owner().equals(self) || shard.successor().equals(Optional.of(self))) {
@@ -135,7 +139,10 @@ public final class Residents {
         .values()
         .removeIf(resident -> {
           Shard shard = shards.get(resident.id());
-          boolean useless = shard == null || (resident.hasRun() && !shard.owner().equals(self));
+          boolean useless =
+              shard == null
+                  || resident.closed() > sharedEpoch
+                  || (resident.hasRun() && !shard.owner().equals(self));
           if (useless) {
             resident.abandon();
           }
@@ -147,6 +154,19 @@ public final class Residents {
         .filter(id -> !residents.containsKey(id))
         .forEach(this::renew);
     listOwned();
+  }
+
+  /** Returns the last epoch that is the same in the current history as in this node's memory. */
+  private long enter(Histories histories) {
+    long sharedEpoch = histories.sharedWith(history);
+    history = histories.current();
+    // Shards can be loaded again, but the catalog and what clients were sent cannot be taken back.
+    check(
+        ledger.current() - 1 <= sharedEpoch,
+        "this node is at version %d, and inputs after %d were given up with a removed node: start it again",
+        ledger.current() - 1,
+        sharedEpoch);
+    return sharedEpoch;
   }
 
   /** The node is out of the roster. What it has may still serve if it comes back as the owner. */

@@ -18,7 +18,10 @@ final class RemoveNodeCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
   @Mixin private Departure departure = new Departure();
 
-  @Option(names = "--force", description = "Even if it may have the only copy of saved inputs.")
+  @Option(
+      names = "--force",
+      description =
+          "Even if a shard waits for it. Saved inputs that only this node has are then lost.")
   private boolean force;
 
   @Override

@@ -24,9 +24,13 @@ import picocli.CommandLine.Spec;
     name = "salvage",
     description = {
       "Give up all members but the survivors, when a majority is gone for good.",
-      "Stop every survivor, and run this on one of them. If the others still run as a cluster, there will be two."
+      "Stop every survivor, and run this on one of them. If the others still run as a cluster, there will be two.",
+      SalvageCommand.RISK
     })
 final class SalvageCommand implements Callable<Integer> {
+  static final String RISK =
+      "Saved inputs that no survivor has are lost: those saved while the survivors were down, or after their folders were copied.";
+
   @Spec private @Nullable CommandSpec spec;
 
   @Option(names = "--dir", required = true, paramLabel = "D", description = "A survivor's folder.")
@@ -48,9 +52,10 @@ final class SalvageCommand implements Callable<Integer> {
         .commandLine()
         .getOut()
         .printf(
-            "Roster %d has only these members: %s.%nStart this node, and then any other survivors.%s%n",
+            "Roster %d has only these members: %s.%n%s%nStart this node, and then any other survivors.%s%n",
             roster.number(),
             roster.members().stream().map(Member::address).collect(Collectors.joining(", ")),
+            RISK,
             missing > 0
                 ? " Writes resume once " + missing + " more have joined, with empty folders."
                 : "");

@@ -138,7 +138,10 @@ class FailoverTest {
     while (cluster.nodes().getFirst().ask().isEmpty()) {
       Thread.sleep(50);
     }
-    await(0, "SELECT count(*) FROM dunlin.nodes WHERE up = (node_id < 4)", 6);
+    await(
+        0,
+        "SELECT count(*) FROM dunlin.shards WHERE (waiting_for IS NULL) = (owner > 3 OR second_replica > 3 OR third_replica > 3)",
+        0);
     leave("remove-node", 4, 0).assertFailure("could give up saved inputs");
     for (int node = 4; node < 6; node++) {
       Run.dunlin("remove-node", node, "--force", "--connect", address(0)).assertSuccess();

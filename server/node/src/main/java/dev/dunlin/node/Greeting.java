@@ -19,7 +19,7 @@ public sealed interface Greeting {
   int TLS_CODE = 0x44554E54;
 
   /** Covers all that nodes send each other. */
-  int WIRE_VERSION = 4;
+  int WIRE_VERSION = 5;
 
   int HEAD_BYTES = 8;
   int BYTES_MAX = 1024;

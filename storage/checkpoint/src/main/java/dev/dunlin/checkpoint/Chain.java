@@ -48,7 +48,7 @@ final class Chain {
     files.retain(file);
     for (Delta delta : found.deltas()) {
       Delta same = delta.label().isBase() ? base : byAfter.get(delta.after());
-      if (same != null && same.through() == delta.through()) {
+      if (same != null && same.through() == delta.through() && isKept(delta.label())) {
         forget(same);
         files.release(same.file());
       }
@@ -131,7 +131,22 @@ final class Chain {
   }
 
   boolean lacks(Label label) {
-    return label.isBase() ? label.through() > baseCut() : !covers(label.after(), label.through());
+    return isKept(label)
+        && (label.isBase() ? label.through() > baseCut() : !covers(label.after(), label.through()));
+  }
+
+  /** Forgets the deltas that were made from inputs which have since been given up. */
+  void dropDiscarded() {
+    for (Delta delta : Stream.concat(base().stream(), byAfter.values().stream()).toList()) {
+      if (!isKept(delta.label())) {
+        forget(delta);
+        files.release(delta.file());
+      }
+    }
+  }
+
+  private boolean isKept(Label label) {
+    return files.histories().keeps(label.history(), label.through());
   }
 
   /** Whether a cut falls inside a delta, so that no read can start or end there. */

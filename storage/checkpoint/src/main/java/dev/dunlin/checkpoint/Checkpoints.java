@@ -12,6 +12,7 @@ import dev.dunlin.core.disk.Disk;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -70,6 +71,9 @@ public final class Checkpoints {
   /** The newest safe cuts, each with what is live at it in the shards that were owned then. */
   private final NavigableMap<Long, Map<ShardId, Sieve>> safeCuts = new TreeMap<>();
 
+  /** What start-up found. Only a roster can say which of it belongs to the current history. */
+  private final Map<ShardFiles.Name, FileScan> unloaded = new LinkedHashMap<>();
+
   private boolean compacting;
 
   public Checkpoints(Disk disk, Loop loop, Outbox out) {
@@ -83,13 +87,18 @@ public final class Checkpoints {
       ShardFiles.Name.parse(file)
           .ifPresent(name -> {
             host.numberTaken(name.number());
-            replica(name.shard()).chain.load(file, FileScan.of(host, name));
+            unloaded.put(name, FileScan.of(host, name));
           });
     }
   }
 
   public void adopt(Roster roster, NodeId self) {
     host.belongTo(roster.cluster());
+    if (!roster.histories().equals(host.histories)) {
+      host.histories = roster.histories();
+      replicas.values().forEach(replica -> replica.chain.dropDiscarded());
+    }
+    loadFiles();
     Set<ShardId> gone = new TreeSet<>(replicas.keySet());
     for (Shard shard : roster.shards()) {
       gone.remove(shard.id());
@@ -165,6 +174,7 @@ public final class Checkpoints {
    */
   public void read(ShardId shard, long after, long through, LongPredicate stores, Reader reader) {
     check(0 <= after && after <= through, "a read of the epochs (%d, %d]", after, through);
+    loadFiles();
     Replica replica =
         shard.lineage().stream()
             .map(replicas::get)
@@ -176,6 +186,11 @@ public final class Checkpoints {
     } else {
       replica.read(shard, after, through, stores, reader);
     }
+  }
+
+  private void loadFiles() {
+    unloaded.forEach((name, found) -> replica(name.shard()).chain.load(name.file(), found));
+    unloaded.clear();
   }
 
   /** One at a time, which bounds the memory. The newest cuts are left for successors to read. */

@@ -42,6 +42,7 @@ final class DeltaWriter {
     append(bytes);
     return new Label(
         files.shard,
+        files.histories().current(),
         after,
         through,
         isBase,

@@ -30,15 +30,16 @@ record Header(long cluster, ShardId shard, Label label, long settled) {
           "the checkpoint file %s has format version %d, and this release reads only %d"
               .formatted(file, version, VERSION));
     }
-    boolean isBase = in.getShort() != 0;
+    int historyAndBase = Short.toUnsignedInt(in.getShort());
     long cluster = in.getLong();
     ShardId shard = new ShardId(in.getInt());
     Label label =
         new Label(
             new ShardId(in.getInt()),
+            historyAndBase >>> 1,
             in.getLong(),
             in.getLong(),
-            isBase,
+            (historyAndBase & 1) != 0,
             in.getLong(),
             in.getInt(),
             in.getInt(),
@@ -49,7 +50,9 @@ record Header(long cluster, ShardId shard, Label label, long settled) {
   byte[] encode() {
     byte[] bytes = new byte[BYTES];
     ByteBuffer out = ByteBuffer.wrap(bytes);
-    out.putInt(MAGIC).putShort(VERSION).putShort((short) (label.isBase() ? 1 : 0));
+    out.putInt(MAGIC)
+        .putShort(VERSION)
+        .putShort((short) ((label.history() << 1) | (label.isBase() ? 1 : 0)));
     out.putLong(cluster).putInt(shard.number()).putInt(label.maker().number());
     out.putLong(label.after()).putLong(label.through()).putLong(label.length());
     out.putInt(label.checksum()).putInt(label.indexLength()).putInt(label.indexChecksum());

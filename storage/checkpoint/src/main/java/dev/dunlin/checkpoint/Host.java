@@ -4,6 +4,7 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.Disk;
+import dev.dunlin.overlay.Histories;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -19,6 +20,9 @@ final class Host {
   final Pacer recentCopies;
   final Pacer historyCopies;
   final Pacer fullSpeed;
+
+  /** Those of the newest roster. */
+  Histories histories = Histories.FIRST;
 
   /** How many shards use each file. The halves of a shard share all that it had. */
   private final Map<String, Integer> sharers = new HashMap<>();

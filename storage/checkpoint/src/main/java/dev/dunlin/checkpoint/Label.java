@@ -11,11 +11,13 @@ import java.util.zip.CRC32C;
  * owner made for the same epochs may not.
  *
  * @param maker the shard whose rows it has. After a split that is more than its holder needs
+ * @param history the one in which it was made: see {@link dev.dunlin.overlay.Histories}
  * @param isBase whether it is a compaction. Those start at 0, and end at a cut that was safe
  * @param checksum of all the contents
  */
 record Label(
     ShardId maker,
+    int history,
     long after,
     long through,
     boolean isBase,
@@ -36,6 +38,7 @@ record Label(
   static Label read(WireReader in) {
     return new Label(
         new ShardId(in.readInt()),
+        in.readInt(),
         in.readLong(),
         in.readLong(),
         in.readBoolean(),
@@ -47,6 +50,7 @@ record Label(
 
   void write(WireWriter out) {
     out.writeInt(maker.number())
+        .writeInt(history)
         .writeLong(after)
         .writeLong(through)
         .writeBoolean(isBase)

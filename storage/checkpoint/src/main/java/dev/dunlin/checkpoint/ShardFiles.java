@@ -1,6 +1,7 @@
 package dev.dunlin.checkpoint;
 
 import dev.dunlin.core.ShardId;
+import dev.dunlin.overlay.Histories;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
@@ -63,6 +64,10 @@ final class ShardFiles {
   ShardFiles(Host host, ShardId shard) {
     this.host = host;
     this.shard = shard;
+  }
+
+  Histories histories() {
+    return host.histories;
   }
 
   boolean isEmpty() {

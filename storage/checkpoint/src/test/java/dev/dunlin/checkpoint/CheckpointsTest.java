@@ -296,7 +296,8 @@ class CheckpointsTest {
 
   @Test
   void anUnknownFormatIsRefused() {
-    byte[] header = new Header(1, SHARD, new Label(SHARD, 0, STEP, false, 0, 0, 0, 0), 0).encode();
+    byte[] header =
+        new Header(1, SHARD, new Label(SHARD, 0, 0, STEP, false, 0, 0, 0, 0), 0).encode();
     int checked = Header.BYTES - Integer.BYTES;
     ByteBuffer.wrap(header)
         .putShort(4, (short) 2)

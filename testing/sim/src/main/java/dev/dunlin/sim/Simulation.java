@@ -25,6 +25,11 @@ public final class Simulation {
   /** Long enough for nodes to let go of the changes that they keep for subscribers. */
   private static final long LULL_MICROS = 400_000_000;
 
+  /** Mostly the last write or epoch, which nothing else shows to be missing. */
+  private static final Delay ROLLBACK_AGE = new Delay(15_000, 4, 3_000_000);
+
+  private static final long ROLLBACK_MICROS_MIN = 5_000;
+
   private static final int OUTAGE_NODES_MIN = 5;
 
   /** Nodes of odd seeds keep only so much state in memory. */
@@ -146,14 +151,18 @@ public final class Simulation {
   }
 
   private void inject(Fault fault) {
-    if (fault != Fault.OUTAGE) {
-      stage.inject(fault);
-      return;
+    switch (fault) {
+      case OUTAGE -> rideOutAnOutage();
+      case ROLL_BACK_TWO -> stage.rollBackTwo(ROLLBACK_MICROS_MIN + ROLLBACK_AGE.draw(random));
+      default -> stage.inject(fault);
     }
+  }
+
+  private void rideOutAnOutage() {
     stage.awaitCalm();
     List<Machine> machines = stage.cluster.machines();
     if (machines.size() >= OUTAGE_NODES_MIN) {
-      stage.checker.tally("faults of kind " + fault);
+      stage.checker.tally("faults of kind " + Fault.OUTAGE);
       Machine victim = machines.get(random.nextInt(machines.size()));
       Runnable undo = stage.faults.disable(victim);
       stage.awaitServiceWithout(victim);

@@ -18,12 +18,14 @@ import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Rosters;
 import dev.dunlin.sim.world.Scheduler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A cluster under load and under watch, and the steps that a run or a scripted test is made of. */
@@ -57,8 +59,42 @@ final class Stage {
   }
 
   void inject(Fault fault) {
-    checker.tally(
-        faults.inject(fault) ? "faults of kind " + fault : "faults past the promise, skipped");
+    tally(fault, faults.inject(fault));
+  }
+
+  /**
+   * At the moment that a write is acknowledged, two of its replicas go back by one to two times
+   * this long, and the third is late.
+   */
+  void rollBackTwo(long ageMicros) {
+    awaitCalm();
+    Map<Machine, Machine.Backup> older = copyDisks();
+    scheduler.runFor(ageMicros);
+    long saved = savedCount();
+    for (long waited = 0; waited < BUSY_MICROS; waited += ageMicros) {
+      Map<Machine, Machine.Backup> newer = copyDisks();
+      if (scheduler.runUntil(() -> savedCount() > saved, ageMicros)) {
+        break;
+      }
+      older = newer;
+    }
+    List<Machine> holders = checker.holdersOfLastSaved();
+    // Not every workload says where its rows went.
+    boolean isKnown = !holders.isEmpty() && cluster.machines().containsAll(holders);
+    tally(Fault.ROLL_BACK_TWO, faults.rollBackTwo(isKnown ? holders : cluster.machines(), older));
+  }
+
+  private Map<Machine, Machine.Backup> copyDisks() {
+    return cluster.machines().stream()
+        .collect(Collectors.toMap(machine -> machine, Machine::backUp));
+  }
+
+  private long savedCount() {
+    return checker.tallies().getOrDefault("writes saved", 0L);
+  }
+
+  private void tally(Fault fault, boolean wasInjected) {
+    checker.tally(wasInjected ? "faults of kind " + fault : "faults past the promise, skipped");
   }
 
   /** Waits for the faults to end and the cluster to serve. It may still be copying and moving. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.membership.Membership;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.sim.client.Workload;
@@ -162,6 +163,16 @@ class FaultCasesTest {
   }
 
   @Test
+  void twoReplicasThatForgotOneWriteWaitForTheThird() {
+    play(
+        5,
+        stage -> {
+          stage.rollBackTwo(SECOND / 100);
+          assertThat(count(stage, "faults of kind " + Fault.ROLL_BACK_TWO)).isOne();
+        });
+  }
+
+  @Test
   void twoWipedReplicasWaitForTheThird() {
     play(stage -> {
       List<Machine> group = group(stage);
@@ -177,9 +188,11 @@ class FaultCasesTest {
     });
   }
 
-  /** Newcomers that have yet to join are not wiped disks, and must not hold the shard up. */
+  /**
+   * The formers may be old copies, and the newcomers have nothing, so only the dead one can tell.
+   */
   @Test
-  void formersServeWhenTheLastCompleteReplicaDiesBeforeNewcomersJoin() {
+  void aShardWaitsForItsLastCompleteReplicaAndFormersServeOnceThatIsRemoved() {
     play(stage -> {
       List<Machine> group = group(stage);
       List<Machine> followers = group.subList(1, 3);
@@ -190,8 +203,12 @@ class FaultCasesTest {
           .isTrue();
       stage.cluster.stop(group.getFirst(), Cluster.Ending.POWER_OFF);
       followers.forEach(stage.cluster::start);
-      stage.awaitService();
-      stage.cluster.start(group.getFirst());
+      stage.scheduler.runFor(30 * SECOND);
+      assertThat(stage.cluster.isServing()).isFalse();
+      List<Member> awaited = stage.cluster.rosters().newest().awaited();
+      assertThat(awaited).extracting(Member::address).containsExactly(group.getFirst().address());
+      stage.cluster.retire(group.getFirst(), Cluster.Ending.POWER_OFF);
+      remove(stage, awaited.getFirst().id());
     });
   }
 

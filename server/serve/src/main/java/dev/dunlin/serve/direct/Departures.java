@@ -38,7 +38,9 @@ final class Departures {
     if (member.isEmpty()) {
       return;
     }
-    if (member.get().isUp()) {
+    // With no roster since a cold start, the last one still shows the node as it was before.
+    boolean isSilent = database.status().silent().contains(member.get());
+    if (member.get().isUp() && !isSilent) {
       throw refusal(
           "node %d is up: drain it, or stop it first. If it is dead, it is marked down only once a majority of the members is up"
               .formatted(node.number()));
@@ -48,10 +50,11 @@ final class Departures {
           "node %d is the last replica of a shard, and the cluster cannot go on without it"
               .formatted(node.number()));
     }
-    int unsecured = requireNonNull(Holdings.of(roster).get(node)).unsecured();
+    Holdings held = requireNonNull(Holdings.of(roster).get(node));
+    int unsecured = isSilent ? Math.max(held.kept(), held.unsecured()) : held.unsecured();
     if (unsecured > 0 && !force) {
       throw refusal(
-          "node %d holds %d shards that have no complete replica, so removing it could give up saved inputs: start it again if you can, or else use --force"
+          "node %d holds %d shards that have no complete replica, so removing it could give up saved inputs: any that the other replicas lack, as they would if their folders were emptied, damaged or restored from a copy. Start it again if you can, or else use --force"
               .formatted(node.number(), unsecured));
     }
     database.remove(node);

@@ -7,6 +7,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Shard;
@@ -91,7 +92,7 @@ public record SystemTables(
         new Listing(
             "shard_id:INTEGER, first_hash:BIGINT, last_hash:BIGINT, owner:INTEGER,"
                 + " second_replica:INTEGER, third_replica:INTEGER, complete:INTEGER,"
-                + " active:BOOLEAN, successor:INTEGER");
+                + " active:BOOLEAN, successor:INTEGER, waiting_for");
     for (Shard shard : status.roster().shards()) {
       rows.add(
           shard.id().number(),
@@ -102,7 +103,8 @@ public record SystemTables(
           replica(shard, 2),
           shard.complete().size(),
           shard.active(),
-          shard.successor().map(NodeId::number).orElse(null));
+          shard.successor().map(NodeId::number).orElse(null),
+          Awaited.addresses(status.awaitedBy(shard)).orElse(null));
     }
     return rows;
   }

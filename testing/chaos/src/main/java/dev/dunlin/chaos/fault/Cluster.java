@@ -78,6 +78,31 @@ public final class Cluster implements AutoCloseable {
     return List.copyOf(members);
   }
 
+  /** The three replicas of the shard that is this far through the list, from 0 to under 1. */
+  List<Integer> groupOfShard(double fraction) throws IOException {
+    try (Connection connection = Jdbc.connect(address(members().getFirst()), "socketTimeout=5")) {
+      long offset =
+          (long)
+              (fraction * (double) Jdbc.number(connection, "SELECT count(*) FROM dunlin.shards"));
+      List<Integer> group = new ArrayList<>();
+      for (int node : members) {
+        String isReplica =
+            """
+            SELECT count(*) FROM dunlin.nodes,
+              (SELECT * FROM dunlin.shards ORDER BY shard_id LIMIT 1 OFFSET %d) AS shard
+            WHERE address = '%s' AND node_id IN (owner, second_replica, third_replica)
+            """
+                .formatted(offset, network.advertised(node));
+        if (Jdbc.number(connection, isReplica) > 0) {
+          group.add(node);
+        }
+      }
+      return group;
+    } catch (SQLException e) {
+      throw new IOException("a whole cluster did not list its shards", e);
+    }
+  }
+
   /** The places at which a node could join. */
   List<Integer> vacant() {
     return IntStream.range(0, places).filter(node -> !members.contains(node)).boxed().toList();

@@ -17,6 +17,7 @@ public enum FaultKind {
   OLD_DISK,
   FLIPPED_BIT,
   COLD_START,
+  ROLLBACK,
   PARTITION,
   PARTIAL,
   ONE_WAY,

@@ -2,12 +2,14 @@ package dev.dunlin.chaos.fault;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Kills and pauses, and what may happen to a killed node's folder. */
 record ProcessFaults(Scene scene, Cluster cluster) {
-  /** Longer than a shard waits for the last of its replicas. */
+  /** Longer than any time limit of a node, so that one which stops waiting is found out. */
   private static final int LATE_MILLIS = 16_000;
 
   enum Damage {
@@ -115,6 +117,34 @@ record ProcessFaults(Scene scene, Cluster cluster) {
     Thread.sleep(scene.random.nextBoolean() ? LATE_MILLIS : 0);
     scene.end();
     start(List.of(rest.getLast()));
+  }
+
+  /**
+   * Two replicas of a shard return with copies that lack the last writes, or one of them with
+   * nothing. The third is intact, and late.
+   */
+  void rollBackTwo() throws IOException, InterruptedException {
+    List<Integer> group = new ArrayList<>(cluster.groupOfShard(scene.random.nextDouble()));
+    Collections.shuffle(group, scene.random);
+    List<Integer> stale = group.subList(0, 2);
+    int late = group.getLast();
+    scene.begin("cold start, rolled back " + stale + ", late " + late);
+    cluster.signal("STOP", stale);
+    for (int node : stale) {
+      Folders.copy(cluster.launcher.folder(node), copyOf(node));
+    }
+    cluster.signal("CONT", stale);
+    // From about one write to several checkpoints.
+    Thread.sleep(1L << scene.random.nextInt(14));
+    cluster.kill(cluster.members());
+    apply(Damage.OLD, stale);
+    if (scene.random.nextInt(3) == 0) {
+      apply(Damage.EMPTY, stale.subList(0, 1));
+    }
+    start(cluster.members().stream().filter(node -> node != late).toList());
+    Thread.sleep(2L * LATE_MILLIS);
+    scene.end();
+    start(List.of(late));
   }
 
   void start(List<Integer> nodes) throws IOException {

@@ -90,6 +90,11 @@ public final class Schedule {
       case OLD_DISK -> processes.spoil(Damage.OLD);
       case FLIPPED_BIT -> processes.spoil(Damage.FLIPPED);
       case COLD_START -> processes.coldStart();
+      case ROLLBACK -> {
+        if (scene.canSpare(2)) {
+          processes.rollBackTwo();
+        }
+      }
       case PARTITION -> links.partition();
       case PARTIAL -> links.partial();
       case ONE_WAY -> links.oneWay();

@@ -48,6 +48,7 @@ public final class Checker {
   private final Set<Row> refusedRows = new HashSet<>();
   private final Map<String, Long> tallies = new TreeMap<>();
   private long versionSaved;
+  private List<Machine> holdersOfLastSaved = List.of();
   private long versionSeen;
 
   public Checker(Cluster cluster) {
@@ -114,6 +115,11 @@ public final class Checker {
     return versionSeen;
   }
 
+  /** The machines that had synced the last row to be acknowledged. */
+  public List<Machine> holdersOfLastSaved() {
+    return holdersOfLastSaved;
+  }
+
   /** Counts something that happened, to show what a run covered. */
   public void tally(String what) {
     tallies.merge(what, 1L, Long::sum);
@@ -131,13 +137,14 @@ public final class Checker {
     for (int row = 0; row < keys.size(); row++) {
       Row key = keys.get(row);
       long position = saved.positions().values()[row];
-      long copies =
-          disks.values().stream()
-              .filter(disk ->
-                  disk.rowsOf(id, position).stream()
+      holdersOfLastSaved =
+          disks.keySet().stream()
+              .filter(machine ->
+                  requireNonNull(disks.get(machine)).rowsOf(id, position).stream()
                       .flatMap(rows -> Row.allOf(rows, table.types()).stream())
                       .anyMatch(logged -> logged.pick(table.primaryKey()).equals(key)))
-              .count();
+              .toList();
+      int copies = holdersOfLastSaved.size();
       Invariant.SAVED_MEANS_ON_THREE_DISKS.require(
           copies >= COPIES,
           () -> "key %s of %s is on %s disks at position %s".formatted(key, id, copies, position));

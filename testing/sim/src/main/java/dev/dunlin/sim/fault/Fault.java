@@ -29,6 +29,11 @@ public enum Fault {
   FLIP_COLD_BIT,
   WIPE,
   ROLL_BACK,
+  /**
+   * Two replicas of a shard return with old or empty disks, which may lack as little as one write.
+   * The intact third returns late.
+   */
+  ROLL_BACK_TWO,
   /** A machine is lost for good, and an operator later removes it. */
   DESTROY,
   JOIN,

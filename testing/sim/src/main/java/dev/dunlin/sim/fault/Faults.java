@@ -1,5 +1,7 @@
 package dev.dunlin.sim.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.sim.world.Cluster;
@@ -22,9 +24,12 @@ import java.util.random.RandomGenerator;
 /** Harms a cluster, and in time undoes the harm. */
 public final class Faults {
   private static final Delay DOWNTIME = new Delay(400_000, 4, 4_000_000);
-  private static final Delay BRIEF = new Delay(200_000, 4, 1_000_000);
+
   private static final Delay LASTING = new Delay(4_000_000, 8, 20_000_000);
   private static final Delay PAUSE = new Delay(3_000_000, 20, 80_000_000);
+
+  /** Longer than any time limit of a node, so that one which stops waiting is found out. */
+  private static final long LATE_MICROS_MIN = 16_000_000;
 
   /** A larger cluster would only make its run slow. */
   private static final int GROWING_NODES_MAX = 7;
@@ -110,7 +115,34 @@ public final class Faults {
       case DRAIN -> {
         return drain(one);
       }
-      case OUTAGE -> throw new IllegalArgumentException("an outage lasts until its caller ends it");
+      case OUTAGE, ROLL_BACK_TWO ->
+          throw new IllegalArgumentException(fault + " takes several steps");
+    }
+    return true;
+  }
+
+  /**
+   * {@link Fault#ROLL_BACK_TWO}: stops two of a shard's replicas and the third, or every node, and
+   * puts the copies back on the two. Returns false, having done nothing, if that would go past the
+   * promise.
+   */
+  public boolean rollBackTwo(List<Machine> replicas, Map<Machine, Machine.Backup> copies) {
+    List<Machine> group = new ArrayList<>(replicas);
+    Collections.shuffle(group, random);
+    List<Machine> stale = group.subList(0, 2);
+    Machine intact = group.getLast();
+    if (!losses.allows(stale, Fault.ROLL_BACK_TWO, areOver())) {
+      return false;
+    }
+    scheduler.note(() -> "FAULT ROLL_BACK_TWO of %s, with %s late".formatted(stale, intact));
+    lastFor(LATE_MICROS_MIN + LASTING.draw(random), stop(intact));
+    (random.nextInt(4) == 0 ? stale : cluster.machines())
+        .stream().filter(machine -> !machine.equals(intact)).forEach(this::crash);
+    for (Machine machine : stale) {
+      losses.add(machine);
+      boolean isEmptied = machine.equals(stale.getLast()) && random.nextInt(3) == 0;
+      machine.restore(
+          isEmptied ? Machine.Backup.EMPTY : requireNonNull(copies.get(machine)), machine.drives());
     }
     return true;
   }
@@ -134,8 +166,7 @@ public final class Faults {
   private boolean isCovered(Fault fault) {
     return switch (fault) {
       case BREAK_LINK, ECHO, FULL_DISK, JOIN, GROW -> true;
-      case CRASH_ONE, CRASH_SEVERAL, CRASH_ALL -> !losses.isMajorityTight();
-      default -> !losses.isMajorityTight() && !losses.isGroupTight();
+      default -> !losses.isMajorityTight();
     };
   }
 
@@ -159,9 +190,7 @@ public final class Faults {
   }
 
   private void crash(Machine machine) {
-    last(
-        losses.isGroupTight() ? BRIEF : random.nextInt(12) == 0 ? LASTING : DOWNTIME,
-        stop(machine));
+    last(random.nextInt(12) == 0 ? LASTING : DOWNTIME, stop(machine));
   }
 
   /** As a service manager does, it kills a process that takes too long. */
@@ -282,11 +311,11 @@ public final class Faults {
 
   private boolean lose(Fault fault, Machine machine) {
     Optional<Member> member = cluster.rosters().newest().memberAt(machine.address());
-    if (member.isEmpty() || !losses.allows(machine, fault, areOver())) {
+    if (member.isEmpty() || !losses.allows(List.of(machine), fault, areOver())) {
       scheduler.note(() -> "but that would go past the promise");
       return false;
     }
-    losses.add(machine, fault);
+    losses.add(machine);
     if (fault == Fault.DESTROY) {
       cluster.retire(machine, ending());
       operator.removeAfter(LASTING.draw(random), member.get().id());

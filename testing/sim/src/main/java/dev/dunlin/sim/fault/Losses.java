@@ -35,7 +35,6 @@ final class Losses {
   private final Map<ShardId, Set<Machine>> holders = new TreeMap<>();
 
   private long rosterNumber;
-  private boolean hasHiddenLoss;
 
   Losses(Cluster cluster, Operator operator) {
     this.cluster = cluster;
@@ -44,9 +43,8 @@ final class Losses {
     cluster.rosters().watch((_, roster) -> note(roster));
   }
 
-  void add(Machine machine, Fault fault) {
+  void add(Machine machine) {
     harmed.add(machine);
-    hasHiddenLoss |= isHidden(fault);
   }
 
   void addFlaw(Machine machine, Drive drive, String file) {
@@ -57,13 +55,11 @@ final class Losses {
     return harmed.size();
   }
 
-  /** Whether this machine's data may go too. {@code isQuiet}: no other fault is in force. */
-  boolean allows(Machine machine, Fault fault, boolean isQuiet) {
+  /** Whether these machines' data may go too. {@code isQuiet}: no other fault is in force. */
+  boolean allows(List<Machine> machines, Fault fault, boolean isQuiet) {
     Set<Machine> all = new LinkedHashSet<>(harmed);
-    all.add(machine);
-    boolean isLastStraw =
-        ((hasHiddenLoss || isHidden(fault)) && mostInAGroup(all) > 1)
-            || isMajorityTight(all, fault == Fault.DESTROY);
+    all.addAll(machines);
+    boolean isLastStraw = isMajorityTight(all, fault == Fault.DESTROY);
     boolean othersAreFit =
         isQuiet
             && cluster.machines().stream()
@@ -75,14 +71,6 @@ final class Losses {
     return mostInAGroup(all) < Founding.GROUP_SIZE;
   }
 
-  /**
-   * Two replicas of a group have lost data, and one may not know it. If the third stayed away for
-   * long, three had failed, and nobody could tell.
-   */
-  boolean isGroupTight() {
-    return hasHiddenLoss && mostInAGroup(harmed) > 1;
-  }
-
   /** A restarted node's vote counts only beside a majority of the others, and too few are left. */
   boolean isMajorityTight() {
     return isMajorityTight(harmed, false);
@@ -91,11 +79,6 @@ final class Losses {
   private boolean isMajorityTight(Set<Machine> all, boolean oneIsGone) {
     return (oneIsGone || all.stream().anyMatch(Machine::isRetired))
         && all.size() >= operator.membersStaying() / 2;
-  }
-
-  /** An old disk looks sound, and a flipped bit at the end of a log looks like a torn write. */
-  private static boolean isHidden(Fault fault) {
-    return fault == Fault.ROLL_BACK || fault == Fault.FLIP_BIT;
   }
 
   private long mostInAGroup(Set<Machine> machines) {
@@ -124,7 +107,7 @@ final class Losses {
             .allMatch(machine ->
                 cluster.isSeated(machine) || roster.memberAt(machine.address()).isEmpty())) {
       harmed.clear();
-      hasHiddenLoss = false;
+
       holders.clear();
       flaws.removeIf(flaw -> !flaw.drive().list().contains(flaw.file()));
     }
