@@ -117,16 +117,23 @@ current_setting('TimeZone'), current_date = now()::date, localtimestamp = now():
       run(author, "CREATE MATERIALIZED VIEW kept AS " + query);
       CopyManager copies = reader.unwrap(PGConnection.class).getCopyAPI();
       copies.copyIn("COPY events FROM STDIN", new StringReader("2027-01-05 10:00"));
+      run(reader, "CREATE OR REPLACE VIEW plain AS " + query + " WHERE true");
       run(reader, "CREATE MATERIALIZED VIEW over_plain AS TABLE plain");
       // A view is bound again when one that it reads is replaced.
       run(author, "CREATE MATERIALIZED VIEW copied AS TABLE events");
       run(author, "CREATE MATERIALIZED VIEW over_copied AS " + query.replace("events", "copied"));
       run(reader, "CREATE OR REPLACE MATERIALIZED VIEW copied AS SELECT DISTINCT at FROM events");
+      run(reader, "CREATE OR REPLACE MATERIALIZED VIEW kept AS " + query + " WHERE true");
       for (String view : List.of("plain", "kept", "over_plain", "over_copied")) {
         StringWriter text = new StringWriter();
         copies.copyOut("COPY (TABLE " + view + ") TO STDOUT CSV", text);
         assertThat(text).hasToString("2027-01-04,2027-01-04 14:00:00+09\n");
       }
+
+      String named = "CREATE OR REPLACE MATERIALIZED VIEW kept WITH (timezone = '%s') AS " + query;
+      assertThat(SqlCluster.stateOf(author, named.formatted("+02"))).isEqualTo("22023");
+      run(author, named.formatted("europe/paris"));
+      assertThat(SqlCluster.rows(author, "SELECT d FROM kept")).containsExactly("2027-01-05");
     }
   }
 }
