@@ -130,9 +130,12 @@ current_setting('TimeZone'), current_date = now()::date, localtimestamp = now():
         assertThat(text).hasToString("2027-01-04,2027-01-04 14:00:00+09\n");
       }
 
+      String zone = "SELECT timezone FROM dunlin.queries WHERE name = 'kept'";
+      assertThat(SqlCluster.rows(reader, zone)).containsExactly("America/New_York");
       String named = "CREATE OR REPLACE MATERIALIZED VIEW kept WITH (timezone = '%s') AS " + query;
       assertThat(SqlCluster.stateOf(author, named.formatted("+02"))).isEqualTo("22023");
       run(author, named.formatted("europe/paris"));
+      assertThat(SqlCluster.rows(author, zone)).containsExactly("Europe/Paris");
       assertThat(SqlCluster.rows(author, "SELECT d FROM kept")).containsExactly("2027-01-05");
     }
   }

@@ -7,6 +7,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.expr.value.Zones;
 import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
@@ -119,7 +120,7 @@ public record SystemTables(
     Listing rows =
         new Listing(
             "name, query_version:INTEGER, state, percent_built:INTEGER, reason, last_version:BIGINT,"
-                + " key, reads, sql");
+                + " key, reads, sql, timezone");
     Map<RelationId, Relation> relations = new LinkedHashMap<>();
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
@@ -148,7 +149,8 @@ public record SystemTables(
                 .map(relations::get)
                 .map(Relation::name)
                 .collect(Collectors.joining(", ")),
-            view.sql());
+            view.sql(),
+            Zones.name(view.text().zone()));
       }
     }
     return rows;
