@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -15,11 +16,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** Works out what a DROP removes. */
-final class Drops {
+public final class Drops {
   private Drops() {}
 
   /** The relations to remove, each before those that it reads, or an error for the client. */
-  static List<Relation> resolve(Definition.Drop drop, CatalogVersion catalog) {
+  public static List<Relation> resolve(Definition.Drop drop, Catalog catalog) {
     String kind = drop.kind().words();
     NavigableMap<RelationId, Relation> doomed = new TreeMap<>();
     for (String name : drop.names()) {
@@ -47,7 +48,7 @@ final class Drops {
           if (!drop.cascade()) {
             throw inUse(
                 kind,
-                catalog.require(needed.get()),
+                catalog.find(needed.get()).orElseThrow(),
                 relation.kind().words() + " " + relation.name());
           }
           doomed.put(relation.id(), relation);
@@ -58,8 +59,8 @@ final class Drops {
   }
 
   /** The sources and sinks that use none of these relations, or an error for the client. */
-  static Connectors connectorsLeft(
-      List<Relation> dropped, boolean cascade, CatalogVersion catalog) {
+  public static Connectors connectorsLeft(
+      List<Relation> dropped, boolean cascade, Catalog catalog) {
     return catalog
         .connectors()
         .without(connector -> {
@@ -76,7 +77,7 @@ final class Drops {
   }
 
   /** The relations that one depends on. */
-  static List<RelationId> inputs(Relation relation, CatalogVersion catalog) {
+  static List<RelationId> inputs(Relation relation, Catalog catalog) {
     return switch (relation) {
       case Relation.Table _ -> List.of();
       case Relation.View view -> Lists.concat(view.plainViews(), Rels.relations(view.query()));

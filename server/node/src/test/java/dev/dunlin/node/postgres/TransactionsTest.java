@@ -193,6 +193,23 @@ class TransactionsTest {
   }
 
   @Test
+  void aDropTableWaitsForCommitUnlessItsNameIsUsedAgain() throws SQLException {
+    run(db, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM a");
+    assertThat(stateOf(db, "BEGIN; DROP TABLE a")).isEqualTo("2BP01");
+    assertThat(stateOf(db, "ROLLBACK; BEGIN; DROP TABLE a CASCADE; TABLE total")).isEqualTo("42P01");
+    assertThat(stateOf(db, "ROLLBACK; DROP TABLE a CASCADE; SELECT 1 / 0")).isEqualTo("22012");
+    run(db, "BEGIN; DELETE FROM a WHERE id = 1; SAVEPOINT s; DROP TABLE a CASCADE");
+    assertThat(rows(db, "SELECT relname FROM pg_class WHERE relname IN ('a', 'log')")).containsExactly("log");
+    run(db, "ROLLBACK TO s; COMMIT");
+    assertThat(saved()).containsExactly("2=20");
+
+    run(db, "BEGIN; INSERT INTO log VALUES ('old'); DROP TABLE log; CREATE TABLE log AS SELECT 'new' AS line; COMMIT");
+    assertThat(saved()).containsExactly("2=20", "new");
+    run(db, "BEGIN; DELETE FROM a; DROP TABLE a CASCADE; COMMIT");
+    assertThat(stateOf(other, "TABLE a")).isEqualTo("42P01");
+  }
+
+  @Test
   void aWriteHasNoVersionBeforeItsCommit() throws SQLException {
     assertThat(stateOf(db, "BEGIN; DELETE FROM a RETURNING _version")).isEqualTo("0A000");
     assertThat(stateOf(db, "ROLLBACK; BEGIN; DELETE FROM a; SHOW last_version")).isEqualTo("0A000");

@@ -1,5 +1,9 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.serve.transaction.PendingDrops;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
@@ -33,6 +37,8 @@ final class DeferredWrites {
    */
   private static final Duration FRESH_FOR = Duration.ofMillis(200);
 
+  private static final int BULK_ROWS_MIN = 100;
+
   /** Within this, each shard's rows make one piece, and so can all land in one version. */
   private static final int ONE_EPOCH_ROWS_MAX = 4096;
 
@@ -55,10 +61,14 @@ final class DeferredWrites {
     }
   }
 
+  record Savepoint(int undoCount, int dropCount) {}
+
   private final Session session;
+  private final PendingDrops drops = new PendingDrops();
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
   private boolean isDeferring;
+  private boolean hasReadInRequest;
   private long freshUntilNanos = System.nanoTime();
 
   DeferredWrites(Session session) {
@@ -75,7 +85,7 @@ final class DeferredWrites {
   }
 
   void beginRequest() {
-    freshUntilNanos = System.nanoTime();
+    hasReadInRequest = false;
   }
 
   /** For the write that is about to run. */
@@ -102,7 +112,7 @@ final class DeferredWrites {
         || (writes && session.versions().nextWriteId().isPresent())) {
       commit();
       isDeferring = false;
-    } else if (writes) {
+    } else if (writes || statement instanceof Statement.Define(Definition.Drop _)) {
       decide(session.isLast(statement));
     }
   }
@@ -153,9 +163,26 @@ final class DeferredWrites {
             table,
             names.name.map(_ -> id),
             session.transaction().start());
-    boolean isFresh = hasSearched || System.nanoTime() - freshUntilNanos < 0;
-    Batch rows = workspace().write(table, filled, id, new SavedRows(this::read, isFresh));
+    Batch rows = write(table, filled, id, hasSearched);
     return new Database.Saved(0, rows.size(), new LongColumn(new long[0]), rows);
+  }
+
+  private Batch write(Relation.Table table, Mutation mutation, WriteId id, boolean hasSearched) {
+    boolean isRecent = System.nanoTime() - freshUntilNanos < 0;
+    boolean isFresh = hasSearched || (isRecent && hasReadInRequest);
+    // JDBC sends a batch as many small requests. New rows need no fresh read for each, since the
+    // commit finds a key that was taken just before. Only an error must be confirmed by one.
+    if (!isFresh && isRecent && mutation instanceof Mutation.Insert insert && !insert.skipConflicts()
+        && insert.rows().size() >= BULK_ROWS_MIN && table.options().revision().isEmpty()) {
+      try {
+        return workspace().write(table, mutation, id, new SavedRows(this::read, true));
+      } catch (SqlException error) {
+        if (!error.state().equals(SqlState.UNIQUE_VIOLATION)) {
+          throw error;
+        }
+      }
+    }
+    return workspace().write(table, mutation, id, new SavedRows(this::read, isFresh));
   }
 
   /** A repeat that was grouped in another way would count twice. */
@@ -170,6 +197,7 @@ final class DeferredWrites {
     try {
       Batch rows = new Reads(session).readForTransaction(query, fresh);
       if (fresh) {
+        hasReadInRequest = true;
         freshUntilNanos = System.nanoTime() + FRESH_FOR.toNanos();
       }
       return rows;
@@ -182,6 +210,7 @@ final class DeferredWrites {
   void commit() {
     Naming names = naming;
     try {
+      List<Definition.Drop> last = takeDrops();
       if (names != null) {
         checkName(names);
         session.waiter().checkCanceled();
@@ -196,6 +225,11 @@ final class DeferredWrites {
                 new SavedRows(this::read, false),
                 (id, table, part) -> send(writes, id, table, part))
             .run();
+      }
+      try {
+        last.forEach(this::drop);
+      } catch (SqlException error) {
+        throw Violations.unknownOutcome("the writes are saved, but a DROP TABLE failed: " + error.getMessage());
       }
     } finally {
       discard();
@@ -222,25 +256,61 @@ final class DeferredWrites {
       session.versions().setWriteId(Optional.empty());
     }
     naming = null;
+    drops.keepFirst(0);
     if (workspace != null) {
       workspace.close();
       workspace = null;
     }
   }
 
-  /** The session has dropped these relations. */
-  void dropped(List<String> names) {
-    if (workspace != null) {
-      workspace.discard(names);
+  Catalog visible(Catalog whole) {
+    return drops.hiddenIn(whole);
+  }
+
+  /** Returns whether the DROP now waits for the commit. If not, it is the caller's to run. */
+  boolean defer(Definition.Drop drop) {
+    if (!isDeferring || drop.kind() != Relation.Kind.TABLE) {
+      return false;
+    }
+    session.principal().checkAdministers("to drop a table");
+    if (!drops.add(drop, Catalogs.confirmed(session.database()))) {
+      session.notice(Writes.nothingToDrop(drop));
+    }
+    return true;
+  }
+
+  /** A CREATE takes effect at once, so the DROP that makes room for it can wait no longer. */
+  void freeName(String name) {
+    if (drops.covers(name)) {
+      takeDrops().forEach(this::drop);
+      if (session.transaction().inBlock()) {
+        session.warn(
+            new SqlException(
+                Session.WARNING,
+                "the transaction's DROP TABLE has taken effect, to make room for \"%s\"".formatted(name)));
+      }
     }
   }
 
-  int savepoint() {
-    return workspace().savepoint();
+  private List<Definition.Drop> takeDrops() {
+    if (workspace != null) {
+      workspace.discard(drops::covers);
+    }
+    return drops.size() == 0 ? List.of() : drops.take(Catalogs.confirmed(session.database()));
   }
 
-  void rollBackTo(int savepoint) {
-    workspace().rollBackTo(savepoint);
+  private void drop(Definition.Drop drop) {
+    session.transaction().noteWrite();
+    session.versions().wrote(Waiter.outcome(session.database().define(drop, session.principal().id())).version());
+  }
+
+  Savepoint savepoint() {
+    return new Savepoint(workspace().savepoint(), drops.size());
+  }
+
+  void rollBackTo(Savepoint savepoint) {
+    workspace().rollBackTo(savepoint.undoCount());
+    drops.keepFirst(savepoint.dropCount());
   }
 
   void forgetSavepoints() {
@@ -248,7 +318,7 @@ final class DeferredWrites {
   }
 
   private boolean hasChanges() {
-    return workspace != null && workspace.hasChanges();
+    return drops.size() > 0 || (workspace != null && workspace.hasChanges());
   }
 
   private Workspace workspace() {

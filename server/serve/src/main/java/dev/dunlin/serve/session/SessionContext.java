@@ -116,7 +116,7 @@ final class SessionContext implements BindContext, Catalog {
 
   private Catalog fetched() {
     if (catalog == null) {
-      catalog = session.database().catalog();
+      catalog = session.deferred().visible(session.database().catalog());
     }
     return catalog;
   }
@@ -159,7 +159,7 @@ final class SessionContext implements BindContext, Catalog {
 
   private PostgresCatalog postgresCatalog() {
     return new PostgresCatalog(
-        () -> VisibleCatalog.of(session.principal(), Catalogs.confirmed(session.database())),
+        () -> VisibleCatalog.of(session.principal(), session.deferred().visible(Catalogs.confirmed(session.database()))),
         session.login(),
         () ->
             new SessionFacts(

@@ -40,6 +40,12 @@ record Writes(Session session, Reads reads) {
 
   Result define(Definition definition) throws IOException {
     session.transaction().checkWritable(tag(definition));
+    if (definition instanceof Definition.Drop drop && session.deferred().defer(drop)) {
+      return Result.done(tag(definition));
+    }
+    if (definition instanceof Definition.Create create) {
+      session.deferred().freeName(create.relation().name());
+    }
     return finish(
         new PendingDefinition(
             session,
@@ -79,16 +85,12 @@ record Writes(Session session, Reads reads) {
     if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
       session.principal().noteChange(change);
     }
-    if (definition instanceof Definition.Drop drop) {
-      session.deferred().dropped(drop.names());
-    }
     if (defined.changed()) {
       session.transaction().noteWrite();
     } else if (definition instanceof Definition.Create create) {
       session.notice("relation \"" + create.relation().name() + "\" already exists, skipping");
     } else if (definition instanceof Definition.Drop drop) {
-      session.notice(
-          "relation \"" + String.join("\", \"", drop.names()) + "\" does not exist, skipping");
+      session.notice(nothingToDrop(drop));
     } else if (definition instanceof Definition.ChangeConnector(ConnectorChange change)) {
       session.notice(
           "nothing to do for %s \"%s\", skipping".formatted(change.kind().word(), change.name()));
@@ -96,6 +98,10 @@ record Writes(Session session, Reads reads) {
       session.notice("nothing to alter in relation \"" + alter.table() + "\", skipping");
     }
     return Result.done(tag(definition));
+  }
+
+  static String nothingToDrop(Definition.Drop drop) {
+    return "relation \"" + String.join("\", \"", drop.names()) + "\" does not exist, skipping";
   }
 
   /**
@@ -114,7 +120,7 @@ record Writes(Session session, Reads reads) {
   /** The rows are read first, so that a query which fails leaves no table. */
   Result createAs(Statement.CreateAs statement) throws IOException {
     String name = statement.create().relation().name();
-    if (session.database().catalog().find(name).isPresent()) {
+    if (session.deferred().visible(session.database().catalog()).find(name).isPresent()) {
       define(statement.create());
       return Result.done("CREATE TABLE AS");
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.transaction;
 
+import java.util.function.Predicate;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
@@ -144,10 +145,10 @@ public final class Workspace implements AutoCloseable {
     undoLog.clear();
   }
 
-  /** The transaction has itself dropped these tables, so their changes go with them. */
-  public void discard(List<String> tables) {
+  /** The changes to a table that the transaction itself drops go with it. */
+  public void discard(Predicate<String> isDropped) {
     drafts.values().stream()
-        .filter(draft -> tables.contains(draft.table().name()))
+        .filter(draft -> isDropped.test(draft.table().name()))
         .forEach(Draft::discard);
   }
 
