@@ -15,6 +15,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.Violations;
@@ -93,8 +94,9 @@ final class PendingWrite {
     this.result = result;
     positions = new long[split.hashes().size()];
     int[] rows = split.rowsToSend();
+    // Even one row of a commit must give way to a commit that has passed its trial.
     needsTrial =
-        rows.length > 1
+        rows.length > (split.request().mutation() instanceof Mutation.CompareAndSet ? 0 : 1)
             && (split.mayBeRejected()
                 || split.request().inOneEpoch()
                 || StoredWrites.mayBeTooOld(split.request(), desk.clockMicros));

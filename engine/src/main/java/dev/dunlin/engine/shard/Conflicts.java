@@ -26,12 +26,15 @@ public final class Conflicts {
       boolean isStored = next < found.places().length && found.places()[next] == row;
       long met = isStored ? Mutation.CompareAndSet.THE_ROW_READ : Mutation.CompareAndSet.NO_ROW;
       if (expectations[row] != met || (isStored && !read.sameRow(row, found.stored(), next++))) {
-        throw new SqlException(SERIALIZATION_FAILURE, MESSAGE)
-            .withDetail(
-                "A row of \"%s\" has changed since the transaction read it."
-                    .formatted(table.name()));
+        throw in(table);
       }
     }
+  }
+
+  static SqlException in(Relation.Table table) {
+    return new SqlException(SERIALIZATION_FAILURE, MESSAGE)
+        .withDetail(
+            "A row of \"%s\" has changed since the transaction read it.".formatted(table.name()));
   }
 
   /** As in an UPDATE, a row that keeps its event time may be changed until it has expired. */

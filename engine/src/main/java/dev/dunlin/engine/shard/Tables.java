@@ -36,6 +36,7 @@ final class Tables {
   private final Map<RelationId, Table> tables = new TreeMap<>();
   final Producers producers = new Producers();
   private final SourcePlaces sourcePlaces = new SourcePlaces();
+  private final Intents intents = new Intents();
   private final Shard shard;
   private CatalogVersion followed = CatalogVersion.EMPTY;
   private long clockMicros;
@@ -47,6 +48,7 @@ final class Tables {
   }
 
   Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
+    intents.release(command.id());
     Outcome outcome = producers.earlier(command.id(), command.from());
     if (outcome == null) {
       outcome =
@@ -117,6 +119,9 @@ final class Tables {
     if (earlier == null && table != null && table.knows(write.mutation())) {
       try {
         var _ = table.effectsOf(write.mutation(), Math.max(atMicros, clockMicros));
+        if (write.mutation() instanceof Mutation.CompareAndSet change) {
+          intents.claim(write.id(), change, table.definition());
+        }
       } catch (RuntimeException failure) {
         return new Outcome.Rejected(SqlException.of(failure));
       }
@@ -142,6 +147,7 @@ final class Tables {
 
   Map<RelationId, Batch> close(long epoch, CatalogVersion catalog, Delta delta) {
     follow(catalog);
+    intents.closed(epoch);
     expiryPlan =
         catalog.tableDates().hasRetention() ? ExpiryPlan.of(tables.values()) : ExpiryPlan.NONE;
     if (clockMicros != savedClockMicros) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.node.Layout;
@@ -14,6 +15,7 @@ import dev.dunlin.node.TestCluster;
 import dev.dunlin.plan.Query;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.ClientServer;
+import dev.dunlin.serve.monitor.Monitor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -28,6 +30,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,6 +79,11 @@ class LargeWritesTest {
                     limited,
                     "DELETE FROM %s WHERE n >= (SELECT min(n) FROM %s)".formatted(table, table)))
             .isEqualTo("54000");
+        run(limited, "BEGIN; UPDATE " + table + " SET n = 0 WHERE id = 5");
+        assertThat(run(limited, "DELETE FROM " + table + " WHERE n > 1"))
+            .isEqualTo(ROWS / 10 * 9 - 1);
+        assertThat(rows(limited, totals)).containsExactly(ROWS / 10 + 1 + "|" + ROWS / 10);
+        run(limited, "ROLLBACK");
         assertThat(run(limited, "DELETE FROM " + table + " WHERE n > 1")).isEqualTo(ROWS / 10 * 9);
         assertThat(rows(plain, totals)).containsExactly(ROWS / 10 + "|" + ROWS / 10);
       }
@@ -86,6 +94,39 @@ class LargeWritesTest {
       run(limited, copy);
       assertThat(rows(plain, "SELECT count(*), count(DISTINCT id) FROM copied"))
           .containsExactly(ROWS / 5 + "|" + ROWS / 10);
+    }
+  }
+
+  @Test
+  void aTransactionBeyondMemoryWaitsOnDiskAndIsSavedInParts() throws Exception {
+    MemoryScratch disk = new MemoryScratch(() -> false);
+    Memory memory = new Memory(256 << 20, () -> false);
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection other = cluster.connect(0);
+        Connection db =
+            connect(
+                new ClientServer(
+                    new Monitor(cluster.database(1), 1),
+                    memory,
+                    disk,
+                    Optional.empty(),
+                    List.of()))) {
+      run(db, "CREATE TABLE t (id INT PRIMARY KEY, n INT, note TEXT)");
+      String load =
+          "BEGIN; INSERT INTO t SELECT i, 1, repeat('x', 400) || i FROM generate_series(1, 60000) AS i";
+      String totals = "SELECT count(*), sum(n) FROM t";
+      run(db, load);
+      run(other, "INSERT INTO t VALUES (777, 5)");
+      assertThat(rows(db, totals)).containsExactly("60000|60000");
+      assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+      assertThat(run(other, "DELETE FROM t")).isEqualTo(1);
+
+      run(db, load + "; SAVEPOINT s; UPDATE t SET n = 2 WHERE id % 2 = 0");
+      assertThat(disk.totalBytes()).isPositive();
+      assertThat(rows(db, totals)).containsExactly("60000|90000");
+      run(db, "ROLLBACK TO s; DELETE FROM t WHERE id = 7; COMMIT");
+      assertThat(rows(other, totals)).containsExactly("59999|59999");
+      assertThat(disk.totalBytes()).isZero();
     }
   }
 
@@ -102,8 +143,12 @@ class LargeWritesTest {
                             .read((Query) arguments[0], (long) arguments[1], (boolean) arguments[2])
                             .thenApply(LargeWritesTest::requireSmall)
                         : method.invoke(database, arguments));
+    return connect(new ClientServer(limited, new Memory(2L << 30, () -> false)));
+  }
+
+  private static Connection connect(ClientServer server) throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> serveOne(listener, limited));
+      Thread.startVirtualThread(() -> serveOne(listener, server));
       return DriverManager.getConnection(
           "jdbc:postgresql://127.0.0.1:" + listener.getLocalPort() + "/d?user=u&sslmode=disable");
     }
@@ -116,10 +161,9 @@ class LargeWritesTest {
     return answer;
   }
 
-  private static void serveOne(ServerSocket listener, Database database) {
+  private static void serveOne(ServerSocket listener, ClientServer server) {
     try (Socket socket = listener.accept()) {
-      new ClientServer(database, new Memory(2L << 30, () -> false))
-          .serve(new Streams(socket.getInputStream(), socket.getOutputStream()));
+      server.serve(new Streams(socket.getInputStream(), socket.getOutputStream()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

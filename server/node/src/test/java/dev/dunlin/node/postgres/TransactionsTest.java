@@ -85,17 +85,22 @@ class TransactionsTest {
     }
   }
 
+  /** Each transfer shares only one of its two rows with that of another client. */
   @Test
-  void racingIncrementsAreCountedOrRefusedButNeverLost() throws Exception {
+  void racingTransfersAreSavedWholeOrRefusedWhole() throws Exception {
+    run(db, "DELETE FROM a; INSERT INTO a VALUES (0, 100), (1, 100), (2, 100)");
     List<Callable<Integer>> clients = new ArrayList<>();
     for (int node = 0; node < 3; node++) {
       Connection client = CLUSTER.connect(node);
+      String transfer =
+          "BEGIN; INSERT INTO log VALUES ('x'); UPDATE a SET n = n + 2 WHERE id = %d; UPDATE a SET n = n - 1 WHERE id = %d; COMMIT"
+              .formatted(node, (node + 1) % 3);
       clients.add(() -> {
         int committed = 0;
         try (client) {
           for (int i = 0; i < 20; i++) {
             try {
-              run(client, "BEGIN; UPDATE a SET n = n + 1 WHERE id = 1; COMMIT");
+              run(client, transfer);
               committed++;
             } catch (SQLException refused) {
               assertThat(refused.getSQLState()).isEqualTo("40001");
@@ -105,13 +110,15 @@ class TransactionsTest {
         return committed;
       });
     }
-    int total = 10;
+    int total = 0;
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<Integer> committed : threads.invokeAll(clients)) {
         total += committed.get();
       }
     }
-    assertThat(saved()).containsExactly("1=" + total, "2=20");
+    assertThat(total).isPositive();
+    assertThat(rows(other, "SELECT sum(n) - 300, (SELECT count(*) FROM log) FROM a"))
+        .containsExactly(total + "|" + total);
   }
 
   @ParameterizedTest
@@ -196,14 +203,18 @@ class TransactionsTest {
   void aDropTableWaitsForCommitUnlessItsNameIsUsedAgain() throws SQLException {
     run(db, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM a");
     assertThat(stateOf(db, "BEGIN; DROP TABLE a")).isEqualTo("2BP01");
-    assertThat(stateOf(db, "ROLLBACK; BEGIN; DROP TABLE a CASCADE; TABLE total")).isEqualTo("42P01");
+    assertThat(stateOf(db, "ROLLBACK; BEGIN; DROP TABLE a CASCADE; TABLE total"))
+        .isEqualTo("42P01");
     assertThat(stateOf(db, "ROLLBACK; DROP TABLE a CASCADE; SELECT 1 / 0")).isEqualTo("22012");
     run(db, "BEGIN; DELETE FROM a WHERE id = 1; SAVEPOINT s; DROP TABLE a CASCADE");
-    assertThat(rows(db, "SELECT relname FROM pg_class WHERE relname IN ('a', 'log')")).containsExactly("log");
+    assertThat(rows(db, "SELECT relname FROM pg_class WHERE relname IN ('a', 'log')"))
+        .containsExactly("log");
     run(db, "ROLLBACK TO s; COMMIT");
     assertThat(saved()).containsExactly("2=20");
 
-    run(db, "BEGIN; INSERT INTO log VALUES ('old'); DROP TABLE log; CREATE TABLE log AS SELECT 'new' AS line; COMMIT");
+    run(
+        db,
+        "BEGIN; INSERT INTO log VALUES ('old'); DROP TABLE log; CREATE TABLE log AS SELECT 'new' AS line; COMMIT");
     assertThat(saved()).containsExactly("2=20", "new");
     run(db, "BEGIN; DELETE FROM a; DROP TABLE a CASCADE; COMMIT");
     assertThat(stateOf(other, "TABLE a")).isEqualTo("42P01");

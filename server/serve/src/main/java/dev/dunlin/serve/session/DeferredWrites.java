@@ -1,20 +1,20 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.Violations;
-import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.serve.transaction.PendingDrops;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TextGrowth;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.transaction.Commit;
+import dev.dunlin.serve.transaction.PendingDrops;
 import dev.dunlin.serve.transaction.SavedRows;
 import dev.dunlin.serve.transaction.Workspace;
 import dev.dunlin.sql.Statement;
@@ -172,8 +172,12 @@ final class DeferredWrites {
     boolean isFresh = hasSearched || (isRecent && hasReadInRequest);
     // JDBC sends a batch as many small requests. New rows need no fresh read for each, since the
     // commit finds a key that was taken just before. Only an error must be confirmed by one.
-    if (!isFresh && isRecent && mutation instanceof Mutation.Insert insert && !insert.skipConflicts()
-        && insert.rows().size() >= BULK_ROWS_MIN && table.options().revision().isEmpty()) {
+    if (!isFresh
+        && isRecent
+        && mutation instanceof Mutation.Insert insert
+        && !insert.skipConflicts()
+        && insert.rows().size() >= BULK_ROWS_MIN
+        && table.options().revision().isEmpty()) {
       try {
         return workspace().write(table, mutation, id, new SavedRows(this::read, true));
       } catch (SqlException error) {
@@ -229,8 +233,13 @@ final class DeferredWrites {
       try {
         last.forEach(this::drop);
       } catch (SqlException error) {
-        throw Violations.unknownOutcome("the writes are saved, but a DROP TABLE failed: " + error.getMessage());
+        throw Violations.unknownOutcome(
+            "the writes are saved, but a DROP TABLE failed: " + error.getMessage());
       }
+    } catch (SqlException error) {
+      throw error.state().equals(SqlState.OUTCOME_UNKNOWN) && !isNamed()
+          ? error.withDetail(Writes.NOT_REPEATABLE)
+          : error;
     } finally {
       discard();
     }
@@ -245,7 +254,7 @@ final class DeferredWrites {
             part,
             false,
             id.map(_ -> Database.Stretch.WHOLE),
-            id.isEmpty() && part.rows().size() <= ONE_EPOCH_ROWS_MAX);
+            id.isEmpty() && part.rows().size() > 1 && part.rows().size() <= ONE_EPOCH_ROWS_MAX);
     Database.Saved saved = writes.await(session.database().write(write));
     session.versions().wrote(saved.version());
     return saved.rowCount();
@@ -279,15 +288,13 @@ final class DeferredWrites {
     return true;
   }
 
-  /** A CREATE takes effect at once, so the DROP that makes room for it can wait no longer. */
-  void freeName(String name) {
-    if (drops.covers(name)) {
+  /** The definition takes effect at once, so a DROP that it may depend on can wait no longer. */
+  void makeRoomFor(Definition definition) {
+    if (drops.standInWayOf(definition)) {
       takeDrops().forEach(this::drop);
       if (session.transaction().inBlock()) {
         session.warn(
-            new SqlException(
-                Session.WARNING,
-                "the transaction's DROP TABLE has taken effect, to make room for \"%s\"".formatted(name)));
+            new SqlException(Session.WARNING, "the transaction's DROP TABLE has now taken effect"));
       }
     }
   }
@@ -301,7 +308,9 @@ final class DeferredWrites {
 
   private void drop(Definition.Drop drop) {
     session.transaction().noteWrite();
-    session.versions().wrote(Waiter.outcome(session.database().define(drop, session.principal().id())).version());
+    session
+        .versions()
+        .wrote(Waiter.outcome(session.database().define(drop, session.principal().id())).version());
   }
 
   Savepoint savepoint() {

@@ -159,7 +159,10 @@ final class SessionContext implements BindContext, Catalog {
 
   private PostgresCatalog postgresCatalog() {
     return new PostgresCatalog(
-        () -> VisibleCatalog.of(session.principal(), session.deferred().visible(Catalogs.confirmed(session.database()))),
+        () ->
+            VisibleCatalog.of(
+                session.principal(),
+                session.deferred().visible(Catalogs.confirmed(session.database()))),
         session.login(),
         () ->
             new SessionFacts(

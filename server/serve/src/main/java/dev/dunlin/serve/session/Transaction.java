@@ -24,7 +24,11 @@ final class Transaction {
   private static final int SAVEPOINTS_MAX = 10_000;
 
   private record Savepoint(
-      String name, long writes, DeferredWrites.Savepoint changes, Optional<Boolean> readOnly, Settings.Saved settings) {}
+      String name,
+      long writes,
+      DeferredWrites.Savepoint changes,
+      Optional<Boolean> readOnly,
+      Settings.Saved settings) {}
 
   private final Settings settings;
   private final DeferredWrites deferred;

@@ -35,7 +35,7 @@ import java.util.concurrent.CompletionException;
 
 /** Statements that change tables or the catalog. */
 record Writes(Session session, Reads reads) {
-  private static final String NOT_REPEATABLE =
+  static final String NOT_REPEATABLE =
       "Sent again, it may count twice: it had no write_id or Idempotency-Key. Look at the table first.";
 
   Result define(Definition definition) throws IOException {
@@ -43,9 +43,7 @@ record Writes(Session session, Reads reads) {
     if (definition instanceof Definition.Drop drop && session.deferred().defer(drop)) {
       return Result.done(tag(definition));
     }
-    if (definition instanceof Definition.Create create) {
-      session.deferred().freeName(create.relation().name());
-    }
+    session.deferred().makeRoomFor(definition);
     return finish(
         new PendingDefinition(
             session,

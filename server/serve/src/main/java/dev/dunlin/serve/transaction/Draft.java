@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Mutation.CompareAndSet;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -27,6 +28,7 @@ final class Draft {
   private final KeyedRows entries;
   private Relation.Table table;
   private long writtenBytes;
+  private boolean onlyInserts = true;
   private boolean isDiscarded;
 
   Draft(Relation.Table table) {
@@ -53,6 +55,15 @@ final class Draft {
       }
       table = other;
     }
+  }
+
+  void note(Mutation statement) {
+    onlyInserts &= statement instanceof Mutation.Insert;
+  }
+
+  /** This goes by the statements and not by the rows, so that it is the same for a repeat. */
+  boolean onlyInserts() {
+    return onlyInserts;
   }
 
   /** Looks up the keys of some rows. What it finds are {@link Entries}. */

@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The DROP TABLEs that wait for a commit. Other definitions take effect at once, but these would lose
- * rows that no ROLLBACK could bring back.
+ * The DROP TABLEs that wait for a commit. Other definitions take effect at once, but these would
+ * lose rows that no ROLLBACK could bring back.
  */
 public final class PendingDrops {
   /** {@code relations} are the tables, and the views that go with them. */
@@ -28,8 +28,11 @@ public final class PendingDrops {
     Catalog catalog = hiddenIn(whole);
     List<Relation> relations = Drops.resolve(drop, catalog);
     var _ = Drops.connectorsLeft(relations, drop.cascade(), catalog);
-    List<String> found = drop.names().stream().filter(name -> catalog.find(name).isPresent()).toList();
-    return !found.isEmpty() && pending.add(new Pending(new Definition.Drop(found, drop.kind(), true, drop.cascade()), relations));
+    List<String> found =
+        drop.names().stream().filter(name -> catalog.find(name).isPresent()).toList();
+    return !found.isEmpty()
+        && pending.add(
+            new Pending(new Definition.Drop(found, drop.kind(), true, drop.cascade()), relations));
   }
 
   public int size() {
@@ -44,14 +47,32 @@ public final class PendingDrops {
     return relations().anyMatch(relation -> relation.name().equals(name));
   }
 
+  /** A dropped table frees its name, and takes users' views, and sources and sinks, with it. */
+  public boolean standInWayOf(Definition definition) {
+    return switch (definition) {
+      case Definition.Create create -> covers(create.relation().name());
+      case Definition.ChangeAccess _, Definition.ChangeConnector _ -> !pending.isEmpty();
+      case Definition.Replace _, Definition.ReplacePlain _, Definition.Alter _, Definition.Drop _ ->
+          false;
+    };
+  }
+
   /** Gives the drops, to be made now. It leaves out a name that has come to mean another table. */
   public List<Definition.Drop> take(Catalog whole) {
     List<String> same =
-        relations().filter(relation -> whole.find(relation.id()).isPresent()).map(Relation::name).toList();
+        relations()
+            .filter(relation -> whole.find(relation.id()).isPresent())
+            .map(Relation::name)
+            .toList();
     List<Definition.Drop> drops =
         pending.stream()
             .map(Pending::drop)
-            .map(drop -> new Definition.Drop(drop.names().stream().filter(same::contains).toList(), drop.kind(), true, drop.cascade()))
+            .map(drop ->
+                new Definition.Drop(
+                    drop.names().stream().filter(same::contains).toList(),
+                    drop.kind(),
+                    true,
+                    drop.cascade()))
             .filter(drop -> !drop.names().isEmpty())
             .toList();
     pending.clear();
@@ -60,7 +81,9 @@ public final class PendingDrops {
 
   /** The catalog as the transaction sees it. */
   public Catalog hiddenIn(Catalog whole) {
-    return pending.isEmpty() ? whole : new Without(whole, relations().map(Relation::origin).toList());
+    return pending.isEmpty()
+        ? whole
+        : new Without(whole, relations().map(Relation::origin).toList());
   }
 
   private Stream<Relation> relations() {

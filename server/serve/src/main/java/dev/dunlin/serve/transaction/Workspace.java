@@ -1,6 +1,5 @@
 package dev.dunlin.serve.transaction;
 
-import java.util.function.Predicate;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
@@ -19,10 +18,12 @@ import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.store.KeyedRows;
 import dev.dunlin.store.Spiller;
 import dev.dunlin.store.StateBudget;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The writes of one transaction, which wait for its {@link Commit}. Each runs at once, by the
@@ -63,6 +64,7 @@ public final class Workspace implements AutoCloseable {
     Mutation mutation = CheckedWrites.stored(table, asBound, id);
     Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table));
     draft.follow(table);
+    draft.note(asBound);
     boolean hasNewIds = table.key().isEmpty() && mutation instanceof Mutation.Put;
     Batch keys = hasNewIds ? mutation.rows().slice(0, 0) : mutation.rows();
     KeyedRows.Found own = draft.lookup(keys);
@@ -152,9 +154,15 @@ public final class Workspace implements AutoCloseable {
         .forEach(Draft::discard);
   }
 
-  /** In the order of their first writes. */
+  /**
+   * In the order in which to save them. A race costs nothing while no table is saved yet, so those
+   * that only get new rows, and seldom meet one, come last.
+   */
   List<Draft> drafts() {
-    return drafts.values().stream().filter(draft -> !draft.isDiscarded()).toList();
+    return drafts.values().stream()
+        .filter(draft -> !draft.isDiscarded())
+        .sorted(Comparator.comparing(Draft::onlyInserts))
+        .toList();
   }
 
   @Override
