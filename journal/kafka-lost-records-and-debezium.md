@@ -21,6 +21,9 @@ record that is read again after the upgrade would go to another shard and count 
 Dropping and creating the source was no way to go on: its other partitions would lose their exact places. A rewind gives one
 partition new places. It carries its number, because a statement that is sent twice would otherwise read records twice.
 
+A compacted topic that has forgotten a tombstone shows only a gap, and a first load of an old topic is full of harmless ones. So records' ages say
+nothing. The source saves when it last had caught up, and stalls at a gap if that is longer ago than the retention. A transaction's end is a gap too, and can stall it in vain.
+
 ## Values that were not sent
 
 Merging at the key's owner would save a read. But a change of key is a delete and a create on two shards, and a doubtful delete

@@ -2,6 +2,9 @@ package dev.dunlin.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 import dev.dunlin.cli.LocalCluster;
 import dev.dunlin.cli.Main;
 import dev.dunlin.cli.NodeProcess;
@@ -108,6 +111,17 @@ final class Rig implements AutoCloseable {
         .all()
         .get();
     await(() -> !producer.partitionsFor(name).isEmpty(), true);
+  }
+
+  /** Returns once the broker goes by the topic's new setting. */
+  void configure(String topic, String name, long value) throws Exception {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    AlterConfigOp change =
+        new AlterConfigOp(new ConfigEntry(name, "" + value), AlterConfigOp.OpType.SET);
+    admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    await(
+        () -> admin.describeConfigs(List.of(resource)).all().get().get(resource).get(name).value(),
+        "" + value);
   }
 
   /** Single quotes stand for double ones. */

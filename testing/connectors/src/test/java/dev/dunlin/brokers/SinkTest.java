@@ -78,7 +78,7 @@ class SinkTest {
           .all()
           .get();
 
-      limitMessages(rig, 2000);
+      rig.configure("stock", "max.message.bytes", 2000);
       String incompressible = Stream.generate(UUID::randomUUID).limit(200).toList().toString();
       rig.sql("INSERT INTO stock VALUES (200, 0, '" + incompressible + "')");
       rig.awaitRows(
@@ -123,21 +123,4 @@ class SinkTest {
     }
   }
 
-  private static void limitMessages(Rig rig, int bytes) throws Exception {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "stock");
-    AlterConfigOp change =
-        new AlterConfigOp(
-            new ConfigEntry("max.message.bytes", "" + bytes), AlterConfigOp.OpType.SET);
-    rig.admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
-    Rig.await(
-        () ->
-            rig.admin
-                .describeConfigs(List.of(topic))
-                .all()
-                .get()
-                .get(topic)
-                .get("max.message.bytes")
-                .value(),
-        "" + bytes);
-  }
 }

@@ -121,6 +121,30 @@ class SourceTest {
   }
 
   @Test
+  void aGapAfterALagBeyondTheTombstonesRetentionStallsTheSource(Rig rig) throws Exception {
+    rig.createTopic("forgot", 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "1"));
+    rig.sql("CREATE TABLE forgot (id TEXT PRIMARY KEY, n INT)");
+    rig.createSource("forgot", ", format = 'upsert'");
+    rig.send("forgot", 0, "a", "{'n': 1}");
+    rig.awaitRead("forgot");
+    // An aborted tombstone leaves the same gap as one that was forgotten, and does so at once.
+    try (KafkaProducer<String, String> producer = rig.producer(Map.of("transactional.id", "gap"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("forgot", "a", null)).get();
+      producer.abortTransaction();
+    }
+    rig.send("forgot", 0, "b", "{'n': 2}");
+    rig.awaitRows(
+        "SELECT state, last_error LIKE '%delete.retention.ms%0:1:1%' FROM dunlin.sources WHERE name = 'forgot'",
+        "stalled|t");
+    assertThat(rig.sql("SELECT id FROM forgot")).containsExactly("a");
+    rig.configure("forgot", "delete.retention.ms", 3_600_000);
+    rig.sql("ALTER SOURCE forgot SET (rewind = '0:1:1')");
+    rig.awaitRows("SELECT id FROM forgot ORDER BY id", "a", "b");
+  }
+
+  @Test
   void anAbortedTransactionLeavesNothing(Rig rig) throws Exception {
     rig.createTopic("txn", 1);
     rig.sql("CREATE TABLE txn (n INT)");

@@ -163,19 +163,15 @@ final class Continuity {
   }
 
   private SqlException diverged(int part, long next, Optional<Long> from) {
-    Connector source = shift.connector;
     return new SqlException(
             SqlState.VERSION_TOO_OLD,
             "Kafka has lost records that were read from partition %d, before offset %d"
                 .formatted(part, next))
         .withDetail(
-            "Their rows stay. %s To read on from there, use ALTER SOURCE %s SET (rewind = '%d:%s:%d')."
+            "Their rows stay. %s To read on from there, use %s"
                 .formatted(
                     from.map(offset -> "Others have their offsets from " + offset + " on.")
                         .orElse("Find the first offset that was written after the loss."),
-                    source.name(),
-                    part,
-                    from.map(String::valueOf).orElse("offset"),
-                    Offsets.rewindsOf(source, part) + 1));
+Offsets.rewindStatement(shift.connector, part, from.map(String::valueOf).orElse("offset"))));
   }
 }

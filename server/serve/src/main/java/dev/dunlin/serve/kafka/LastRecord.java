@@ -8,8 +8,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param leaderEpoch -1 if the brokers do not say
  * @param nextStampMicros see {@link RecordStamps}
+ * @param safeUntilMillis no tombstone that is yet to be read is forgotten before this, or 0. See {@link Compaction}
  */
-record LastRecord(long offset, int leaderEpoch, long checksum, long nextStampMicros) {
+record LastRecord(long offset, int leaderEpoch, long checksum,  long nextStampMicros, long safeUntilMillis) {
   static LastRecord of(ConsumerRecord<byte[], byte[]> record, long nextStampMicros) {
     CRC32C sum = new CRC32C();
     for (byte[] part : new byte[][] {record.key(), record.value()}) {
@@ -21,10 +22,14 @@ record LastRecord(long offset, int leaderEpoch, long checksum, long nextStampMic
         record.offset(),
         record.leaderEpoch().orElse(-1),
         record.timestamp() << Integer.SIZE | sum.getValue(),
-        nextStampMicros);
+        nextStampMicros, 0);
   }
 
   boolean isOf(ConsumerRecord<byte[], byte[]> record) {
-    return equals(of(record, nextStampMicros));
+    return equals(of(record, nextStampMicros).safeUntil(safeUntilMillis));
+  }
+
+  LastRecord safeUntil(long millis) {
+    return new LastRecord(offset, leaderEpoch, checksum, nextStampMicros, millis);
   }
 }

@@ -54,6 +54,11 @@ final class Offsets {
         Option.REWIND, "", Option.REWINDS, text(rewinds), Option.START_OFFSETS, text(starts));
   }
 
+  static String rewindStatement(Connector source, int partition, String offset) {
+    return "ALTER SOURCE %s SET (rewind = '%d:%s:%d')"
+        .formatted(source.name(), partition, offset, rewindsOf(source, partition) + 1);
+  }
+
   private static Map<Integer, Long> parse(Connector source, Option option) {
     Map<Integer, Long> offsets = new TreeMap<>();
     for (String given : source.list(option)) {

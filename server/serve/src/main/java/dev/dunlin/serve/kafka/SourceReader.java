@@ -1,5 +1,8 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
@@ -36,6 +39,7 @@ final class SourceReader {
   private final NewPartitions newPartitions;
   private final SourceBudget.Account account;
   private final Continuity continuity;
+  private final Compaction compaction;
   private final Decoder decoder;
 
   /** For each partition, how far it has been sent to be saved. */
@@ -69,6 +73,8 @@ final class SourceReader {
     }
     seek();
     newPartitions = new NewPartitions(shift, topic, consumer, writes.table());
+    partitionCount = topic.shape().partitions();
+    compaction = new Compaction(source, topic);
     continuity = new Continuity(shift, topic, consumer, account);
   }
 
@@ -101,17 +107,14 @@ final class SourceReader {
 
   private boolean step() {
     SourceBatch batch = new SourceBatch(source, writes.table(), decoder);
-    Map<Integer, ConsumerRecord<byte[], byte[]>> lastRecords = new HashMap<>();
-    Optional<ConsumerRecord<byte[], byte[]>> truncate = gather(batch, lastRecords);
+    Map<Integer, Taken> taken = new HashMap<>();
+    Optional<ConsumerRecord<byte[], byte[]>> truncate = gather(batch, taken);
     Map<Integer, Position> gathered = new TreeMap<>();
-    sent.forEach((part, before) -> {
-      ConsumerRecord<byte[], byte[]> last = lastRecords.get(part);
+    for (int part : shift.parts) {
       long offset =
-          truncate
-              .map(ConsumerRecord::offset)
-              .orElseGet(() -> consumer.position(topic.partition(part)));
-      gathered.put(part, new Position(offset, last == null ? before.last() : lastRecord(last)));
-    });
+          truncate.isPresent() ? truncate.get().offset() : consumer.position(topic.partition(part));
+      gathered.put(part, advance(part, offset, taken.getOrDefault(part, new Taken())));
+    }
     if (!gathered.equals(sent) || truncate.isPresent()) {
       // The consumer would read on in a topic that was made anew.
       partitionCount = topic.shape().partitions();
@@ -152,13 +155,17 @@ final class SourceReader {
     });
   }
 
-  private LastRecord lastRecord(ConsumerRecord<byte[], byte[]> record) {
-    return LastRecord.of(record, decoder.rows.stamps.next(record.partition()));
+  private Position advance(int part, long offset, Taken taken) {
+    Position from = requireNonNull(sent.get(part));
+    long safeUntil = compaction.check(part, from, offset - from.offset() > taken.count);
+    LastRecord last =
+        taken.last == null ? from.last() : LastRecord.of(taken.last, decoder.rows.stamps.next(part));
+    return new Position(offset, last == null ? null : last.safeUntil(safeUntil));
   }
 
   /** Stops before a record that truncates the table, and gives it. Its topic has one partition. */
   private Optional<ConsumerRecord<byte[], byte[]>> gather(
-      SourceBatch batch, Map<Integer, ConsumerRecord<byte[], byte[]>> lastRecords) {
+      SourceBatch batch, Map<Integer, Taken> taken) {
     Duration wait = writes.isSettled() ? IDLE_POLL : BUSY_POLL;
     account.awaitRoom(shift);
     while (!batch.isFull() && account.hasRoom()) {
@@ -167,7 +174,7 @@ final class SourceReader {
         if (batch.add(record, partitionCount).truncates()) {
           return Optional.of(record);
         }
-        lastRecords.put(record.partition(), record);
+        taken.computeIfAbsent(record.partition(), _ -> new Taken()).add(record);
       }
       if (records.isEmpty() && !writes.isBusy()) {
         break;
@@ -190,7 +197,9 @@ final class SourceReader {
   private void truncate(ConsumerRecord<byte[], byte[]> record) {
     settle();
     writes.truncate(record);
-    sent.put(record.partition(), new Position(record.offset() + 1, lastRecord(record)));
+    Taken taken = new Taken();
+ taken.add(record);
+ sent.put(record.partition(), advance(record.partition(), record.offset() + 1, taken));
     settle();
     shift.reportNow();
     seek();
@@ -224,5 +233,17 @@ final class SourceReader {
     }
     ends = topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     newPartitions.review(ends);
+    compaction.sawEnds(ends);
+  }
+
+  /** A batch's records of one partition. */
+  private static final class Taken {
+    long count;
+    @Nullable ConsumerRecord<byte[], byte[]> last;
+
+    void add(ConsumerRecord<byte[], byte[]> record) {
+      count++;
+      last = record;
+    }
   }
 }

@@ -2,6 +2,10 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.OptionalLong;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
@@ -59,6 +63,20 @@ final class Topic implements AutoCloseable {
           .withDetail("To read the new topic, drop the source and create it again.");
     }
     return new Shape(id, found.partitions().size());
+  }
+
+  /** How long it keeps tombstones, if it is compacted and this user may know. */
+  OptionalLong tombstoneRetentionMillis() {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, connector.topic());
+    try {
+      Config settings =
+          requireNonNull(Outcomes.of(admin.describeConfigs(List.of(resource)).all()).get(resource));
+      return settings.get("cleanup.policy").value().contains("compact")
+          ? OptionalLong.of(Long.parseLong(settings.get("delete.retention.ms").value()))
+          : OptionalLong.empty();
+    } catch (AuthorizationException _) {
+      return OptionalLong.empty();
+    }
   }
 
   TopicPartition partition(int number) {
