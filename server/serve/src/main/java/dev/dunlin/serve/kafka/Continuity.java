@@ -2,7 +2,6 @@ package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.plan.connect.Connector;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -172,6 +171,7 @@ final class Continuity {
                 .formatted(
                     from.map(offset -> "Others have their offsets from " + offset + " on.")
                         .orElse("Find the first offset that was written after the loss."),
-Offsets.rewindStatement(shift.connector, part, from.map(String::valueOf).orElse("offset"))));
+                    Offsets.rewindStatement(
+                        shift.connector, part, from.map(String::valueOf).orElse("offset"))));
   }
 }

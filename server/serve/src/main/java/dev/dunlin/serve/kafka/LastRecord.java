@@ -8,9 +8,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param leaderEpoch -1 if the brokers do not say
  * @param nextStampMicros see {@link RecordStamps}
- * @param safeUntilMillis no tombstone that is yet to be read is forgotten before this, or 0. See {@link Compaction}
+ * @param safeUntilMillis no tombstone that is yet to be read is forgotten before this, or 0. See
+ *     {@link Compaction}
  */
-record LastRecord(long offset, int leaderEpoch, long checksum,  long nextStampMicros, long safeUntilMillis) {
+record LastRecord(
+    long offset, int leaderEpoch, long checksum, long nextStampMicros, long safeUntilMillis) {
   static LastRecord of(ConsumerRecord<byte[], byte[]> record, long nextStampMicros) {
     CRC32C sum = new CRC32C();
     for (byte[] part : new byte[][] {record.key(), record.value()}) {
@@ -22,7 +24,8 @@ record LastRecord(long offset, int leaderEpoch, long checksum,  long nextStampMi
         record.offset(),
         record.leaderEpoch().orElse(-1),
         record.timestamp() << Integer.SIZE | sum.getValue(),
-        nextStampMicros, 0);
+        nextStampMicros,
+        0);
   }
 
   boolean isOf(ConsumerRecord<byte[], byte[]> record) {

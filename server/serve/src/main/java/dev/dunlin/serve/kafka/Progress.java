@@ -80,7 +80,8 @@ public record Progress(
           last == null ? null : (Object) last.offset(),
           last == null ? null : (Object) (long) last.leaderEpoch(),
           last == null ? null : (Object) last.checksum(),
-          last == null ? null : (Object) last.nextStampMicros(), last == null ? null : (Object) last.safeUntilMillis());
+          last == null ? null : (Object) last.nextStampMicros(),
+          last == null ? null : (Object) last.safeUntilMillis());
     }
     return database.write(
         new Database.Write(Optional.empty(), TABLE, new Mutation.Put(rows.build()), false));
@@ -147,7 +148,8 @@ public record Progress(
                 number(cells.get(9)),
                 (int) number(cells.get(10)),
                 number(cells.get(11)),
-                number(cells.get(12)), number(cells.get(13))),
+                number(cells.get(12)),
+                number(cells.get(13))),
         (Long) cells.get(3),
         (Long) cells.get(4),
         number(cells.get(5)) != 0,

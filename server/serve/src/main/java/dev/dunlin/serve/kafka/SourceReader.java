@@ -2,7 +2,6 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
@@ -21,6 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions into a table. One batch is saved while the next is gathered, and none is
@@ -159,7 +159,9 @@ final class SourceReader {
     Position from = requireNonNull(sent.get(part));
     long safeUntil = compaction.check(part, from, offset - from.offset() > taken.count);
     LastRecord last =
-        taken.last == null ? from.last() : LastRecord.of(taken.last, decoder.rows.stamps.next(part));
+        taken.last == null
+            ? from.last()
+            : LastRecord.of(taken.last, decoder.rows.stamps.next(part));
     return new Position(offset, last == null ? null : last.safeUntil(safeUntil));
   }
 
@@ -198,8 +200,8 @@ final class SourceReader {
     settle();
     writes.truncate(record);
     Taken taken = new Taken();
- taken.add(record);
- sent.put(record.partition(), advance(record.partition(), record.offset() + 1, taken));
+    taken.add(record);
+    sent.put(record.partition(), advance(record.partition(), record.offset() + 1, taken));
     settle();
     shift.reportNow();
     seek();

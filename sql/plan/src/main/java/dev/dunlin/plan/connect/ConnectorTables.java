@@ -40,7 +40,8 @@ public final class ConnectorTables {
               new Field("last_offset", Type.BIGINT, true),
               new Field("last_leader_epoch", Type.BIGINT, true),
               new Field("last_checksum", Type.BIGINT, true),
-              new Field("next_stamp", Type.BIGINT, true), new Field("safe_until", Type.BIGINT, true))
+              new Field("next_stamp", Type.BIGINT, true),
+              new Field("safe_until", Type.BIGINT, true))
           .with(
               new TableOptions(
                   OptionalInt.of(2),
