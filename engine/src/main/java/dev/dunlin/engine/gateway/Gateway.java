@@ -55,6 +55,7 @@ public final class Gateway implements Database {
   private final Gathers gathers;
   private final Writes writes;
   private final Reads reads;
+  private final Lookout lookout;
   private final Definitions definitions;
   private final Feeds feeds;
   private final String producer;
@@ -75,6 +76,7 @@ public final class Gateway implements Database {
     gathers = new Gathers(desk);
     writes = new Writes(desk);
     reads = new Reads(desk, gathers);
+    lookout = new Lookout(desk, gathers);
     definitions = new Definitions(desk, gathers);
     feeds = new Feeds(desk);
     producer = "node-" + Long.toString(desk.newTicket(), Character.MAX_RADIX);
@@ -121,11 +123,7 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<List<HotKey>> hotKeys() {
-    // A read waits out a change of roster. If it fails, so will this.
-    return request(result -> {
-      var _ =
-          confirmCatalog().whenComplete((_, _) -> desk.hub.execute(() -> reads.hotKeys(result)));
-    });
+    return request(result -> desk.hub.execute(() -> lookout.hotKeys(result)));
   }
 
   @Override
@@ -231,14 +229,14 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Map<NodeId, LongColumn>> notes() {
-    return request(result -> desk.hub.execute(() -> new Lookout(desk, gathers).notes(result)));
+    return request(result -> desk.hub.execute(() -> lookout.notes(result)));
   }
 
   @Override
   public CompletableFuture<Workings> workings() {
     return request(result -> {
       Rules current = rules();
-      desk.hub.execute(() -> new Lookout(desk, gathers).workings(current, result));
+      desk.hub.execute(() -> lookout.workings(current, result));
     });
   }
 
@@ -412,6 +410,7 @@ public final class Gateway implements Database {
       writes.tick();
       reads.advance();
       gathers.tick();
+      lookout.tick();
       definitions.tick();
       feeds.tick();
     }

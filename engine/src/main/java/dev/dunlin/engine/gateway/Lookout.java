@@ -2,30 +2,60 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Workings;
+import dev.dunlin.engine.message.HotKeys;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.message.Uses;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Asks the cluster what only those who watch it want to know. Called on the hub. */
-record Lookout(Desk desk, Gathers gathers) {
+final class Lookout {
   /** Every shard has every operator, so asking all would not scale. */
   private static final int SHARDS_SAMPLED_MAX = 32;
+
+  private record Request(Question question, Optional<LongColumn> homes, boolean waits, long startedAtMillis, CompletableFuture<?> result, Consumer<List<Tagged>> done) {}
+
+  private final Desk desk;
+  private final Gathers gathers;
+  private final List<Request> waiting = new ArrayList<>();
+
+  Lookout(Desk desk, Gathers gathers) {
+    this.desk = desk;
+    this.gathers = gathers;
+  }
+
+  /** Tries the waiting questions again. */
+  void tick() {
+    List<Request> requests = List.copyOf(waiting);
+    waiting.clear();
+    requests.forEach(this::attempt);
+  }
+
+  /** It waits out a change of roster, as other queries do. */
+  void hotKeys(CompletableFuture<List<HotKey>> result) {
+    ask(new Question.Samples(), Optional.empty(), true, result, samples -> HotKeys.ofCluster(samples, desk.place().ring()));
+  }
 
   void notes(CompletableFuture<Map<NodeId, LongColumn>> result) {
     ask(
         new Question.Notes(),
         Optional.empty(),
+        false,
         result,
         answers -> {
           Map<NodeId, LongColumn> notes = new TreeMap<>();
@@ -47,6 +77,7 @@ record Lookout(Desk desk, Gathers gathers) {
     ask(
         new Question.Uses(),
         Optional.of(homes),
+        false,
         result,
         answers -> new Workings(share, Uses.ofCluster(answers), operatorsByView(rules)));
   }
@@ -61,21 +92,34 @@ record Lookout(Desk desk, Gathers gathers) {
     return operators;
   }
 
+  /** Asks now, or at a later tick if {@code waits}. A monitor would rather show an outage at once. */
   private <T> void ask(
       Question question,
       Optional<LongColumn> homes,
+      boolean waits,
       CompletableFuture<T> result,
       Function<List<Tagged>, T> summary) {
+    attempt(
+        new Request(question, homes, waits, desk.nowMillis(), result, answers -> desk.compute(result, () -> summary.apply(answers))));
+  }
+
+  private void attempt(Request request) {
     Cluster cluster = desk.cluster();
-    if (cluster == null || !gathers.hasRoom()) {
-      result.completeExceptionally(Desk.unavailable());
-      return;
+    if (cluster != null && gathers.hasRoom()) {
+      gathers.ask(cluster.finished(), request.question(), request.homes(), request.done(), error -> failed(request, error));
+    } else if (request.waits() && !desk.outageOutlasts(request.startedAtMillis())) {
+      waiting.add(request);
+    } else {
+      request.result().completeExceptionally(Desk.unavailable());
     }
-    gathers.ask(
-        cluster.finished(),
-        question,
-        homes,
-        answers -> desk.compute(result, () -> summary.apply(answers)),
-        result::completeExceptionally);
+  }
+
+  /** A shard that has a new owner lacks the version that was asked for. A newer one will do. */
+  private void failed(Request request, SqlException error) {
+    if (request.waits() && error.state().equals(SqlState.VERSION_TOO_OLD)) {
+      waiting.add(request);
+    } else {
+      request.result().completeExceptionally(error);
+    }
   }
 }

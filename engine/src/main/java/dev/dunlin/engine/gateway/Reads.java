@@ -7,8 +7,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.api.HotKey;
-import dev.dunlin.engine.message.HotKeys;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -17,7 +15,6 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.SplitQuery;
-import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -87,20 +84,6 @@ final class Reads {
     if (!leaves(read)) {
       waiting.add(read);
     }
-  }
-
-  void hotKeys(CompletableFuture<List<HotKey>> result) {
-    Cluster cluster = desk.cluster();
-    if (cluster == null) {
-      result.completeExceptionally(Desk.unavailable());
-      return;
-    }
-    Ring ring = desk.place().ring();
-    gathers.ask(
-        cluster.finished(),
-        new Question.Samples(),
-        samples -> desk.compute(result, () -> HotKeys.ofCluster(samples, ring)),
-        result::completeExceptionally);
   }
 
   /** Starts the reads whose version has come, and ends those that have waited too long. */
