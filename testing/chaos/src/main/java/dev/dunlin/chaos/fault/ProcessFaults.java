@@ -64,9 +64,9 @@ record ProcessFaults(Scene scene, Cluster cluster) {
   }
 
   void pause(List<Integer> nodes) throws IOException, InterruptedException {
-    scene.begin("pause " + nodes);
     cluster.signal("STOP", nodes);
-    scene.holdAndEnd(nodes.size(), List.of());
+    scene.begin("pause " + nodes);
+    scene.holdAndEnd(nodes.size(), nodes);
     cluster.signal("CONT", nodes);
   }
 
