@@ -28,7 +28,13 @@ final class Lookout {
   /** Every shard has every operator, so asking all would not scale. */
   private static final int SHARDS_SAMPLED_MAX = 32;
 
-  private record Request(Question question, Optional<LongColumn> homes, boolean waits, long startedAtMillis, CompletableFuture<?> result, Consumer<List<Tagged>> done) {}
+  private record Request(
+      Question question,
+      Optional<LongColumn> homes,
+      boolean waits,
+      long startedAtMillis,
+      CompletableFuture<?> result,
+      Consumer<List<Tagged>> done) {}
 
   private final Desk desk;
   private final Gathers gathers;
@@ -48,7 +54,12 @@ final class Lookout {
 
   /** It waits out a change of roster, as other queries do. */
   void hotKeys(CompletableFuture<List<HotKey>> result) {
-    ask(new Question.Samples(), Optional.empty(), true, result, samples -> HotKeys.ofCluster(samples, desk.place().ring()));
+    ask(
+        new Question.Samples(),
+        Optional.empty(),
+        true,
+        result,
+        samples -> HotKeys.ofCluster(samples, desk.place().ring()));
   }
 
   void notes(CompletableFuture<Map<NodeId, LongColumn>> result) {
@@ -92,7 +103,9 @@ final class Lookout {
     return operators;
   }
 
-  /** Asks now, or at a later tick if {@code waits}. A monitor would rather show an outage at once. */
+  /**
+   * Asks now, or at a later tick if {@code waits}. A monitor would rather show an outage at once.
+   */
   private <T> void ask(
       Question question,
       Optional<LongColumn> homes,
@@ -100,13 +113,24 @@ final class Lookout {
       CompletableFuture<T> result,
       Function<List<Tagged>, T> summary) {
     attempt(
-        new Request(question, homes, waits, desk.nowMillis(), result, answers -> desk.compute(result, () -> summary.apply(answers))));
+        new Request(
+            question,
+            homes,
+            waits,
+            desk.nowMillis(),
+            result,
+            answers -> desk.compute(result, () -> summary.apply(answers))));
   }
 
   private void attempt(Request request) {
     Cluster cluster = desk.cluster();
     if (cluster != null && gathers.hasRoom()) {
-      gathers.ask(cluster.finished(), request.question(), request.homes(), request.done(), error -> failed(request, error));
+      gathers.ask(
+          cluster.finished(),
+          request.question(),
+          request.homes(),
+          request.done(),
+          error -> failed(request, error));
     } else if (request.waits() && !desk.outageOutlasts(request.startedAtMillis())) {
       waiting.add(request);
     } else {

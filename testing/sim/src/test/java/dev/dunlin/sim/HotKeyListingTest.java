@@ -33,7 +33,9 @@ class HotKeyListingTest {
   @Test
   void everyRequestIsAnsweredWhileANodeFailsAndReturns() {
     console.define(database, "CREATE TABLE sales (id INT PRIMARY KEY, shop INT)");
-    console.define(database, "CREATE MATERIALIZED VIEW shops AS SELECT shop, count(*) FROM sales GROUP BY shop");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW shops AS SELECT shop, count(*) FROM sales GROUP BY shop");
     sellInOneShop();
 
     long roster = rosterNumber();
@@ -48,11 +50,15 @@ class HotKeyListingTest {
 
   @Test
   void aNodeThatIsCutOffSaysSo() {
-    console.cluster.network().block(new Network.Split(Set.of(other), console.scheduler.nowMicros()));
+    console
+        .cluster
+        .network()
+        .block(new Network.Split(Set.of(other), console.scheduler.nowMicros()));
     Database alone = other.process().orElseThrow().database();
     CompletableFuture<List<HotKey>> early = alone.hotKeys();
     console.awaitUntil(() -> !alone.status().ready());
-    assertThat(console.outcomes(List.of(early, alone.hotKeys()))).containsOnly(SqlState.UNAVAILABLE);
+    assertThat(console.outcomes(List.of(early, alone.hotKeys())))
+        .containsOnly(SqlState.UNAVAILABLE);
   }
 
   /** Some requests are under way when the roster changes, and some come while it does. */
