@@ -13,6 +13,7 @@
     <module>sql/expr</module>
     <module>sql/plan</module>
     <module>sql/frontend</module>
+    <module>storage/segment</module>
     <module>storage/store</module>
     <module>dataflow/operators</module>
     <module>dataflow/runtime</module>
@@ -63,6 +64,11 @@
       <dependency>
         <groupId>dev.dunlin</groupId>
         <artifactId>dunlin-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.dunlin</groupId>
+        <artifactId>dunlin-segment</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

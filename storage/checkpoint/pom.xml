@@ -15,5 +15,9 @@
       <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-overlay</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.dunlin</groupId>
+      <artifactId>dunlin-segment</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.dunlin</groupId>
-      <artifactId>dunlin-core</artifactId>
+      <artifactId>dunlin-segment</artifactId>
     </dependency>
     <dependency>
       <groupId>com.carrotsearch</groupId>

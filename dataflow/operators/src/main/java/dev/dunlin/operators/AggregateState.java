@@ -3,11 +3,11 @@ package dev.dunlin.operators;
 import static dev.dunlin.core.Invariants.check;
 
 import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.operators.aggregate.Floor;
 import dev.dunlin.operators.aggregate.Groups;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.window.WindowState;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.SortedRows;
 import dev.dunlin.store.Tier;

@@ -6,6 +6,7 @@ import static dev.dunlin.store.SortedRows.WEIGHT;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
@@ -14,7 +15,6 @@ import dev.dunlin.core.Type;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.plan.Rel.RankKind;
 import dev.dunlin.plan.SortKey;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;

@@ -1,6 +1,7 @@
 package dev.dunlin.operators;
 
 import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Lists;
@@ -9,7 +10,6 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowBag;
 import dev.dunlin.store.Tier;
 import java.util.ArrayList;

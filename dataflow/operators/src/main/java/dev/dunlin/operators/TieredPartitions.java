@@ -1,8 +1,8 @@
 package dev.dunlin.operators;
 
 import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.SortedRows;
 import dev.dunlin.store.Tier;
 import java.util.ArrayList;

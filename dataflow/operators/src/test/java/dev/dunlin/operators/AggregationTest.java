@@ -6,6 +6,7 @@ import static dev.dunlin.operators.Revisions.pick;
 import static dev.dunlin.operators.Rows.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Folding;
@@ -18,7 +19,6 @@ import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.AggregateCall.Kind;
 import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.store.Arc;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -6,6 +6,7 @@ import static dev.dunlin.operators.Plans.scan;
 import static dev.dunlin.operators.Rows.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Type;
@@ -13,7 +14,6 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rel.JoinKind;
-import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static dev.dunlin.operators.Revisions.pick;
 import static dev.dunlin.operators.Rows.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
@@ -12,7 +13,6 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rel.RankKind;
 import dev.dunlin.plan.SortKey;
-import dev.dunlin.store.Arc;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

@@ -2,6 +2,7 @@ package dev.dunlin.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
@@ -13,7 +14,6 @@ import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
-import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

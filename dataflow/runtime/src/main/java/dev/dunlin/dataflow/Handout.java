@@ -1,6 +1,6 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.store.Arc;
+import dev.dunlin.core.Arc;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -12,7 +13,6 @@ import dev.dunlin.operators.Floors;
 import dev.dunlin.operators.OneOff;
 import dev.dunlin.operators.PartitionedState;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowBag;
 import dev.dunlin.store.Tier;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.normal.Step;
-import dev.dunlin.store.Arc;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;

@@ -1,8 +1,8 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.operators.PartitionedState;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.Tier;
 import java.util.function.Consumer;
 

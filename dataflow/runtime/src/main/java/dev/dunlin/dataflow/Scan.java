@@ -1,7 +1,7 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.store.Arc;
 import java.util.Set;
 
 /**

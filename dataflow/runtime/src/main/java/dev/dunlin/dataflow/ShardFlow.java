@@ -1,9 +1,9 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
 import dev.dunlin.store.Tier;
 import java.util.List;

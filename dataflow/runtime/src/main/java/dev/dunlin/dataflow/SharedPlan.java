@@ -1,12 +1,12 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
-import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,11 +1,11 @@
 package dev.dunlin.dataflow;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.store.Arc;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.store.Arc;
+import dev.dunlin.core.Arc;
 
 /**
  * A feed that carries only its source's rows on an arc. The source's cursor moves the arc's end,

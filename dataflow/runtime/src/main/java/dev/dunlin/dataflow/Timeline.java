@@ -1,8 +1,8 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Folding;
@@ -9,7 +10,6 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.disk.MemoryScratch;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.Spiller;
 import dev.dunlin.store.StateBudget;
 import java.util.ArrayDeque;

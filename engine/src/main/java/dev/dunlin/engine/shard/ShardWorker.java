@@ -4,6 +4,7 @@ import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -25,7 +26,6 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.Spiller;
 import dev.dunlin.store.StateBudget;
 import java.util.HashMap;

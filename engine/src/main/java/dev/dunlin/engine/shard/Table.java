@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.engine.message.ClusterTime;
@@ -14,7 +15,6 @@ import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Age;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.Probe;
 import dev.dunlin.store.Tier;
 import java.util.ArrayList;

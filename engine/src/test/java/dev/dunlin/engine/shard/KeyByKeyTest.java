@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -13,7 +14,6 @@ import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.store.Arc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

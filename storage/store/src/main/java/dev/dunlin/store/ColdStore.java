@@ -7,6 +7,7 @@ import com.carrotsearch.hppc.LongHashSet;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.segment.Positions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

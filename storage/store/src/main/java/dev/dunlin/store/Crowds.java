@@ -3,6 +3,7 @@ package dev.dunlin.store;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import dev.dunlin.core.Batch;
+import dev.dunlin.segment.Positions;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -7,6 +7,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
+import dev.dunlin.segment.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

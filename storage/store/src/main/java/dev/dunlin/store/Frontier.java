@@ -1,6 +1,7 @@
 package dev.dunlin.store;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.segment.Positions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.dunlin.store;
 
 import static dev.dunlin.core.Invariants.check;
 
+import dev.dunlin.core.Arc;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 

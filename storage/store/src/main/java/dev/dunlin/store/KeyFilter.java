@@ -1,5 +1,6 @@
 package dev.dunlin.store;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Hashing;
 import org.jspecify.annotations.Nullable;
 

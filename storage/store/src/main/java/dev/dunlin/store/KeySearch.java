@@ -2,6 +2,7 @@ package dev.dunlin.store;
 
 import com.carrotsearch.hppc.LongHashSet;
 import dev.dunlin.core.Batch;
+import dev.dunlin.segment.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;

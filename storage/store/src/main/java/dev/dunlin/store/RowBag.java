@@ -2,6 +2,7 @@ package dev.dunlin.store;
 
 import static dev.dunlin.store.RowStore.NONE;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;

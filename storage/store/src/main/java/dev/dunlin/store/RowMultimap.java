@@ -3,6 +3,7 @@ package dev.dunlin.store;
 import static dev.dunlin.store.RowStore.NONE;
 
 import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;

@@ -3,6 +3,7 @@ package dev.dunlin.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.segment.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -6,6 +6,7 @@ import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.segment.Positions;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;

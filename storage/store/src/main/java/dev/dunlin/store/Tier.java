@@ -2,10 +2,12 @@ package dev.dunlin.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.segment.Positions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,6 +2,7 @@ package dev.dunlin.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Column;

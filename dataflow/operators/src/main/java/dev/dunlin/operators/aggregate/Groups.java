@@ -3,11 +3,11 @@ package dev.dunlin.operators.aggregate;
 import static dev.dunlin.operators.aggregate.AggregateLayout.ROW_COUNT;
 import static dev.dunlin.operators.aggregate.AggregateLayout.TOUCHED;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.order.RowOrder;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.HashedValues;
 import dev.dunlin.store.OwnedRows;
 import dev.dunlin.store.RowIndex;

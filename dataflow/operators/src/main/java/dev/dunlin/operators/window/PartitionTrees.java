@@ -8,10 +8,10 @@ import static dev.dunlin.store.SortedRows.WEIGHT;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Type;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;

@@ -1,5 +1,6 @@
 package dev.dunlin.operators.window;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
@@ -8,7 +9,6 @@ import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.Cells;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.SortedRows;

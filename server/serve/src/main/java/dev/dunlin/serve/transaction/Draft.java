@@ -1,5 +1,6 @@
 package dev.dunlin.serve.transaction;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.expr.Expr;
@@ -8,7 +9,6 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Mutation.CompareAndSet;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
-import dev.dunlin.store.Arc;
 import dev.dunlin.store.KeyedRows;
 import dev.dunlin.store.Tier;
 import java.util.List;

@@ -1,9 +1,7 @@
-package dev.dunlin.store;
+package dev.dunlin.core;
 
 import static dev.dunlin.core.Invariants.check;
 
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.Hashing;
 import java.util.List;
 
 /**

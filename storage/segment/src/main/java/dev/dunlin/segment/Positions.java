@@ -1,31 +1,32 @@
-package dev.dunlin.store;
+package dev.dunlin.segment;
 
+import dev.dunlin.core.Arc;
 import java.util.Arrays;
 
 /**
- * The order of cold rows. A row's position starts with its key's point on the circle of {@link Arc
- * arcs}. The bits below tell the rows of one key apart, if a key can have very many.
+ * The order of stored rows. A row's position starts with its key's point on the circle of {@link
+ * Arc arcs}. The bits below tell the rows of one key apart, if a key can have very many.
  */
-final class Positions {
-  static final int ROW_BITS = 30;
-  static final long KEY_SPAN = 1L << ROW_BITS;
-  static final long END = Arc.TURN << ROW_BITS;
+public final class Positions {
+  public static final int ROW_BITS = 30;
+  public static final long KEY_SPAN = 1L << ROW_BITS;
+  public static final long END = Arc.TURN << ROW_BITS;
 
   private static final int INSERTION_SORT_MAX = 24;
 
   private Positions() {}
 
   /** Where the rows of a key begin. */
-  static long first(long keyHash) {
+  public static long first(long keyHash) {
     return (keyHash & (Arc.TURN - 1)) << ROW_BITS;
   }
 
-  static long after(long keyHash) {
+  public static long after(long keyHash) {
     return first(keyHash) + KEY_SPAN;
   }
 
   /** The places of the positions, from the lowest. Hashes are even, so buckets sort them fast. */
-  static int[] order(long[] positions) {
+  public static int[] order(long[] positions) {
     int[] order = new int[positions.length];
     Arrays.setAll(order, place -> place);
     sort(positions, order, 0, order.length);
