@@ -8,6 +8,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.connect.ConnectorChange;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -23,6 +24,10 @@ public final class DefinitionCodec {
   private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
+
+  // A view's flags. Format 4 had a boolean in their place, which reads as the first.
+  private static final int HAS_KEY = 1;
+  private static final int HAS_PLAN_VERSION = 2;
 
   private DefinitionCodec() {}
 
@@ -115,7 +120,8 @@ public final class DefinitionCodec {
               queryVersion,
               origin,
               view.text(),
-              view.query());
+              view.query(),
+              view.planVersion());
     };
   }
 
@@ -133,7 +139,8 @@ public final class DefinitionCodec {
     out.writeInt(view.id().number())
         .writeString(view.name())
         .writeList(view.fields(), Field::write)
-        .writeBoolean(view.key().isPresent());
+        .writeByte(HAS_PLAN_VERSION | (view.key().isPresent() ? HAS_KEY : 0))
+        .writeInt(view.planVersion());
     view.key().ifPresent(out::writeInts);
     out.writeString(view.sql())
         .writeString(view.text().zone().getId())
@@ -143,17 +150,27 @@ public final class DefinitionCodec {
   }
 
   private static Relation.View readView(WireReader in) {
+    RelationId id = new RelationId(in.readInt());
+    String name = in.readString();
+    List<Field> fields = in.readList(Field::read);
+    byte flags = in.readByte();
+    int planVersion =
+        (flags & HAS_PLAN_VERSION) == 0 ? Relation.View.FIRST_PLAN_VERSION : in.readInt();
+    if (planVersion > Relation.View.PLAN_VERSION) {
+      throw new MalformedException("unknown plan version " + planVersion);
+    }
     return new Relation.View(
-        new RelationId(in.readInt()),
-        in.readString(),
-        in.readList(Field::read),
-        in.readBoolean() ? Optional.of(in.readInts()) : Optional.empty(),
-        new Relation.View.Text(
-            in.readString(),
-            ZoneId.of(in.readString()),
-            in.readList(DefinitionCodec::readInput),
-            in.readList(from -> new RelationId(from.readInt()))),
-        RelCodec.read(in));
+            id,
+            name,
+            fields,
+            (flags & HAS_KEY) != 0 ? Optional.of(in.readInts()) : Optional.empty(),
+            new Relation.View.Text(
+                in.readString(),
+                ZoneId.of(in.readString()),
+                in.readList(DefinitionCodec::readInput),
+                in.readList(from -> new RelationId(from.readInt()))),
+            RelCodec.read(in))
+        .withPlanVersion(planVersion);
   }
 
   private static void writePlain(Relation.PlainView view, WireWriter out) {

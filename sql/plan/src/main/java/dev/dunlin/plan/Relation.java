@@ -109,6 +109,9 @@ public sealed interface Relation {
   /**
    * One query version of a materialized view. Each has an id of its own, so a plan names the
    * versions that it reads.
+   *
+   * @param planVersion the rules by which it is planned. A restart plans a view again and must find
+   *     the operators that hold its saved state, so it keeps the rules that it was defined under
    */
   record View(
       RelationId id,
@@ -118,8 +121,15 @@ public sealed interface Relation {
       int queryVersion,
       RelationId origin,
       Text text,
-      Rel query)
+      Rel query,
+      int planVersion)
       implements Relation {
+    /** Of the definitions that were logged with no plan version. */
+    public static final int FIRST_PLAN_VERSION = 4;
+
+    /** Of the views that are defined now. */
+    public static final int PLAN_VERSION = 5;
+
     /**
      * What it takes to bind the query again, when a view that it reads is replaced.
      *
@@ -141,7 +151,7 @@ public sealed interface Relation {
         Optional<List<Integer>> key,
         Text text,
         Rel query) {
-      this(id, name, fields, key, 1, id, text, query);
+      this(id, name, fields, key, 1, id, text, query, PLAN_VERSION);
     }
 
     public String sql() {
@@ -153,11 +163,15 @@ public sealed interface Relation {
     }
 
     public View withQuery(Rel other) {
-      return new View(id, name, fields, key, queryVersion, origin, text, other);
+      return new View(id, name, fields, key, queryVersion, origin, text, other, planVersion);
+    }
+
+    public View withPlanVersion(int version) {
+      return new View(id, name, fields, key, queryVersion, origin, text, query, version);
     }
 
     public View withId(RelationId number) {
-      return new View(number, name, fields, key, text, query);
+      return new View(number, name, fields, key, 1, number, text, query, planVersion);
     }
 
     /** This query as the version after another. */
@@ -170,7 +184,8 @@ public sealed interface Relation {
           last.queryVersion + 1,
           fitsSubscribersOf(last) ? last.origin : id,
           text,
-          query);
+          query,
+          planVersion);
     }
 
     /** Precisions are inferred, and matter only where they change how a value is held. */
