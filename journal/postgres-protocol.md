@@ -9,7 +9,7 @@ read on another thread. It must read whole messages, not one byte, because a dri
 
 **ROLLBACK.** Statements are saved as they run. Holding a transaction's writes until `COMMIT` would need reads that see
 them, and would still not be atomic across keys. A warning on `ROLLBACK` is easy to miss, so it is an error if anything was
-saved. The `COMMIT` of a failed transaction is a rollback too, and gets the same error.
+saved. The `COMMIT` of a failed transaction is a rollback too, and gets the same error. This lost data in practice, and [transactions](transactions.md) replaced it.
 
 [Time zones](plain-views-and-zones.md) and [catalog queries](catalog-queries.md) have their own pages.
 
