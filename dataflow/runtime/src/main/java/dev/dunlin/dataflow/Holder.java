@@ -29,14 +29,14 @@ interface Holder {
    * Gives a slice of the epoch's changes, and says whether more are left. State that views are read
    * from takes the whole epoch in one call, so a scan never sees half of one.
    */
-  boolean advance(Consumer<Batch> changes);
+  boolean advance(long epoch, Consumer<Batch> changes);
 
   /** A reader has come. From the first on, it may leave out the rows that none has ever wanted. */
   default void want(Floors floors) {}
 
   /** As {@link #advance} of state that views are read from, if nobody wants the changes. */
   default void absorb() {
-    advance(_ -> {});
+    advance(0, _ -> {});
   }
 
   /**
@@ -118,7 +118,7 @@ interface Holder {
     }
 
     @Override
-    public boolean advance(Consumer<Batch> changes) {
+    public boolean advance(long epoch, Consumer<Batch> changes) {
       if (changed != null) {
         int from = given;
         given = Math.min(from + Fanout.CHUNK_ROWS, changed.size());
@@ -146,7 +146,7 @@ interface Holder {
     }
 
     @Override
-    public boolean advance(Consumer<Batch> changes) {
+    public boolean advance(long epoch, Consumer<Batch> changes) {
       return false;
     }
 
@@ -175,7 +175,7 @@ interface Holder {
     }
 
     @Override
-    public final boolean advance(Consumer<Batch> changes) {
+    public final boolean advance(long epoch, Consumer<Batch> changes) {
       for (Added added : input) {
         take(added.part(), added.rows(), changes);
       }

@@ -62,7 +62,7 @@ final class JoinHolder implements Multiplier {
   }
 
   @Override
-  public boolean advance(Consumer<Batch> changes) {
+  public boolean advance(long epoch, Consumer<Batch> changes) {
     begin();
     begun = state.advance(changes);
     return begun;

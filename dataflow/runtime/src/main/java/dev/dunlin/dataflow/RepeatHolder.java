@@ -28,7 +28,7 @@ final class RepeatHolder implements Multiplier, PartitionedHolder {
   }
 
   @Override
-  public boolean advance(Consumer<Batch> changes) {
+  public boolean advance(long epoch, Consumer<Batch> changes) {
     Batch rows = input.peekFirst();
     if (rows != null) {
       int from = given;

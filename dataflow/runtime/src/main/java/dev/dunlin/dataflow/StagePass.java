@@ -139,7 +139,7 @@ final class StagePass {
       operator.holder.absorb();
       return false;
     }
-    return operator.holder.advance(changes -> pass(operator, changes));
+    return operator.holder.advance(epoch.number, changes -> pass(operator, changes));
   }
 
   private boolean hasReaders(Running operator) {
@@ -158,7 +158,7 @@ final class StagePass {
     Fuse own = fuse == null ? new Fuse(join, operator.node) : fuse;
     fuse = own;
     long triedBefore = join.pairsTried();
-    boolean more = !own.isBlown() && join.advance(changes -> pass(operator, changes));
+    boolean more = !own.isBlown() && join.advance(epoch.number, changes -> pass(operator, changes));
     workRows += (join.pairsTried() - triedBefore) / PAIRS_PER_ROW;
     if (more && !own.isBlown()) {
       return true;

@@ -84,7 +84,7 @@ final class Timeline {
     while (!waiting.isEmpty() && waiting.getFirst().epoch() <= through) {
       long epoch = waiting.getFirst().epoch();
       give(epoch);
-      holder.advance(rows -> addChange(epoch, rows));
+      holder.advance(epoch, rows -> addChange(epoch, rows));
     }
   }
 
