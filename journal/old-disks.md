@@ -39,3 +39,5 @@ the result must be fewer rows and never a wrong view. These were weighed on pape
 | The roster lists each fork, with the last epoch that all logs had closed | Any node judges any file alone, however late it returns. A removal that loses nothing drops no checkpoint. It costs one more roster, and does not depend on the checkpoints' format |
 
 With the check of a checkpoint's history switched off, `GivenUpHolderTest` finds 291 rows in a view of a table that has 282.
+With old logs kept, it finds the cluster stuck with every node up. Neither symptom came up in our three rounds on real processes with the released build,
+two of which lost rows. On the faulty code, three rounds of `dunlin chaos --faults rollback --epoch-millis 200` broke `SAVED_IS_KEPT`, `COUNTED_ONCE` and `RESULTS_EQUAL_RECOMPUTATION`.

@@ -98,21 +98,7 @@ class PlacementTest {
       assertThat(copiesMade(before, roster)).isLessThanOrEqualTo(1.5 * 3 / (node + 1));
     }
     Set<NodeId> leaving = IntStream.range(5, 20).mapToObj(NodeId::new).collect(Collectors.toSet());
-    roster =
-        settle(
-            Placement.next(
-                    roster,
-                    new Facts(
-                        List.of(),
-                        Set.of(),
-                        leaving,
-                        Set.of(),
-                        Set.of(),
-                        Set.of(),
-                        Set.of(),
-                        OptionalLong.empty(),
-                        false))
-                .orElseThrow());
+    roster = drained(roster, leaving);
     assertThat(roster.members()).hasSize(5);
     assertEven(roster);
   }
@@ -134,21 +120,7 @@ class PlacementTest {
 
     Set<NodeId> leaving =
         IntStream.range(5, nodes).mapToObj(NodeId::new).collect(Collectors.toSet());
-    roster =
-        settle(
-            Placement.next(
-                    roster,
-                    new Facts(
-                        List.of(),
-                        Set.of(),
-                        leaving,
-                        Set.of(),
-                        Set.of(),
-                        Set.of(),
-                        Set.of(),
-                        OptionalLong.empty(),
-                        false))
-                .orElseThrow());
+    roster = drained(roster, leaving);
     assertThat(roster.members()).hasSize(5);
     assertNoneOverloaded(roster);
   }
@@ -272,6 +244,21 @@ class PlacementTest {
                 OptionalLong.empty(),
                 true))
         .orElseThrow();
+  }
+
+  private static Roster drained(Roster roster, Set<NodeId> leaving) {
+    Facts facts =
+        new Facts(
+            List.of(),
+            Set.of(),
+            leaving,
+            Set.of(),
+            Set.of(),
+            Set.of(),
+            Set.of(),
+            OptionalLong.empty(),
+            false);
+    return settle(Placement.next(roster, facts).orElseThrow());
   }
 
   private static Roster remove(Roster roster, NodeId node) {

@@ -69,10 +69,14 @@ class GivenUpHolderTest {
     console.scheduler.runFor(30 * SECOND);
     assertThat(cluster.isServing()).isFalse();
     cluster.processes().forEach(process -> process.database().remove(group.getLast()));
+    // Before any log is trimmed, a replica returns that knows the lost write to be committed.
+    assertThat(
+            console.scheduler.runUntil(
+                () -> cluster.rosters().newest().histories().current() == 1, 60 * SECOND))
+        .isTrue();
+    restartAll(() -> stale.getFirst().restore(withLostWrite, stale.getFirst().drives()));
     int kept = agreedCount();
     assertThat(kept).isBetween(ROWS * earlierWriteCount, ROWS * writeCount - 1);
-    restartAll(() -> stale.getFirst().restore(withLostWrite, stale.getFirst().drives()));
-    assertThat(agreedCount()).as("with a log of the lost history").isEqualTo(kept);
 
     for (int i = 0; i < 4; i++) {
       writeAnEpoch();
