@@ -38,6 +38,66 @@ class RegexAgainstPostgresTest {
     }
   }
 
+  @Test
+  void groupsDivideAMatchAlikeOrAreRefused() throws SQLException {
+    try (Twin twin = new Twin()) {
+      Term text =
+          twin.column(
+              Type.TEXT,
+              IntStream.range(0, 40)
+                  .mapToObj(row ->
+                      Stream.generate(() -> twin.pick(List.of("a", "a", "b", "b", "-")))
+                          .limit(row % 8)
+                          .collect(Collectors.joining()))
+                  .toList());
+      for (int round = 0; round < Integer.getInteger("rounds", 2000); round++) {
+        twin.compare(showGroups(text, grouped(twin, 2)), (ours, _) -> ours.equals("!0A000"));
+      }
+    }
+  }
+
+  @Test
+  void everydayGroupsAreNotRefused() throws SQLException {
+    try (Twin twin = new Twin()) {
+      Term text =
+          twin.column(
+              Type.TEXT,
+              Samples.split("https://www.shop.com/a|http://b.org|GET /a/b|12.50|7|ann@shop.com"));
+      for (String pattern :
+          List.of(
+              "^https?://(?:www\\.)?([^/]+)",
+              "(GET|POST) (.*)/(.*)",
+              "(\\d+)(\\.\\d+)?",
+              "^(\\w+)@(\\w+\\.\\w{2,3})$",
+              "(\\d+|none)")) {
+        twin.compare(showGroups(text, pattern));
+      }
+    }
+  }
+
+  private static Term showGroups(Term text, String pattern) {
+    return call("regexp_replace", text, Term.quoted(pattern), Term.quoted("<\\1,\\2,\\3,\\4>"));
+  }
+
+  /** Few letters, so that the parts of a pattern often compete for them. */
+  private static String grouped(Twin twin, int depth) {
+    StringBuilder pattern = new StringBuilder();
+    for (int atoms = twin.random.nextInt(1, 4); atoms > 0; atoms--) {
+      if (depth > 0 && twin.random.nextInt(3) < depth) {
+        pattern
+            .append(twin.pick(List.of("(", "(", "(?:")))
+            .append(grouped(twin, depth - 1))
+            .append(twin.random.nextInt(4) == 0 ? "|" + grouped(twin, 0) : "")
+            .append(twin.pick(List.of(")", ")", ")", ")", ")?", ")?", ")*", "){1,2}")));
+      } else {
+        pattern
+            .append(twin.pick(List.of("a", "b", "ab", "-", ".", "[ab]", "\\ya")))
+            .append(twin.pick(List.of("", "", "", "?", "*", "+", "{2}", "{0,2}")));
+      }
+    }
+    return pattern.toString();
+  }
+
   private static String choices(Twin twin, int depth) {
     StringJoiner choices = new StringJoiner("|");
     for (int left = twin.random.nextInt(1, 4); left > 0; left--) {

@@ -9,11 +9,13 @@ public final class Regex {
   private final Pattern pattern;
   private final boolean lowered;
   private final boolean everyMatch;
+  private final boolean hasSureGroups;
 
   Regex(Pattern pattern, boolean lowered, boolean everyMatch) {
     this.pattern = pattern;
     this.lowered = lowered;
     this.everyMatch = everyMatch;
+    hasSureGroups = pattern.groupCount() == 0 || RegexGroups.areAsInPostgres(pattern.pattern());
   }
 
   boolean isIn(String text) {
@@ -68,6 +70,9 @@ public final class Regex {
   }
 
   private @Nullable String group(Matcher match, String text, int group) {
+    if (group > 0 && !hasSureGroups) {
+      throw RegexPattern.unsupported("reading groups that could divide a match in several ways");
+    }
     return group > pattern.groupCount() || match.start(group) < 0
         ? null
         : text.substring(match.start(group), match.end(group));

@@ -221,7 +221,7 @@ public final class RegexPattern {
         SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
   }
 
-  private static SqlException unsupported(String feature) {
+  static SqlException unsupported(String feature) {
     return SqlException.notSupported(feature + " in a regular expression");
   }
 }
