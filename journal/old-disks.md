@@ -26,6 +26,11 @@ by the check across shards. Taking the two victims from the disks that hold the 
 
 The last was found by reading, and not by a seed. It makes a cold start of five nodes need all five, which their shards need anyway.
 
+That still left three. A cluster of nine may have three old disks and no shard with more than two of them. If those and two late nodes had decided a
+roster, the other seven decided it again, and could pick an owner that never saw the writes in between. `RestartTest` showed two rosters with one number at
+its first seed. The vote now allows for any minority. We looked for a bound between the two, since a forgotten roster does harm only if each of its groups
+has a late node. But a roster may change a single group, so there is none. The price is that a cold start also waits for a member that holds nothing.
+
 ## Where a history lives
 
 Waiting removes the fault inside the promise. But an operator must be able to give up a destroyed node, and if the other two are old copies,

@@ -16,9 +16,6 @@ import java.util.stream.Stream;
  * the others. That holds for votes as for promises, since it may have forgotten either.
  */
 final class Quorum {
-  /** Two of a shard's three replicas may lose their disks, so two voters may have. */
-  private static final int OLD_DISKS_MAX = 2;
-
   private final View view;
   private final int memberCount;
   private final int majority;
@@ -52,10 +49,10 @@ final class Quorum {
   }
 
   /**
-   * It is enough if only the blank disks have forgotten, or any two of the restarted ones.
+   * It is enough if only the blank disks have forgotten, or any minority of the members.
    *
    * @param givenUp members that an operator is removing. What only they know is lost anyway, so the
-   *     rest need not wait for them to outweigh a second old disk
+   *     rest need not wait for them to outweigh the old disks
    */
   boolean isEnough(Set<NodeId> givenUp) {
     if (isBeyondDoubt()) {
@@ -64,8 +61,9 @@ final class Quorum {
     if (!outweighs(Math.max(1, blank))) {
       return false;
     }
-    // A majority keeps its disks, so of three or four members only one can have forgotten.
-    int forgetful = Math.min(Math.min(unsure, OLD_DISKS_MAX), memberCount - majority);
+    // Any number of disks may be old without a shard losing all three, but a majority keeps its
+    // own.
+    int forgetful = Math.min(unsure, memberCount - majority);
     return silent().filter(node -> !givenUp.contains(node)).count() + forgetful < majority;
   }
 

@@ -30,16 +30,48 @@ class RestartTest {
   }
 
   @Test
-  void aColdStartDoesWithoutNodesThatStayAway() {
+  void aColdStartDoesWithoutNodesThatAreRemoved() {
     for (int seed = 0; seed < 20; seed++) {
       World world = World.running(seed, 9);
-      long number = world.newest().number();
-      world.hosts.forEach(Host::cutPower);
-      List<Host> back = world.pick(7);
+      List<Host> hosts = world.pick(9);
+      List<Host> back = hosts.subList(0, 7);
+      List<NodeId> gone = hosts.subList(7, 9).stream().map(world::id).toList();
+      hosts.forEach(Host::cutPower);
       back.forEach(Host::start);
-      world.await(10_000, () -> back.stream().allMatch(Host::isSeated));
-      assertThat(world.newest().number()).as(world::toString).isEqualTo(number + 1);
-      assertThat(world.hosts).filteredOn(world::isUp).containsExactlyInAnyOrderElementsOf(back);
+      world.assertStill(10_000);
+      world.await(
+          10_000,
+          () -> {
+            gone.forEach(back.getFirst().membership()::remove);
+            return world.newest().members().size() == back.size();
+          });
+      world.await(2_000, () -> back.stream().allMatch(Host::isSeated));
+    }
+  }
+
+  /**
+   * Five of nine decide a roster, three of them forget it, and the other four never heard of it.
+   */
+  @Test
+  void threeNodesThatForgotTheirVotesWaitForThoseThatRemember() {
+    for (int seed = 0; seed < 20; seed++) {
+      World world = World.running(seed, 9);
+      List<Host> hosts = world.pick(9);
+      List<Host> ignorant = hosts.subList(0, 4);
+      List<Host> forgetful = hosts.subList(4, 7);
+      List<Map<String, byte[]>> old = forgetful.stream().map(host -> host.disk.backUp()).toList();
+      ignorant.forEach(Host::cutPower);
+      world.await(5_000, () -> ignorant.stream().noneMatch(world::isUp));
+      hosts.subList(4, 9).forEach(Host::cutPower);
+      world.run(100);
+      for (int index = 0; index < forgetful.size(); index++) {
+        forgetful.get(index).disk.restore(old.get(index));
+      }
+      hosts.subList(0, 7).forEach(Host::start);
+      world.assertStill(30_000);
+      assertThat(hosts.subList(0, 7)).noneMatch(Host::isSeated);
+      hosts.subList(7, 9).forEach(Host::start);
+      world.await(10_000, world::isWhole);
     }
   }
 
