@@ -23,7 +23,7 @@ final class Retention {
     try (Connection connection = Jdbc.connect(address)) {
       Jdbc.execute(
           connection,
-          "ALTER TABLE payments SET (event_time = 'event_time', retention = '%d seconds')"
+          "ALTER TABLE payments SET (event_time = 'event_time', retention = '%d seconds', timezone = 'UTC')"
               .formatted(retention.toSeconds()));
     } catch (SQLException e) {
       throw new BenchException("could not set the retention", e);

@@ -115,8 +115,8 @@ final class PendingWrite {
     phase = next;
     mayBeLogged |= next == Phase.SAVING;
     open.clear();
-    unsettled.forEach(
-        strand -> open.put(next == Phase.TRYING ? strand.copy() : strand, OptionalLong.empty()));
+    unsettled.forEach(strand ->
+        open.put(next == Phase.TRYING ? strand.forTrial() : strand, OptionalLong.empty()));
   }
 
   /** Whether it is on trial, or has passed or failed and has heard nothing since. */

@@ -29,13 +29,15 @@ import java.util.stream.IntStream;
  *
  * @param firstRows for each of the client's rows, the one that stands for it, if some may be
  *     repeats
+ * @param placesByKey whether the rows of a key share a place, and so a piece
  */
 record SplitWrite(
     Database.Write request,
     WriteId id,
     LongColumn hashes,
     Optional<LongColumn> firstRows,
-    Command.Report report) {
+    Command.Report report,
+    boolean placesByKey) {
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
@@ -52,7 +54,8 @@ record SplitWrite(
             : Optional.of(findRepeats(write, key)),
         write.returning()
             ? Command.Report.ROWS
-            : write.searched().isPresent() ? Command.Report.HASHES : Command.Report.COUNT);
+            : write.searched().isPresent() ? Command.Report.HASHES : Command.Report.COUNT,
+        findsItsKeys(mutation));
   }
 
   /** A write with no rows, which asks every shard how its pieces under this name ended. */
@@ -65,7 +68,12 @@ record SplitWrite(
         id,
         new LongColumn(new long[0]),
         Optional.empty(),
-        Command.Report.EARLIER_OUTCOME);
+        Command.Report.EARLIER_OUTCOME,
+        false);
+  }
+
+  SplitWrite withPlacesByKey() {
+    return new SplitWrite(request, id, hashes, firstRows, report, true);
   }
 
   /**
@@ -73,15 +81,19 @@ record SplitWrite(
    * A repeat of those may find other keys, so their places follow from the keys, and may tie.
    */
   int place(int row) {
-    return findsItsKeys(request.mutation()) ? (int) hashes.values()[row] >>> 2 : row;
+    return placesByKey ? (int) hashes.values()[row] >>> 2 : row;
   }
 
   /** The rows to send, in the order of their places. A row whose key came earlier is left out. */
   int[] rowsToSend() {
     IntStream all = IntStream.range(0, hashes.size());
-    IntStream rows =
-        firstRows.map(first -> all.filter(row -> first.values()[row] == row)).orElse(all);
-    return findsItsKeys(request.mutation())
+    return inOrder(
+        firstRows.map(first -> all.filter(row -> first.values()[row] == row)).orElse(all));
+  }
+
+  /** Sorts ascending rows by their places. */
+  int[] inOrder(IntStream rows) {
+    return placesByKey
         ? rows.mapToLong(row -> (long) place(row) << Integer.SIZE | row)
             .sorted()
             .mapToInt(both -> (int) both)

@@ -49,11 +49,24 @@ final class Strand {
   }
 
   /** One that goes its own way from here. */
-  Strand copy() {
+  private Strand copy() {
     Strand copy = new Strand(write, shard, rows, from);
     copy.doneCount = doneCount;
     copy.pieces.putAll(pieces);
     return copy;
+  }
+
+  /**
+   * One for a trial, which judges each piece alone. A partial row depends on the earlier rows of
+   * its key, so it must be tried with them.
+   */
+  Strand forTrial() {
+    if (pieces.size() == 1
+        || !(write.request().mutation() instanceof Mutation.Put put && put.isPartial())) {
+      return copy();
+    }
+    SplitWrite byKey = write.withPlacesByKey();
+    return new Strand(byKey, shard, byKey.inOrder(Arrays.stream(rows, doneCount, rows.length)), 0);
   }
 
   /** Encodes all its pieces ahead of time, and says how many bytes they take. */

@@ -29,7 +29,8 @@ public sealed interface Command {
   byte BUILD = 6;
   byte RECAP = 7;
   byte REFUSAL = 4;
-  byte TICK = 20;
+  byte FORMAT_4_TICK = 20;
+  byte TICK = 22;
   byte FORGET = 21;
   byte REGISTER = 40;
 
@@ -137,15 +138,20 @@ public sealed interface Command {
    */
   record Tick(ClusterTime time, List<Slice> slices) implements Command {}
 
-  /** A table's oldest rows and tombstones, named by where they end. */
-  record Slice(RelationId table, Age rowsEnd, Age tombstonesEnd) {
+  /**
+   * A table's oldest rows and tombstones, named by where they end.
+   *
+   * @param leavesTombstones whether its rows do. Those of format 4 did not, and a replay must give
+   *     the versions that were seen
+   */
+  record Slice(RelationId table, Age rowsEnd, Age tombstonesEnd, boolean leavesTombstones) {
     void write(WireWriter out) {
       rowsEnd.write(out.writeInt(table.number()));
       tombstonesEnd.write(out);
     }
 
-    static Slice read(WireReader in) {
-      return new Slice(new RelationId(in.readInt()), Age.read(in), Age.read(in));
+    static Slice read(WireReader in, boolean leavesTombstones) {
+      return new Slice(new RelationId(in.readInt()), Age.read(in), Age.read(in), leavesTombstones);
     }
   }
 
@@ -191,7 +197,7 @@ public sealed interface Command {
   }
 
   static boolean isTick(byte[] encoded) {
-    return encoded[0] == TICK;
+    return encoded[0] == TICK || encoded[0] == FORMAT_4_TICK;
   }
 
   static boolean isForget(byte[] encoded) {
@@ -289,8 +295,10 @@ public sealed interface Command {
       case CUT -> new Cut();
       case RECAP -> new Recap();
       case BUILD -> new Build(BuildOrder.read(in));
-      case TICK ->
-          new Tick(new ClusterTime(in.readLong(), in.readLong()), in.readList(Slice::read));
+      case TICK, FORMAT_4_TICK ->
+          new Tick(
+              new ClusterTime(in.readLong(), in.readLong()),
+              in.readList(from -> Slice.read(from, tag == TICK)));
 
       case WATCH ->
           new Watch(

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog after some number of definitions. */
@@ -157,12 +156,7 @@ public final class CatalogVersion implements Catalog {
   }
 
   void write(WireWriter out) {
-    out.writeInt(lastNumber)
-        .writeLong(tableDates.lastAltered())
-        .writeMap(
-            new TreeMap<>(tableDates.retainedFrom()),
-            RelationId::write,
-            (from, to) -> to.writeLong(from));
+    tableDates.write(out.writeInt(lastNumber));
     access.write(out);
     connectors.write(out);
     out.writeList(
@@ -179,7 +173,7 @@ public final class CatalogVersion implements Catalog {
             new LinkedHashMap<>(),
             new HashMap<>(),
             in.readInt(),
-            new TableDates(in.readLong(), in.readMap(RelationId::read, WireReader::readLong)),
+            TableDates.read(in),
             Access.read(in),
             Connectors.read(in));
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))

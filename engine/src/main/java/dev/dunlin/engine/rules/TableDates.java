@@ -1,7 +1,11 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Relation;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -10,9 +14,16 @@ import java.util.TreeMap;
  *
  * @param lastAltered the first version that has every ALTER TABLE so far
  * @param retainedFrom for each table with a retention, the first version since which it has had one
+ * @param ended the retentions that have been reset, oldest first. A subscriber may resume among
+ *     their expiries
  */
-public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom) {
-  static final TableDates NONE = new TableDates(0, Map.of());
+public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom, List<Ended> ended) {
+  static final TableDates NONE = new TableDates(0, Map.of(), List.of());
+
+  /** A table had a retention from one version on, and has had none since {@code until}. */
+  public record Ended(long from, long until) {}
+
+  private static final int ENDED_MAX = 256;
 
   public static final int EXPIRY_PERIOD_EPOCHS = 4;
 
@@ -27,24 +38,50 @@ public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom) {
    */
   public boolean isForExpiry(long epoch) {
     return epoch % EXPIRY_PERIOD_EPOCHS == 0
-        && retainedFrom.values().stream().anyMatch(from -> from < epoch);
+        && (retainedFrom.values().stream().anyMatch(from -> from < epoch)
+            || ended.stream().anyMatch(past -> past.from() < epoch && epoch < past.until()));
   }
 
   TableDates alteredAt(long version) {
-    return new TableDates(version, retainedFrom);
+    return new TableDates(version, retainedFrom, ended);
   }
 
   TableDates with(Relation relation, long version) {
     if (!(relation instanceof Relation.Table table && table.options().retention().isPresent())) {
-      return without(relation);
+      Long from = retainedFrom.get(relation.id());
+      List<Ended> latest = ended.subList(Math.max(0, ended.size() + 1 - ENDED_MAX), ended.size());
+      return from == null
+          ? this
+          : new TableDates(
+                  lastAltered,
+                  retainedFrom,
+                  Lists.concat(latest, List.of(new Ended(from, version))))
+              .without(relation);
     }
     Map<RelationId, Long> more = new TreeMap<>(retainedFrom);
     more.putIfAbsent(table.id(), version);
-    return new TableDates(lastAltered, more);
+    return new TableDates(lastAltered, more, ended);
   }
 
   TableDates without(Relation relation) {
     Map<RelationId, Long> fewer = new TreeMap<>(retainedFrom);
-    return fewer.remove(relation.id()) == null ? this : new TableDates(lastAltered, fewer);
+    return fewer.remove(relation.id()) == null ? this : new TableDates(lastAltered, fewer, ended);
+  }
+
+  /**
+   * Format 4 kept no ended retentions. The complement of the first number says that they follow.
+   */
+  void write(WireWriter out) {
+    out.writeLong(~lastAltered)
+        .writeMap(new TreeMap<>(retainedFrom), RelationId::write, (from, to) -> to.writeLong(from))
+        .writeList(ended, (past, to) -> to.writeLong(past.from()).writeLong(past.until()));
+  }
+
+  static TableDates read(WireReader in) {
+    long first = in.readLong();
+    return new TableDates(
+        first < 0 ? ~first : first,
+        in.readMap(RelationId::read, WireReader::readLong),
+        first < 0 ? in.readList(from -> new Ended(from.readLong(), from.readLong())) : List.of());
   }
 }

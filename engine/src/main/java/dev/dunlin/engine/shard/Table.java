@@ -108,7 +108,8 @@ final class Table {
             new Command.Slice(
                 definition.id(),
                 rows.endOfSlice(),
-                revisions == null ? Age.LAST : revisions.tombstones().endOfSlice()));
+                revisions == null ? Age.LAST : revisions.tombstones().endOfSlice(),
+                true));
   }
 
   /** The time after which something is due to expire, or the largest long. */
@@ -121,7 +122,7 @@ final class Table {
               Math.min(
                   rows.rows.earliest(),
                   revisions == null ? Long.MAX_VALUE : revisions.tombstones().rows.earliest());
-          return Math.min(earliest, Long.MAX_VALUE - retention.micros()) + retention.micros();
+          return Math.min(earliest, Long.MAX_VALUE / 2) + retention.lagMicros();
         })
         .orElse(Long.MAX_VALUE);
   }
@@ -136,7 +137,9 @@ final class Table {
           Batch expired = rows.removeBefore(slice.rowsEnd().atMost(horizon));
           if (revisions != null) {
             revisions.expire(slice.tombstonesEnd().atMost(horizon), now);
-            revisions.rememberExpired(expired, definition, now);
+            if (slice.leavesTombstones()) {
+              revisions.rememberExpired(expired, definition, now);
+            }
           }
         });
   }

@@ -7,10 +7,14 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.store.Age;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -32,7 +36,7 @@ class TombstonesTest {
           .with(
               new TableOptions(
                   OptionalInt.of(1),
-                  Optional.of(new TableOptions.Retention(2, RETENTION)),
+                  Optional.of(new TableOptions.Retention(2, RETENTION, RetentionZone.UTC)),
                   List.of(),
                   List.of()));
 
@@ -85,6 +89,29 @@ class TombstonesTest {
     expire(new ClusterTime(gone, gone));
     assertThat(table.size()).isZero();
     put(1, 2, gone, gone);
+    assertThat(table.size()).isOne();
+  }
+
+  @Test
+  void aRowThatFormat4ExpiredBeatsNothingInAReplayEither() {
+    put(1, 2, NOW, NOW);
+    long gone = NOW + RETENTION + SECOND;
+    WireWriter logged =
+        new WireWriter(64)
+            .writeByte(20)
+            .writeLong(gone)
+            .writeLong(gone)
+            .writeList(
+                List.of(1),
+                (number, out) -> {
+                  Age.LAST.write(out.writeInt(number));
+                  Age.LAST.write(out);
+                });
+    Command.Tick tick = (Command.Tick) Command.decode(logged.toBytes());
+    table.expire(tick.slices().getFirst(), gone, tick.time());
+    assertThat(table.size()).isZero();
+
+    put(1, 1, gone, gone);
     assertThat(table.size()).isOne();
   }
 

@@ -30,6 +30,7 @@ final class Copies {
       throw Errors.unexpected(node.FROM().getSymbol());
     }
     Relation.Table table = TableColumns.target(node.name(), binding);
+    TableSettings.checkSessionZone(table);
     return new Statement.CopyIn(table, TableColumns.places(table, node.names()), options);
   }
 

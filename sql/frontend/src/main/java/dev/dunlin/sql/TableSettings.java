@@ -5,11 +5,13 @@ import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Intervals;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.sql.grammar.SqlParser.TableOptionContext;
 import dev.dunlin.sql.grammar.SqlParser.TableOptionsContext;
@@ -33,6 +35,7 @@ record TableSettings(Map<String, TableOptionContext> byName) {
   static final String REVISION = "revision";
   static final String EVENT_TIME = "event_time";
   static final String RETENTION = "retention";
+  static final String TIMEZONE = "timezone";
 
   private static final long RETENTION_MAX = 100 * 366 * Timestamps.DAY;
 
@@ -56,9 +59,9 @@ record TableSettings(Map<String, TableOptionContext> byName) {
     Map<String, TableOptionContext> byName = new LinkedHashMap<>();
     for (TableOptionContext option : node.tableOption()) {
       String name = Names.of(option.label());
-      if (!List.of(REVISION, EVENT_TIME, RETENTION).contains(name)) {
+      if (!List.of(REVISION, EVENT_TIME, RETENTION, TIMEZONE).contains(name)) {
         throw Errors.unsupported(option, "the table option " + Errors.quote(name))
-            .withDetail("The options are revision, event_time and retention.");
+            .withDetail("The options are revision, event_time, retention and timezone.");
       }
       if (byName.put(name, option) != null) {
         throw Errors.at(
@@ -75,17 +78,42 @@ record TableSettings(Map<String, TableOptionContext> byName) {
     TableOptionContext option = byName.get(REVISION);
     Relation.Table table =
         option == null ? plain : Errors.located(option, () -> withRevision(plain, text(option)));
-    TableOptionContext first = byName.getOrDefault(EVENT_TIME, byName.get(RETENTION));
+    TableOptionContext first =
+        byName.getOrDefault(EVENT_TIME, byName.getOrDefault(RETENTION, byName.get(TIMEZONE)));
     return first == null ? table : Errors.located(first, () -> retention().applyTo(table));
   }
 
   Alteration retention() {
     TableOptionContext length = byName.get(RETENTION);
+    TableOptionContext zone = byName.get(TIMEZONE);
     return new Alteration.SetRetention(
         Optional.ofNullable(byName.get(EVENT_TIME)).map(TableSettings::text),
         length == null
             ? OptionalLong.empty()
-            : OptionalLong.of(Errors.located(length, () -> micros(text(length)))));
+            : OptionalLong.of(Errors.located(length, () -> micros(text(length)))),
+        RetentionZone.of(
+            zone == null ? SessionZone.current() : ViewZones.named(zone, true), zone != null));
+  }
+
+  /** Throws if the retention would take this session's local times for older than they are. */
+  static void checkSessionZone(Relation.Table table) {
+    TableOptions.Retention kept = table.options().retention().orElse(null);
+    if (kept == null || table.fields().get(kept.column()).type().kind() != Type.Kind.TIMESTAMP) {
+      return;
+    }
+    RetentionZone session = RetentionZone.of(SessionZone.current(), false);
+    if (kept.zone().wouldExpireEarly(session)) {
+      throw new SqlException(
+              SqlState.INVALID_PARAMETER,
+              "the retention of %s assumes the time zone %s, so this session's local times would expire early"
+                  .formatted(Errors.quote(table.name()), kept.zone().name()))
+          .withDetail(
+              "Name the zone of the column %s, as in ALTER TABLE %s SET (timezone = '%s')."
+                  .formatted(
+                      Errors.quote(table.fields().get(kept.column()).name()),
+                      Errors.quote(table.name()),
+                      session.name()));
+    }
   }
 
   private static Relation.Table withRevision(Relation.Table table, String name) {

@@ -45,10 +45,14 @@ final class ViewZones {
             .withDetail("The only option is " + OPTION + ".");
       }
     }
-    TableOptionContext option = options.tableOption().getLast();
+    return named(options.tableOption().getLast(), options.tableOption().size() == 1);
+  }
+
+  /** The zone that an option names. It is an error unless it {@code isTheOnlyOne} to do so. */
+  static ZoneId named(TableOptionContext option, boolean isTheOnlyOne) {
     // A bare offset counts eastward in some places and westward in others.
     return Optional.ofNullable(option.optionValue())
-        .filter(_ -> options.tableOption().size() == 1)
+        .filter(_ -> isTheOnlyOne)
         .map(Literals::option)
         .filter(text -> !text.matches("[-+\\d:.]+"))
         .flatMap(Zones::ofSession)

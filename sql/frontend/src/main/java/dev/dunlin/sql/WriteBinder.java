@@ -60,6 +60,9 @@ final class WriteBinder {
   }
 
   Statement bind() {
+    if (node.INSERT() != null || node.UPDATE() != null) {
+      TableSettings.checkSessionZone(table);
+    }
     if (node.INSERT() != null) {
       WrittenRows rows = WrittenRows.inserted(node, table, binding);
       return write(Statement.Verb.INSERT, insert(rows.known()), rows);

@@ -56,7 +56,8 @@ public sealed interface Alteration {
   }
 
   /** Gives a table a retention, or changes it. What is not given stays as it is. */
-  record SetRetention(Optional<String> eventTime, OptionalLong micros) implements Alteration {
+  record SetRetention(Optional<String> eventTime, OptionalLong micros, RetentionZone zone)
+      implements Alteration {
     @Override
     public Relation.Table applyTo(Relation.Table table) {
       Optional<TableOptions.Retention> old = table.options().retention();
@@ -75,8 +76,18 @@ public sealed interface Alteration {
             "the event_time column \"%s\" must be a timestamp, not %s"
                 .formatted(field.name(), field.type().sqlName()));
       }
+      boolean isLocal = field.type().kind() == Type.Kind.TIMESTAMP;
+      if (!isLocal && zone.isNamed()) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER,
+            "the option \"timezone\" is only for an event_time of type timestamp without time zone");
+      }
+      RetentionZone before = old.map(TableOptions.Retention::zone).orElse(RetentionZone.UTC);
       TableOptions.Retention kept =
-          new TableOptions.Retention(column, micros.orElseGet(() -> old.orElseThrow().micros()));
+          new TableOptions.Retention(
+              column,
+              micros.orElseGet(() -> old.orElseThrow().micros()),
+              isLocal ? before.then(zone) : RetentionZone.UTC);
       return table.with(table.options().withRetention(Optional.of(kept)));
     }
   }
@@ -125,10 +136,14 @@ public sealed interface Alteration {
         out.writeBoolean(add.ifNotExists());
       }
       case SetRetention set ->
-          out.writeByte(2)
-              .writeList(set.eventTime().stream().toList(), (name, to) -> to.writeString(name))
-              .writeList(
-                  set.micros().stream().boxed().toList(), (micros, to) -> to.writeLong(micros));
+          set.zone()
+              .write(
+                  out.writeByte(4)
+                      .writeList(
+                          set.eventTime().stream().toList(), (name, to) -> to.writeString(name))
+                      .writeList(
+                          set.micros().stream().boxed().toList(),
+                          (micros, to) -> to.writeLong(micros)));
       case DropRetention _ -> out.writeByte(3);
     }
   }
@@ -142,10 +157,12 @@ public sealed interface Alteration {
               ExprCodec.read(in),
               (Expr.Literal) ExprCodec.read(in),
               in.readBoolean());
-      case 2 ->
+      case 2, 4 ->
           new SetRetention(
               in.readList(WireReader::readString).stream().findFirst(),
-              in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst());
+              in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst(),
+              // Format 4 had no zone.
+              tag == 2 ? RetentionZone.UTC : RetentionZone.read(in));
       case 3 -> new DropRetention();
       default -> throw new MalformedException("unknown kind of alteration " + tag);
     };

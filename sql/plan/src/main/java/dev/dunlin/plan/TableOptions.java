@@ -7,6 +7,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprCodec;
+import dev.dunlin.expr.value.Timestamps;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -25,14 +26,34 @@ public record TableOptions(
   public static final TableOptions NONE =
       new TableOptions(OptionalInt.empty(), Optional.empty(), List.of(), List.of());
 
-  /** Rows leave once the time in {@code column} is more than {@code micros} ago. */
-  public record Retention(int column, long micros) {
+  /**
+   * Rows leave once the time in {@code column} is more than {@code micros} ago. A TIMESTAMPTZ has
+   * the zone UTC.
+   */
+  public record Retention(int column, long micros, RetentionZone zone) {
     /** A time at which no row is too old. */
     public static final long BEFORE_ALL_MICROS = Long.MIN_VALUE / 4 * 3;
 
+    /** How far the earliest time that is kept lies behind the clock of UTC. */
+    public long lagMicros() {
+      return micros - zone.offsetSeconds() * Timestamps.SECOND;
+    }
+
     /** The earliest time that is kept. */
     public long horizon(long clockMicros) {
-      return clockMicros - micros;
+      return clockMicros - lagMicros();
+    }
+
+    /** Format 4 had no zone. The complement of the column says that one follows. */
+    private void write(WireWriter out) {
+      zone.write(out.writeInt(~column).writeLong(micros));
+    }
+
+    private static Retention read(WireReader in) {
+      int column = in.readInt();
+      return column < 0
+          ? new Retention(~column, in.readLong(), RetentionZone.read(in))
+          : new Retention(column, in.readLong(), RetentionZone.UTC);
     }
 
     /** The first row to be stored that is too old at this time, or -1. */
@@ -61,16 +82,14 @@ public record TableOptions(
   TableOptions shifted(int by) {
     return new TableOptions(
         revision.stream().map(column -> column + by).findFirst(),
-        retention.map(kept -> new Retention(kept.column() + by, kept.micros())),
+        retention.map(kept -> new Retention(kept.column() + by, kept.micros(), kept.zone())),
         fills,
         checks.stream().map(each -> new Check(each.name(), each.condition().shifted(by))).toList());
   }
 
   void write(WireWriter out) {
     out.writeInts(revision.stream().boxed().toList())
-        .writeList(
-            retention.stream().toList(),
-            (kept, to) -> to.writeInt(kept.column()).writeLong(kept.micros()))
+        .writeList(retention.stream().toList(), Retention::write)
         .writeList(fills, ExprCodec::write)
         .writeList(
             checks, (each, to) -> ExprCodec.write(each.condition(), to.writeString(each.name())));
@@ -79,7 +98,7 @@ public record TableOptions(
   static TableOptions read(WireReader in) {
     return new TableOptions(
         in.readInts().stream().mapToInt(Integer::intValue).findFirst(),
-        in.readList(from -> new Retention(from.readInt(), from.readLong())).stream().findFirst(),
+        in.readList(Retention::read).stream().findFirst(),
         in.readList(from -> (Expr.Literal) ExprCodec.read(from)),
         in.readList(from -> new Check(from.readString(), ExprCodec.read(from))));
   }

@@ -9,10 +9,12 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.log.Limits;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +113,24 @@ class RetentionTest {
     console.scheduler.runFor(30 * SECOND);
 
     assertThat(console.countRows(database, "SELECT * FROM t")).isEqualTo(100);
+  }
+
+  @Test
+  void whoResumesAfterTheRetentionWasResetStillSeesExpiries() {
+    console.define(database, TABLE.formatted(RETAINED));
+    Relation table = database.catalog().find("t").orElseThrow();
+    insert(0, 5, console.cluster.calendar());
+    long version =
+        console.await(database.subscribe(table, OptionalLong.empty(), false, 0).next()).version();
+    console.scheduler.runFor(30 * SECOND);
+    console.define(database, "ALTER TABLE t RESET (retention)");
+
+    Subscription resumed = database.subscribe(table, OptionalLong.of(version), false, 0);
+    List<ChangeOp> ops = new ArrayList<>();
+    while (ops.size() < 5) {
+      ops.addAll(console.await(resumed.next()).ops());
+    }
+    assertThat(ops).containsOnly(ChangeOp.EXPIRE);
   }
 
   @Test

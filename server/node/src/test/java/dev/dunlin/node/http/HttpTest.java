@@ -15,6 +15,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +121,25 @@ class HttpTest {
 
     first.post(path + "?partial=replace", "text/csv", "id\n1");
     assertThat(second.attempt(all).body()).contains("[[1,null,\"none\"],");
+  }
+
+  @Test
+  void theRowsOfAKeyAreTriedTogetherThoughTheyGoInSeveralPieces() throws Exception {
+    first.sql("CREATE TABLE long_parts (id INT PRIMARY KEY, a INT NOT NULL, b INT)");
+    String path = "/v1/tables/long_parts/rows";
+    String between = "{\"id\": 1, \"a\": 1, \"b\": 1}\n".repeat(9000);
+    // Some of these keys share a shard with the key 1, whose rows fill a piece.
+    Function<String, String> forEachKey =
+        line -> IntStream.range(2, 200).mapToObj(line::formatted).collect(Collectors.joining());
+    String start = forEachKey.apply("{\"id\": %d, \"a\": 2, \"b\": 2}\n") + between;
+
+    String wiping = start + forEachKey.apply("{\"id\": %d, \"a\": 3}\n");
+    String merged = start + forEachKey.apply("{\"id\": %d, \"b\": 3}\n");
+    assertThat(first.post(path, LINES, wiping).statusCode()).isEqualTo(409);
+    assertThat(second.attempt("SELECT count(*) FROM long_parts").body()).contains("[[0]]");
+    assertThat(first.post(path + "?partial=merge", LINES, merged).statusCode()).isEqualTo(200);
+    assertThat(second.attempt("SELECT count(*) FROM long_parts WHERE a = 2 AND b = 3").body())
+        .contains("[[198]]");
   }
 
   @Test

@@ -353,7 +353,7 @@ public final class DirectSession {
                 .retention()
                 .map(kept ->
                     new RelationInfo.Retention(
-                        kept.column(), Duration.of(kept.micros(), ChronoUnit.MICROS)))));
+                        kept.column(), Duration.of(kept.lagMicros(), ChronoUnit.MICROS)))));
   }
 
   private Relation find(RelationId origin) {

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.system;
 
+import static dev.dunlin.core.Invariants.check;
+
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -7,6 +9,7 @@ import dev.dunlin.expr.ExprText;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
@@ -99,6 +102,9 @@ final class Describing {
             options.add(
                 "retention="
                     + TextFormat.format(Type.INTERVAL, Timestamps.between(kept.micros(), 0)));
+            if (!kept.zone().equals(RetentionZone.UTC)) {
+              options.add("timezone=" + kept.zone().name());
+            }
           });
     }
     return options;
