@@ -3,6 +3,8 @@ package dev.dunlin.bench;
 import dev.dunlin.bench.churn.Changer;
 import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.churn.ChurnFigures;
+import dev.dunlin.bench.faults.FaultFigures;
+import dev.dunlin.bench.faults.FaultSource;
 import dev.dunlin.bench.load.Figures;
 import dev.dunlin.bench.load.Outages;
 import dev.dunlin.bench.load.Rig;
@@ -31,6 +33,7 @@ import java.util.function.Consumer;
 public record Bench(
     Workload workload, Trial trial, boolean findsRate, boolean probes, Optional<Path> trace) {
   private static final int RAMP_STEPS = 4;
+  private static final Duration ENDLESS = Duration.ofDays(1);
 
   /** What the generators of one run must agree on. */
   public String terms() {
@@ -49,7 +52,13 @@ public record Bench(
    * {@code coresMax} caps the nodes' own count of their cores, for nodes that share one machine.
    */
   public Report run(
-      List<String> contacts, Rig rig, Churn churn, int coresMax, Path scratch, Consumer<String> log)
+      List<String> contacts,
+      Rig rig,
+      Churn churn,
+      FaultSource faults,
+      int coresMax,
+      Path scratch,
+      Consumer<String> log)
       throws IOException, InterruptedException {
     try (Testbed testbed = new Testbed(contacts, workload, rig, scratch, log)) {
       List<NodeInfo> nodes = testbed.nodes();
@@ -63,11 +72,15 @@ public record Bench(
       Optional<Probes> singles =
           probes && isFirst ? Optional.of(testbed.startProbes(trial.warmUp())) : Optional.empty();
       Optional<Outages> watch =
-          rig.expectsFaults() && isFirst
+          rig.expectsFaults() && isFirst && workload.scenario() != Scenario.FAULTS
               ? Optional.of(testbed.watchForOutages())
               : Optional.empty();
-      RateSearch.Runner runner = next -> runOne(testbed, next, log);
+      RateSearch.Runner runner = next -> runOne(testbed, next, faults, log);
+      faults.start(trial.warmUp());
       Figures figures = findsRate ? RateSearch.search(trial, runner) : runner.run(trial);
+      List<FaultSource.Mark> marks = faults.finish();
+      List<FaultFigures> byFault =
+          marks.isEmpty() ? List.of() : FaultFigures.of(marks, testbed.times(), trial.limit());
       List<Outages.Outage> outages =
           watch.isPresent() ? testbed.finish(watch.get(), trial.limit()) : List.of();
       Map<String, Waits> statements = singles.isPresent() ? singles.get().finish() : Map.of();
@@ -86,6 +99,7 @@ public record Bench(
           statements,
           changes,
           outages,
+          byFault,
           testbed.check());
     }
   }
@@ -108,17 +122,24 @@ public record Bench(
     }
   }
 
-  private Figures runOne(Testbed testbed, Trial next, Consumer<String> log)
+  private Figures runOne(Testbed testbed, Trial next, FaultSource faults, Consumer<String> log)
       throws InterruptedException {
     log.accept(
         String.format(
             Locale.ROOT,
-            "%s %,d events/s for %.0f s, after %.0f s of warm-up",
+            "%s %,d events/s %s, after %.0f s of warm-up",
             next.isProbe() ? "probing" : "offering",
             next.rate(),
-            (double) next.length().toMillis() / 1000,
+            faults.setsLength()
+                ? "through the faults"
+                : "for %d s".formatted(Math.round((double) next.length().toMillis() / 1000)),
             (double) next.warmUp().toMillis() / 1000));
-    Figures figures = testbed.run(next);
+    Figures figures =
+        testbed.run(
+            faults.setsLength()
+                ? new Trial(next.rate(), next.warmUp(), ENDLESS, next.limit(), false)
+                : next,
+            faults::isDone);
     if (findsRate) {
       log.accept(
           figures.isSustained()

@@ -3,11 +3,13 @@ package dev.dunlin.bench;
 import dev.dunlin.bench.check.CheckResult;
 import dev.dunlin.bench.churn.ChurnFigures;
 import dev.dunlin.bench.churn.Phase;
+import dev.dunlin.bench.faults.FaultFigures;
 import dev.dunlin.bench.load.Figures;
 import dev.dunlin.bench.load.Outages;
 import dev.dunlin.bench.load.Waits;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
+import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,12 +31,13 @@ public record Report(
     Map<String, Waits> statements,
     Optional<ChurnFigures> churn,
     List<Outages.Outage> outages,
+    List<FaultFigures> faults,
     CheckResult check) {
   /** A rate counts as sustained only over so long. */
   private static final int FULL_SECONDS = 120;
 
   public boolean passed() {
-    return figures.isSustained()
+    return (figures.isSustained() || workload.scenario() == Scenario.FAULTS)
         && check.isRight()
         && churn.stream().allMatch(changes -> changes.problems().isEmpty());
   }
@@ -73,6 +76,7 @@ public record Report(
     statements.forEach((kind, waits) -> lines.add(waits("  " + kind, waits)));
     churn.ifPresent(changes -> lines.addAll(describe(changes)));
     outages.forEach(outage -> lines.add(describe(outage)));
+    lines.addAll(faultTable());
     lines.add(line("refused", "%.4f%%", 100 * figures.refusedShare()));
     lines.add(
         line(
@@ -151,8 +155,10 @@ public record Report(
           (kind, waits) -> putWaits(root.putObject(kind.replace(' ', '_') + "_ms"), waits));
     }
     churn.ifPresent(changes -> putChurn(root.putObject("churn"), changes));
-    ArrayNode faults = root.putArray("outages");
-    outages.forEach(outage -> putOutage(faults.addObject(), outage));
+    ArrayNode spells = root.putArray("outages");
+    outages.forEach(outage -> putOutage(spells.addObject(), outage));
+    ArrayNode events = root.putArray("faults");
+    faults.forEach(fault -> putFault(events.addObject(), fault));
     ObjectNode checked =
         root.putObject("check")
             .put("views", check.views())
@@ -243,6 +249,46 @@ public record Report(
                     limit.toMillis(),
                     time.toMillis()))
             .orElse("they did not return"));
+  }
+
+  private List<String> faultTable() {
+    String format = "%9s %9s %9s %9s %9s %9s";
+    List<String> lines = new ArrayList<>();
+    if (!faults.isEmpty()) {
+      lines.add(
+          line(
+              "worst faults, in ms",
+              format,
+              "acked",
+              "fresh",
+              "p99",
+              "refused",
+              "saved/s",
+              "times"));
+    }
+    for (FaultFigures fault : faults) {
+      lines.add(
+          line(
+              "  " + fault.event(),
+              format.replace("9s", ",9d"),
+              fault.acknowledgedMillis(),
+              fault.freshMillis(),
+              fault.p99Millis(),
+              fault.refused(),
+              fault.drainRate(),
+              fault.times()));
+    }
+    return lines;
+  }
+
+  private static void putFault(ObjectNode node, FaultFigures fault) {
+    node.put("event", fault.event())
+        .put("times", fault.times())
+        .put("acknowledged_ms", fault.acknowledgedMillis())
+        .put("fresh_ms", fault.freshMillis())
+        .put("p99_ms", fault.p99Millis())
+        .put("refused", fault.refused())
+        .put("saved_per_second", fault.drainRate());
   }
 
   private static void putOutage(ObjectNode node, Outages.Outage outage) {

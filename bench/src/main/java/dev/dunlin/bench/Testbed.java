@@ -16,6 +16,7 @@ import dev.dunlin.bench.load.Figures;
 import dev.dunlin.bench.load.Outages;
 import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Sender;
+import dev.dunlin.bench.load.Trace;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Census;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -169,7 +171,16 @@ public final class Testbed implements AutoCloseable {
   }
 
   public Figures run(Trial trial) throws InterruptedException {
-    return driver.run(trial, audience);
+    return run(trial, () -> false);
+  }
+
+  /** The load ends early once {@code isOver}. */
+  Figures run(Trial trial, BooleanSupplier isOver) throws InterruptedException {
+    return driver.run(trial, audience, isOver);
+  }
+
+  List<Trace.Times> times() {
+    return driver.trace().times(audience);
   }
 
   /** May be called once, after the last write. */

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,8 @@ public final class Driver {
   }
 
   /** Offers a trial's load, and returns once the cluster has caught up with it or never will. */
-  public Figures run(Trial trial, Audience audience) throws InterruptedException {
+  public Figures run(Trial trial, Audience audience, BooleanSupplier isOver)
+      throws InterruptedException {
     beginStep();
     Stretch stretch =
         new Stretch(crew.max(nextSlot), trial.rate(), crew.max(nowMicros()), lastStretch);
@@ -113,7 +115,8 @@ public final class Driver {
         loop.offer(
             stretch,
             this::newGenerator,
-            workload.scenario() == Scenario.STORM && crew.isFirst() ? storms : null);
+            workload.scenario() == Scenario.STORM && crew.isFirst() ? storms : null,
+            isOver);
     return loop.finish();
   }
 

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,11 @@ final class OpenLoop {
   }
 
   /** Gives the first slot that was not sent. */
-  long offer(Stretch stretch, Supplier<Generator> generators, @Nullable Storms storms)
+  long offer(
+      Stretch stretch,
+      Supplier<Generator> generators,
+      @Nullable Storms storms,
+      BooleanSupplier isOver)
       throws InterruptedException {
     long first = stretch.firstSlot();
     long end =
@@ -94,7 +99,7 @@ final class OpenLoop {
                     .stream()
                     .flatMap(all -> all.share(crew.place(), crew.size()).stream())
                     .toList())) {
-      while (batches.hasNext() && misses.isEmpty()) {
+      while (batches.hasNext() && misses.isEmpty() && !isOver.getAsBoolean()) {
         List<Inputs> batch = batches.next();
         slot = Math.min(end, slot + size);
         sleepUntil(stretch.plannedNanos(slot - 1));

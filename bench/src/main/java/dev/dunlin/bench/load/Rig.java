@@ -27,6 +27,10 @@ public record Rig(Crew crew, Duration batch, Duration ramp, boolean expectsFault
     return new Rig(others, batch, ramp, expectsFaults);
   }
 
+  public Rig expectingFaults() {
+    return new Rig(crew, batch, ramp, true);
+  }
+
   /** The most rows in one generator's write. A longer batch may have more. */
   int batchRowsMax() {
     return Driver.BATCH_ROWS_MAX * Math.clamp(batch.dividedBy(DEFAULT.batch), 1, 8);

@@ -20,6 +20,14 @@ public final class Trace {
     }
   }
 
+  /** One write, in Unix milliseconds. It is shown once the last subscriber has it. */
+  public record Times(
+      long plannedMillis, long savedMillis, long shownMillis, int rows, long refusals) {
+    public long waitMillis() {
+      return shownMillis - plannedMillis;
+    }
+  }
+
   private record Write(long plannedNanos, long savedNanos, long version, int rows, long refusals) {}
 
   private final long startMillis = System.currentTimeMillis();
@@ -58,6 +66,20 @@ public final class Trace {
         .toList();
   }
 
+  /** A write that some subscriber lacks counts as shown now. */
+  public synchronized List<Times> times(Audience audience) {
+    long nowNanos = System.nanoTime();
+    return writes.stream()
+        .map(write ->
+            new Times(
+                millis(write.plannedNanos()),
+                millis(write.savedNanos()),
+                millis(shownNanos(write, audience, nowNanos)),
+                write.rows(),
+                write.refusals()))
+        .toList();
+  }
+
   private static long shownNanos(Write write, Audience audience, long ifNever) {
     return audience.arrivals().stream()
         .mapToLong(one -> one.reached(write.version(), ifNever))
@@ -66,6 +88,10 @@ public final class Trace {
   }
 
   private String clockTime(long nanos) {
-    return Long.toString(startMillis + (nanos - startNanos) / 1_000_000);
+    return Long.toString(millis(nanos));
+  }
+
+  private long millis(long nanos) {
+    return startMillis + (nanos - startNanos) / 1_000_000;
   }
 }

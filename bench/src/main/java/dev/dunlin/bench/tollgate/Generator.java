@@ -185,7 +185,7 @@ public final class Generator {
         switch (workload.scenario()) {
           case HOT_ROOT -> skewedMerchant(dice, planned);
           case DRIFT -> driftingMerchant(dice, planned);
-          case STEADY, STORM, CHURN -> usualMerchant(dice);
+          case STEADY, STORM, CHURN, FAULTS -> usualMerchant(dice);
         };
     payment.timeMicros =
         stretch.startMicros()

@@ -16,7 +16,9 @@ public enum Scenario {
   STORM,
 
   /** Queries are added, replaced and dropped, and nodes restart meanwhile. */
-  CHURN;
+  CHURN,
+  /** Nodes fail, return, join and leave, one after another. */
+  FAULTS;
 
   public static Scenario named(String name) {
     for (Scenario scenario : values()) {
@@ -25,7 +27,9 @@ public enum Scenario {
       }
     }
     throw new IllegalArgumentException(
-        "there is no scenario \"" + name + "\": choose steady, hot-root, drift, storm or churn");
+        "there is no scenario \""
+            + name
+            + "\": choose steady, hot-root, drift, storm, churn or faults");
   }
 
   public String label() {

@@ -3,6 +3,7 @@ package dev.dunlin.cli;
 import dev.dunlin.bench.Bench;
 import dev.dunlin.bench.Report;
 import dev.dunlin.bench.churn.Churn;
+import dev.dunlin.bench.faults.FaultSource;
 import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
@@ -11,6 +12,8 @@ import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Workload;
+import dev.dunlin.chaos.fault.Launcher;
+import dev.dunlin.chaos.fault.TimedFaults;
 import dev.dunlin.node.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,7 +62,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "steady, hot-root, drift, storm or churn. Default: steady.")
+      description = "steady, hot-root, drift, storm, churn or faults. Default: steady.")
   String scenario = "steady";
 
   @Option(
@@ -164,6 +167,7 @@ final class BenchCommand implements Callable<Integer> {
   @Nullable Path trace;
 
   @Mixin RigOptions rigOptions;
+  @Mixin FaultOptions faultOptions;
   @Mixin ClusterOptions cluster;
 
   @Override
@@ -171,11 +175,24 @@ final class BenchCommand implements Callable<Integer> {
     Bench bench = Usage.check(spec, this::readOptions);
     Churn churn = Usage.check(spec, () -> new Churn(changeGap, killGap, Optional.empty()));
     Rig alone = Usage.check(spec, () -> rigOptions.read(connect != null, findRate));
+    Optional<TimedFaults.Plan> plan =
+        Usage.check(spec, () -> faultOptions.plan(bench, connect != null));
     Report report;
     try (Crew crew = rigOptions.gather(bench.terms());
         Scratch scratch = new Scratch(cluster.directory, this::log)) {
-      Rig rig = alone.with(crew);
-      if (connect == null) {
+      Rig rig =
+          (bench.workload().scenario() == Scenario.FAULTS ? alone.expectingFaults() : alone)
+              .with(crew);
+      int cores = Runtime.getRuntime().availableProcessors();
+      if (plan.isPresent()) {
+        int nodes = cluster.withDefaults().nodes();
+        Launcher launcher = scratch.launcher(cluster, plan.get().places(nodes));
+        try (TimedFaults faults =
+            new TimedFaults(plan.get(), launcher, nodes, scratch.folder(), this::log)) {
+          report =
+              bench.run(faults.found(), rig, churn, faults, cores, scratch.folder(), this::log);
+        }
+      } else if (connect == null) {
         LocalCluster local =
             cards < Scale.FULL.cards()
                 ? scratch.startCluster(cluster)
@@ -193,7 +210,8 @@ final class BenchCommand implements Callable<Integer> {
                 local.addresses(),
                 rig,
                 churn.withNodes(new LocalNodes(local)),
-                Runtime.getRuntime().availableProcessors(),
+                FaultSource.NONE,
+                cores,
                 scratch.folder(),
                 this::log);
       } else {
@@ -202,6 +220,7 @@ final class BenchCommand implements Callable<Integer> {
                 connect.stream().map(Address::toString).toList(),
                 rig,
                 churn,
+                rigOptions.place == 0 ? faultOptions.recorded() : FaultSource.NONE,
                 Integer.MAX_VALUE,
                 scratch.folder(),
                 this::log);

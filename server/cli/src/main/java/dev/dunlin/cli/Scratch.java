@@ -83,6 +83,20 @@ final class Scratch implements AutoCloseable {
     return started;
   }
 
+  /**
+   * Nodes that have yet to be started, with so many ports and folders. They go with the folder too.
+   */
+  ChaosLauncher launcher(ClusterOptions options, int places) throws IOException {
+    sizeHeaps(options);
+    options.coresPerNode = options.withDefaults().coresPerNode();
+    options.nodes = places;
+    options.port = options.port == null ? 0 : options.port;
+    ClusterSettings settings = options.withDefaults();
+    Path directory = Files.createDirectories(clusterFolder()).toRealPath();
+    settings.write(directory.resolve(LocalCluster.SETTINGS_FILE));
+    return new ChaosLauncher(directory, settings);
+  }
+
   @Override
   public void close() throws IOException {
     reportDeadNodes();

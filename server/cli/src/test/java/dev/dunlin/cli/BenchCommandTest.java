@@ -88,6 +88,24 @@ class BenchCommandTest {
   }
 
   @Test
+  void faultsGetALineEach() throws IOException {
+    Outcome bench =
+        run(
+            "bench --scenario faults --faults kill,link --repeats 1 --down-for 1s --dir "
+                + directory
+                + SMALL_CLUSTER
+                + SMALL_RUN);
+
+    assertThat(bench.exit()).as(bench.toString()).isZero();
+    JsonNode faults = JsonMapper.shared().readTree(bench.out()).get("faults");
+    assertThat(faults.valueStream().map(fault -> fault.get("event").asString()))
+        .containsExactly("no fault", "kill", "return from kill", "broken link");
+    // Three nodes save nothing while one is down.
+    assertThat(faults.at("/1/acknowledged_ms").asLong()).isGreaterThan(900);
+    assertNothingIsLeft();
+  }
+
+  @Test
   void aRunningClusterKeepsItsOwnTablesAndAPlantedRowIsCaught() throws Exception {
     Path folder = directory.resolve("cluster");
     assertThat(run("cluster start --dir " + folder + SMALL_CLUSTER).exit()).isZero();

@@ -39,6 +39,7 @@ public final class Cluster implements AutoCloseable {
   final Launcher launcher;
   final Network network;
   private final Recorder recorder;
+  private final boolean hasProxies;
   private final int founders;
   private final int places;
   private final Set<Integer> members = new TreeSet<>();
@@ -48,6 +49,12 @@ public final class Cluster implements AutoCloseable {
 
   /** Of {@code places} ports, the first {@code founders} are used at the start. */
   public Cluster(Launcher launcher, int founders, int places, Recorder recorder) {
+    this(launcher, founders, places, recorder, true);
+  }
+
+  /** Unless it {@code hasProxies}, its links are direct: they cost less, and cannot be cut. */
+  Cluster(Launcher launcher, int founders, int places, Recorder recorder, boolean hasProxies) {
+    this.hasProxies = hasProxies;
     this.launcher = launcher;
     this.founders = founders;
     this.places = places;
@@ -162,17 +169,17 @@ public final class Cluster implements AutoCloseable {
 
   /** Sends a signal, such as STOP, to those of the nodes that run. */
   void signal(String name, List<Integer> nodes) throws IOException, InterruptedException {
-    String ids;
-    synchronized (this) {
-      ids =
-          nodes.stream()
-              .map(running::get)
-              .filter(Objects::nonNull)
-              .filter(Process::isAlive)
-              .map(process -> " " + process.pid())
-              .collect(Collectors.joining());
-    }
-    new ProcessBuilder("sh", "-c", "kill -" + name + ids).start().waitFor();
+    new ProcessBuilder("sh", "-c", "kill -" + name + processIds(nodes)).start().waitFor();
+  }
+
+  /** Of those of the nodes that run, each after a space. */
+  synchronized String processIds(List<Integer> nodes) {
+    return nodes.stream()
+        .map(running::get)
+        .filter(Objects::nonNull)
+        .filter(Process::isAlive)
+        .map(process -> " " + process.pid())
+        .collect(Collectors.joining());
   }
 
   /** The node has left the cluster, or is about to, and so may end by itself. */
@@ -255,8 +262,10 @@ public final class Cluster implements AutoCloseable {
       throw new BenchException("the run was stopped");
     }
     Path hosts = launcher.folder(node).resolveSibling("node-" + node + ".hosts");
-    Files.writeString(hosts, network.hosts(node));
-    network.listen(node);
+    Files.writeString(hosts, hasProxies ? network.hosts(node) : "127.0.0.1 localhost\n");
+    if (hasProxies) {
+      network.listen(node);
+    }
     running.put(
         node,
         launcher.launch(
@@ -272,7 +281,7 @@ public final class Cluster implements AutoCloseable {
         "node %d ended with status %d. %s".formatted(node, process.exitValue(), logTail(node)));
   }
 
-  private String logTail(int node) {
+  String logTail(int node) {
     Path file = launcher.logFile(node);
     try {
       List<String> lines =

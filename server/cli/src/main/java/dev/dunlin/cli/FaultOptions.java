@@ -1,0 +1,77 @@
+package dev.dunlin.cli;
+
+import dev.dunlin.bench.Bench;
+import dev.dunlin.bench.faults.FaultSource;
+import dev.dunlin.bench.faults.RecordedFaults;
+import dev.dunlin.bench.tollgate.Scenario;
+import dev.dunlin.chaos.fault.TimedFaults;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The benchmark's options for the scenario {@code faults}. */
+final class FaultOptions {
+  @Option(
+      names = "--faults",
+      paramLabel = "KIND",
+      split = ",",
+      description =
+          "In faults: some of kill, pause, cut, link, slow, join, rolling and outage. Default: all.")
+  @Nullable List<String> kinds;
+
+  @Option(
+      names = "--repeats",
+      paramLabel = "N",
+      description = "In faults, how often each kind comes. Default: 5.")
+  int repeats = 5;
+
+  @Option(
+      names = "--down-for",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description =
+          "In faults, how long a node stays away. An outage lasts twice as long. Default: 15s.")
+  Duration length = Duration.ofSeconds(15);
+
+  @Option(
+      names = "--fault-times",
+      paramLabel = "FILE",
+      description =
+          "In faults with --connect: lines of Unix milliseconds and a name, which are read after the load.")
+  @Nullable Path times;
+
+  /**
+   * The faults to cause here, if any. Throws an {@link IllegalArgumentException} for bad options.
+   */
+  Optional<TimedFaults.Plan> plan(Bench bench, boolean connects) {
+    boolean isWanted = bench.workload().scenario() == Scenario.FAULTS;
+    if (!isWanted && (kinds != null || times != null)) {
+      throw new IllegalArgumentException("--faults and --fault-times need --scenario faults");
+    }
+    if (isWanted && (bench.findsRate() || bench.probes())) {
+      throw new IllegalArgumentException("faults need a fixed --rate, and no --probe");
+    }
+    if (isWanted && (connects != (times != null) || (connects && kinds != null))) {
+      throw new IllegalArgumentException(
+          "with --connect, and only then, faults come from outside: give --fault-times in place of --faults");
+    }
+    if (!isWanted || connects) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new TimedFaults.Plan(
+            kinds == null
+                ? List.of(TimedFaults.Kind.values())
+                : kinds.stream().map(TimedFaults.Kind::named).toList(),
+            repeats,
+            length,
+            bench.workload().seed()));
+  }
+
+  FaultSource recorded() {
+    return times == null ? FaultSource.NONE : new RecordedFaults(times);
+  }
+}
