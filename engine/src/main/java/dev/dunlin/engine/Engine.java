@@ -177,7 +177,12 @@ public final class Engine {
     }
   }
 
-  /** Any thread may call. */
+  /** A call to the peer has failed, and nothing is lost yet. Any thread may call. */
+  public void linkDown(String peer) {
+    membership.linkDown(peer);
+  }
+
+  /** Messages to the peer were dropped. Any thread may call. */
   public void linkBroken(String peer) {
     membership.linkBroken(peer);
   }

@@ -152,7 +152,16 @@ public final class Membership {
   /** A message to or from it may be lost. If it is up, there will be a new roster. */
   public void linkBroken(String address) {
     if (sitting != null) {
-      watch.broke(sitting.view, address);
+      watch.broke(sitting.view, address, /* lostMessages= */ true);
+    }
+  }
+
+  /**
+   * A call to it has failed, with nothing lost. There will be a new roster only if it stays silent.
+   */
+  public void linkDown(String address) {
+    if (sitting != null) {
+      watch.broke(sitting.view, address, /* lostMessages= */ false);
     }
   }
 

@@ -96,6 +96,10 @@ public final class Sentry {
     loop.execute(() -> membership.linkBroken(address));
   }
 
+  public void linkDown(String address) {
+    loop.execute(() -> membership.linkDown(address));
+  }
+
   public void renew() {
     loop.execute(membership::renew);
   }

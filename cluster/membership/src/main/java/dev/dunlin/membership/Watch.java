@@ -82,10 +82,13 @@ final class Watch {
     }
   }
 
-  void broke(View view, String address) {
+  /** Starts probing the peer. */
+  void broke(View view, String address, boolean lostMessages) {
     Optional<Member> peer = view.memberAt(address).filter(Member::isUp);
     if (isSeated && peer.isPresent() && !address.equals(self.address())) {
-      lossy.add(address);
+      if (lostMessages) {
+        lossy.add(address);
+      }
       links.computeIfAbsent(address, _ -> new Link(peer.get())).broke(awake, self.now());
     }
   }

@@ -38,8 +38,9 @@ public record Environment(
 
   /**
    * Carries messages to other nodes, late, out of order or more than once, and connects when it
-   * needs to. If it may have lost one, also because it could not connect, it tells the sender's
-   * engine that the link broke.
+   * needs to. It sends again after a connection breaks, and what was meant for one process may
+   * reach the next at that address. It tells the sender's engine of each call that fails, and that
+   * the link broke if it drops a message: when too much waits, or the peer stays out of reach.
    */
   public interface Network {
     /** Called on the thread that it belongs to. Nobody changes {@code message} afterwards. */

@@ -15,8 +15,8 @@ sealed interface Answer {
   /** Its form must stay the same in every version, so that any caller can read why. */
   record Refused(String reason) implements Answer {}
 
-  /** The link is up. */
-  record Welcome() implements Answer {}
+  /** The connection is up, and so many of its link's messages have come before. */
+  record Welcome(long received) implements Answer {}
 
   /** So many messages have come on the link. */
   record Received(long messages) implements Answer {}
@@ -33,7 +33,7 @@ sealed interface Answer {
     WireWriter out = new WireWriter();
     switch (this) {
       case Refused refused -> out.writeString("refused").writeString(refused.reason());
-      case Welcome _ -> out.writeString("welcome");
+      case Welcome welcome -> out.writeString("welcome").writeLong(welcome.received());
       case Received received -> out.writeString("received").writeLong(received.messages());
       case Founder founder ->
           out.writeString("founder")
@@ -55,7 +55,7 @@ sealed interface Answer {
     WireReader in = new WireReader(bytes);
     return switch (in.readString()) {
       case "refused" -> new Refused(in.readString());
-      case "welcome" -> new Welcome();
+      case "welcome" -> new Welcome(in.readLong());
       case "received" -> new Received(in.readLong());
       case "founder" ->
           new Founder(

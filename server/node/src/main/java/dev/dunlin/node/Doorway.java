@@ -244,7 +244,7 @@ final class Doorway implements AutoCloseable {
         // The caller sends nothing more until it is welcomed, so no byte is lost in the move.
         lobby.leave(context.channel());
         context.pipeline().remove(this);
-        context.deregister().addListener(_ -> links.adopt(link.from(), context.channel()));
+        context.deregister().addListener(_ -> links.adopt(link, context.channel()));
       }
     }
 

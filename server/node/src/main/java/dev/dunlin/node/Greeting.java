@@ -30,14 +30,25 @@ public sealed interface Greeting {
   /** Asks who the other node is. The connection ends with the answer. */
   record Question(String from) implements Greeting {}
 
-  /** Asks for a link, on which the caller will send one lane's messages. */
-  record Link(String from, String to, long cluster, Lane lane) implements Greeting {}
+  /**
+   * Asks to carry a link, on which the caller sends one lane's messages.
+   *
+   * @param id a random number that all of the link's connections share
+   * @param confirmed the number of the first message that the caller still holds
+   */
+  record Link(String from, String to, long cluster, Lane lane, long id, long confirmed)
+      implements Greeting {
+    Link resumingAt(long message) {
+      return new Link(from, to, cluster, lane, id, message);
+    }
+  }
 
   default byte[] packet() {
     WireWriter out = new WireWriter().writeInt(WIRE_VERSION).writeString(from());
     out.writeBoolean(this instanceof Link);
     if (this instanceof Link link) {
       out.writeString(link.to()).writeLong(link.cluster()).writeString(link.lane().name());
+      out.writeLong(link.id()).writeLong(link.confirmed());
     }
     int length = HEAD_BYTES + out.size();
     return ByteBuffer.allocate(length).putInt(length).putInt(CODE).put(out.toBytes()).array();
@@ -55,7 +66,13 @@ public sealed interface Greeting {
     String from = in.readString();
     try {
       return in.readBoolean()
-          ? new Link(from, in.readString(), in.readLong(), Lane.valueOf(in.readString()))
+          ? new Link(
+              from,
+              in.readString(),
+              in.readLong(),
+              Lane.valueOf(in.readString()),
+              in.readLong(),
+              in.readLong())
           : new Question(from);
     } catch (IllegalArgumentException _) {
       throw new MalformedException("the caller asked for an unknown lane");

@@ -10,11 +10,15 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.function.BiConsumer;
 
 /**
- * The receiving end of a link, on the hub. All that it sends back is how many messages have come.
+ * The receiving end of one of a link's connections, on the hub. All that it sends back is how many
+ * of the link's messages have come.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the channel.
 final class InLink extends ChannelInboundHandlerAdapter {
   static final int MESSAGE_BYTES_MAX = 1 << 30;
+
+  /** The sender keeps its messages until they are confirmed, so that is done after this much. */
+  static final int CONFIRM_BYTES = 128 << 10;
 
   final String from;
   private final Channel channel;
@@ -23,18 +27,21 @@ final class InLink extends ChannelInboundHandlerAdapter {
   private final BiConsumer<String, MalformedException> complain;
   private final MessageReader reader = new MessageReader();
   private long received;
+  private long unconfirmedBytes;
   private int quietSweeps;
   private boolean hasRead;
 
-  /** Welcomes the caller. */
+  /** Welcomes the caller, which goes on after the messages that were {@code received} before. */
   InLink(
       String from,
+      long received,
       Channel channel,
       Guard guard,
       Links.Receiver receiver,
       BiConsumer<String, MalformedException> complain) {
     this.complain = complain;
     this.from = from;
+    this.received = received;
     this.channel = channel;
     this.guard = guard;
     this.receiver = receiver;
@@ -42,25 +49,30 @@ final class InLink extends ChannelInboundHandlerAdapter {
         .config()
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, 256 << 10));
     channel.pipeline().addLast(this);
-    channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Welcome().packet()));
+    channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Welcome(received).packet()));
+  }
+
+  long received() {
+    return received;
   }
 
   void close() {
     Tls.abort(channel);
   }
 
-  /** Says whether the link is still open. */
+  /** Says whether its count is still worth keeping, for a sender that calls again. */
   boolean sweep(int idleSweeps, boolean confirms) {
     // Also in the middle of a long message, so that a slow link is not taken for a dead one.
     if (hasRead && confirms) {
       hasRead = false;
       quietSweeps = 0;
-      channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Received(received).packet()));
+      confirm();
     } else if (!hasRead && ++quietSweeps > 2 * idleSweeps) {
       // A sender that was still there would have closed it by now.
       close();
+      return false;
     }
-    return channel.isOpen();
+    return true;
   }
 
   @Override
@@ -72,11 +84,26 @@ final class InLink extends ChannelInboundHandlerAdapter {
         byte[] message = reader.read(in, MESSAGE_BYTES_MAX);
         if (message != null) {
           received++;
+          unconfirmedBytes += message.length;
           guard.run(() -> receiver.receive(from, message));
         }
       }
     } finally {
       in.release();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (unconfirmedBytes >= CONFIRM_BYTES) {
+      confirm();
+    }
+  }
+
+  private void confirm() {
+    unconfirmedBytes = 0;
+    if (channel.isOpen()) {
+      channel.writeAndFlush(Unpooled.wrappedBuffer(new Answer.Received(received).packet()));
     }
   }
 

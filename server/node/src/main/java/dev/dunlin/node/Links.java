@@ -13,26 +13,22 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * A node's connections to its peers. Each carries one lane's messages one way, and is made by the
- * sender when it first has one. So a message has one possible path, and the end of that path is
- * always the sender's to report. What is sent in a turn of the hub leaves together at its end.
+ * A node's links to its peers. Each carries one lane's messages one way, in order and once, and is
+ * made by the sender when it first has one. It outlives its connections. A message has one possible
+ * path, and its loss is always the sender's to report. What is sent in a turn of the hub leaves
+ * together at its end.
  *
  * <p>The control lane has an instance of its own, whose "hub" is the sentry's thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close ends in channelInactive.
 final class Links implements Environment.Network, OutLink.Listener {
   private static final System.Logger LOG = System.getLogger(Links.class.getName());
-
-  /** So that a dead peer is not called for each message. */
-  private static final long REDIAL_MILLIS = 20;
 
   private static final long NOTICE_MILLIS = 30_000;
   private static final long COMPLAINT_GAP_MILLIS = 100;
@@ -46,11 +42,16 @@ final class Links implements Environment.Network, OutLink.Listener {
   interface Receiver {
     void receive(String from, byte[] message);
 
+    /** A call to the peer has failed. Nothing is lost yet. */
+    void linkDown(String peer);
+
+    /** Messages to the peer were dropped. */
     void linkBroken(String peer);
   }
 
   /**
-   * @param waitingBytesMax once more than this waits for all links together, the fullest breaks
+   * @param waitingBytesMax once more than this waits for all links together, the fullest breaks.
+   *     They may keep half as much again of what they have sent
    * @param sweepMillis how often links confirm what they have received. A sender gives up after
    *     {@link OutLink#SILENT_SWEEPS_MAX} of these
    * @param idleSweeps after so many with nothing to send, a link is closed
@@ -68,10 +69,12 @@ final class Links implements Environment.Network, OutLink.Listener {
   private final Limits limits;
   private final Receiver receiver;
   private final Map<Lane, Map<String, OutLink>> outgoing = new HashMap<>();
-  private final AtomicLong waitingBytes = new AtomicLong();
-  private final Set<InLink> incoming = new HashSet<>();
+  private final LinkBudget budget;
+
+  /** The newest connection of each link that leads here, by the link's id. */
+  private final Map<Long, InLink> incoming = new HashMap<>();
+
   private final List<OutLink> unflushed = new ArrayList<>();
-  private final Map<String, Long> brokenAtMillis = new HashMap<>();
 
   /** When the log last told of each peer's trouble. */
   private final Map<String, Long> noticedAtMillis = new HashMap<>();
@@ -92,6 +95,7 @@ final class Links implements Environment.Network, OutLink.Listener {
     this.hub = hub;
     this.limits = limits;
     this.receiver = receiver;
+    budget = new LinkBudget(limits.waitingBytesMax() / 2);
     hub.schedule(limits.sweepMillis(), this::sweep);
   }
 
@@ -102,13 +106,13 @@ final class Links implements Environment.Network, OutLink.Listener {
 
   @Override
   public void hangUp(String peer, MalformedException why) {
-    incoming.stream().filter(link -> link.from.equals(peer)).forEach(InLink::close);
+    incoming.values().stream().filter(link -> link.from.equals(peer)).forEach(InLink::close);
     complain(peer, why);
   }
 
   @Override
   public long waitingBytes() {
-    return waitingBytes.get();
+    return budget.waitingBytes();
   }
 
   /** Call on the hub. */
@@ -117,13 +121,13 @@ final class Links implements Environment.Network, OutLink.Listener {
     Map<String, OutLink> links = outgoing.computeIfAbsent(lane, _ -> new HashMap<>());
     OutLink link = links.get(to);
     if (link == null) {
+      long id = ThreadLocalRandom.current().nextLong();
       link =
-          new OutLink(new Greeting.Link(address, to, cluster, lane), tls, hub, this, waitingBytes);
+          new OutLink(new Greeting.Link(address, to, cluster, lane, id, 0), tls, hub, this, budget);
       links.put(to, link);
-      Long broken = brokenAtMillis.get(to);
-      hub.schedule(broken == null ? 0 : broken + REDIAL_MILLIS - hub.nowMillis(), link::dial);
+      link.dial();
     }
-    if (waitingBytes.get() > limits.waitingBytesMax()) {
+    if (waitingBytes() > limits.waitingBytesMax()) {
       breakFullest();
     }
     if (link.add(message)) {
@@ -151,37 +155,66 @@ final class Links implements Environment.Network, OutLink.Listener {
   }
 
   /** Takes over a caller's channel, which is on no loop. Any thread may call. */
-  void adopt(String from, Channel channel) {
+  void adopt(Greeting.Link link, Channel channel) {
     hub.loop()
         .register(channel)
         .addListener(registered ->
             hub.guard()
                 .run(() -> {
                   if (registered.isSuccess() && channel.isActive()) {
-                    incoming.add(new InLink(from, channel, hub.guard(), receiver, this::complain));
+                    resume(link, channel);
                   }
                 }));
   }
 
   @Override
-  public void retired(Greeting.Link link) {
-    requireNonNull(outgoing.get(link.lane())).remove(link.to());
+  public void unreachable(String peer, String reason) {
+    notice(peer, reason);
+    receiver.linkDown(peer);
   }
 
   @Override
-  public void broke(Greeting.Link link, String reason) {
+  public void retired(OutLink link) {
+    requireNonNull(outgoing.get(link.lane())).remove(link.peer());
+  }
+
+  @Override
+  public void broke(OutLink link, String reason) {
     retired(link);
-    brokenAtMillis.put(link.to(), hub.nowMillis());
-    if (noticedAtMillis.putIfAbsent(link.to(), hub.nowMillis()) == null) {
+    notice(link.peer(), reason);
+    if (link.lane() == Lane.CONTROL) {
+      // The membership repeats whatever matters, so it only needs to know that the way is bad.
+      receiver.linkDown(link.peer());
+    } else {
+      receiver.linkBroken(link.peer());
+    }
+  }
+
+  /**
+   * A process that does not know the link takes it up at the first message that its caller holds.
+   */
+  private void resume(Greeting.Link link, Channel channel) {
+    InLink earlier = incoming.get(link.id());
+    long received = link.confirmed();
+    if (earlier != null) {
+      earlier.close();
+      received = Math.max(received, earlier.received());
+    }
+    incoming.put(
+        link.id(),
+        new InLink(link.from(), received, channel, hub.guard(), receiver, this::complain));
+  }
+
+  private void notice(String peer, String reason) {
+    if (noticedAtMillis.putIfAbsent(peer, hub.nowMillis()) == null) {
       LOG.log(
           Level.WARNING,
           "no link to "
-              + link.to()
+              + peer
               + ": "
               + reason
               + ". If that node should be up, check it and the network");
     }
-    receiver.linkBroken(link.to());
   }
 
   /** The first message of each is left out, so that one of any size can pass. */
@@ -190,7 +223,7 @@ final class Links implements Environment.Network, OutLink.Listener {
         outgoing.values().stream().flatMap(links -> links.values().stream()).toList();
     if (all.stream().mapToLong(OutLink::bytesBehindFirst).sum() > limits.waitingBytesMax()) {
       OutLink fullest = Collections.max(all, Comparator.comparingLong(OutLink::bytesBehindFirst));
-      fullest.fail(
+      fullest.giveUp(
           (fullest.bytesBehindFirst() >> 20) + " MB waited for it, so it is stuck or too slow");
     }
   }
@@ -216,12 +249,12 @@ final class Links implements Environment.Network, OutLink.Listener {
   /** Waits are counted in sweeps, so that this node's own pause is not held against its peers. */
   private void sweep() {
     boolean confirms = ++sweeps % 2 == 0 || incoming.size() <= FEW_LINKS;
-    incoming.removeIf(link -> !link.sweep(limits.idleSweeps(), confirms));
+    incoming.values().removeIf(link -> !link.sweep(limits.idleSweeps(), confirms));
     for (Map<String, OutLink> links : outgoing.values()) {
       List.copyOf(links.values()).forEach(link -> link.sweep(limits.idleSweeps()));
     }
     long now = hub.nowMillis();
-    brokenAtMillis.values().removeIf(millis -> now - millis > REDIAL_MILLIS);
+
     noticedAtMillis.values().removeIf(millis -> now - millis > NOTICE_MILLIS);
     hub.schedule(limits.sweepMillis(), this::sweep);
   }

@@ -1,52 +1,41 @@
 package dev.dunlin.node;
 
-import dev.dunlin.core.MalformedException;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.WriteBufferWaterMark;
-import java.net.InetSocketAddress;
+import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.api.SendWindow;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending end of a link, on the hub, from its first message to its end. It ends as broken,
- * unless it is idle and the peer has confirmed every message.
+ * The sending end of a link, on the hub, from its first message to its end. When a connection fails
+ * it makes another, and sends again what the receiver lacks. It ends as broken only if it has to
+ * drop messages that the peer has not confirmed.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class OutLink extends ChannelInboundHandlerAdapter {
+final class OutLink implements OutConnection.Listener {
   /** TCP would try for a quarter of an hour, and be slow to notice that a partition has healed. */
-  static final int SILENT_SWEEPS_MAX = 5;
+  private static final int SILENT_SWEEPS_BEFORE_REDIAL = 4;
 
-  private static final int CONNECT_MILLIS = 2000;
-  private static final WriteBufferWaterMark NATIVE_BYTES =
-      new WriteBufferWaterMark(256 << 10, 512 << 10);
+  static final int SILENT_SWEEPS_MAX = 6;
 
-  /** Hears of a link's end, once, on the hub, and never from within a send. */
+  /** Hears of a link on the hub, and never from within a send. It ends as retired or as broken. */
   interface Listener {
-    void retired(Greeting.Link link);
+    /** A call has failed, so the peer may be gone. */
+    void unreachable(String peer, String reason);
 
-    void broke(Greeting.Link link, String reason);
+    void retired(OutLink link);
+
+    void broke(OutLink link, String reason);
   }
 
   private final Greeting.Link greeting;
   private final Optional<Tls> tls;
   private final LoopThread hub;
   private final Listener listener;
-  private final MessageReader reader = new MessageReader();
-  private final MessageQueue queue;
-  private @Nullable Channel channel;
-  private boolean isWelcomed;
+  private final SendWindow window = new SendWindow();
+  private final LinkBudget.Share share;
+  private @Nullable OutConnection connection;
   private boolean isFlushing;
   private boolean hasEnded;
-  private long sent;
-  private long confirmed;
+  private boolean hasRedialledAtOnce;
   private int silentSweeps;
   private int idleSweeps;
 
@@ -55,148 +44,129 @@ final class OutLink extends ChannelInboundHandlerAdapter {
       Optional<Tls> tls,
       LoopThread hub,
       Listener listener,
-      AtomicLong waitingForAll) {
-    queue = new MessageQueue(waitingForAll);
+      LinkBudget budget) {
     this.greeting = greeting;
     this.tls = tls;
     this.hub = hub;
     this.listener = listener;
+    share = budget.new Share(window);
+  }
+
+  String peer() {
+    return greeting.to();
+  }
+
+  Lane lane() {
+    return greeting.lane();
   }
 
   void dial() {
-    // Looking a name up may block.
-    Thread.startVirtualThread(() -> {
-      try {
-        InetSocketAddress resolved = Address.parse(greeting.to()).resolve();
-        hub.execute(() -> connect(resolved));
-      } catch (IllegalArgumentException e) {
-        hub.execute(() -> fail(String.valueOf(e.getMessage())));
-      }
-    });
+    if (!hasEnded) {
+      connection = new OutConnection(greeting.resumingAt(window.confirmed()), tls, hub, this);
+      connection.dial();
+    }
   }
 
   /**
-   * Queues a message, and says whether it is the first since the queue was last empty. One that
-   * comes between a failure and its report is lost with the others.
+   * Queues a message, and says whether it is the only one that waits. One that comes between a
+   * break and its report is lost with the others.
    */
   boolean add(byte[] message) {
     if (hasEnded) {
       return false;
     }
-    boolean first = queue.isEmpty();
-    queue.add(message);
-    sent++;
+    window.add(message);
+    share.recount();
     idleSweeps = 0;
-    return first;
+    return window.unsentCount() == 1;
   }
 
+  /** Leaves out the first message, so that one of any size can pass under a bound on this. */
   long bytesBehindFirst() {
-    return queue.bytesBehindFirst();
+    byte[] first = window.nextUnsent();
+    return first == null ? 0 : window.unsentBytes() - first.length;
   }
 
   /** Writes what the socket will take. The rest follows when it has room. */
   void flush() {
     // A flush can change the channel's writability, which calls this again.
-    if (isFlushing || !isWelcomed || channel == null) {
+    if (isFlushing || connection == null) {
       return;
     }
     isFlushing = true;
-    while (!queue.isEmpty() && channel.isWritable()) {
-      channel.writeAndFlush(queue.nextFrame(channel.alloc()), channel.voidPromise());
+    while (window.unsentCount() > 0 && share.maySendMore() && connection.write(window)) {
+      share.recount();
     }
     isFlushing = false;
   }
 
   void sweep(int idleSweepsMax) {
-    if (confirmed < sent) {
-      if (++silentSweeps > SILENT_SWEEPS_MAX) {
-        fail("it does not answer");
+    hasRedialledAtOnce = false;
+    if (window.isEmpty()) {
+      if (++idleSweeps > idleSweepsMax) {
+        retire();
       }
-    } else if (++idleSweeps > idleSweepsMax && end()) {
-      listener.retired(greeting);
+    } else if (++silentSweeps > SILENT_SWEEPS_MAX) {
+      giveUp("it does not answer");
+    } else if (silentSweeps == SILENT_SWEEPS_BEFORE_REDIAL
+        && connection != null
+        && connection.isWelcomed()) {
+      connection.fail("it does not answer");
     }
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
-    tls.ifPresent(own -> own.callPeer(context.channel()));
-    context.writeAndFlush(Unpooled.wrappedBuffer(greeting.packet()), context.voidPromise());
-  }
-
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    hub.guard().run(this::flush);
-  }
-
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object bytes) {
-    ByteBuf in = (ByteBuf) bytes;
-    try {
-      while (!hasEnded && in.isReadable()) {
-        byte[] answer = reader.read(in, Answer.BYTES_MAX);
-        if (answer != null) {
-          answered(Answer.read(answer));
-        }
-      }
-    } finally {
-      in.release();
+  public void welcomed(long received) {
+    long before = window.confirmed();
+    window.resume(received);
+    share.recount();
+    // A welcome alone is no progress, or a way that passes only greetings would never be given up.
+    if (window.confirmed() > before) {
+      silentSweeps = 0;
     }
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    fail("the other end closed it");
+  public void confirmed(long received) {
+    window.confirm(received);
+    share.recount();
+    silentSweeps = 0;
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof MalformedException) {
-      fail(String.valueOf(cause.getMessage()));
-    } else {
-      Tls.failureOfConnection(cause).ifPresentOrElse(this::fail, () -> hub.guard().fail(cause));
-    }
+  public void hasRoom() {
+    flush();
   }
 
-  private void connect(InetSocketAddress resolved) {
-    if (resolved.isUnresolved()) {
-      fail("its host is unknown");
-    }
+  @Override
+  public void failed(boolean wasWelcomed, String reason) {
     if (hasEnded) {
       return;
     }
-    ChannelFuture connecting =
-        new Bootstrap()
-            .group(hub.loop())
-            .channelFactory(Transport::newChannel)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, NATIVE_BYTES)
-            .handler(this)
-            .connect(resolved);
-    // There is no channel to close if the process is out of file descriptors.
-    channel = connecting.channel().isOpen() ? connecting.channel() : null;
-    connecting.addListener(_ -> {
-      if (!connecting.isSuccess()) {
-        fail(String.valueOf(connecting.cause().getMessage()));
-      }
-    });
-  }
-
-  private void answered(Answer answer) {
-    silentSweeps = 0;
-    switch (answer) {
-      case Answer.Welcome _ -> {
-        isWelcomed = true;
-        hub.guard().run(this::flush);
-      }
-      case Answer.Received received -> confirmed = received.messages();
-      case Answer.Refused refused -> fail("it refused: " + refused.reason());
-      case Answer.Founder _, Answer.Founded _ -> fail("it is still starting");
+    connection = null;
+    if (wasWelcomed) {
+      // Also with nothing to send, since a refused call is the first sign of a peer's death.
+      hub.schedule(hasRedialledAtOnce ? SendWindow.REDIAL_MILLIS : 0, this::dial);
+      hasRedialledAtOnce = true;
+      return;
+    }
+    listener.unreachable(peer(), reason);
+    switch (window.callFailed()) {
+      case CALL_AGAIN -> hub.schedule(SendWindow.REDIAL_MILLIS, this::dial);
+      case RETIRE -> retire();
+      case GIVE_UP -> giveUp(reason);
     }
   }
 
-  void fail(String reason) {
+  void giveUp(String reason) {
     if (end()) {
-      hub.execute(() -> listener.broke(greeting, reason));
+      hub.execute(() -> listener.broke(this, reason));
+    }
+  }
+
+  private void retire() {
+    if (end()) {
+      listener.retired(this);
     }
   }
 
@@ -206,9 +176,10 @@ final class OutLink extends ChannelInboundHandlerAdapter {
       return false;
     }
     hasEnded = true;
-    queue.clear();
-    if (channel != null) {
-      Tls.abort(channel);
+    window.clear();
+    share.recount();
+    if (connection != null) {
+      connection.close();
     }
     return true;
   }

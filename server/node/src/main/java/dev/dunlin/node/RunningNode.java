@@ -317,6 +317,11 @@ public final class RunningNode implements AutoCloseable {
     }
 
     @Override
+    public void linkDown(String peer) {
+      engine.join().linkDown(peer);
+    }
+
+    @Override
     public void linkBroken(String peer) {
       engine.join().linkBroken(peer);
     }

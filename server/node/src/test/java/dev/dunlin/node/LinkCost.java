@@ -40,12 +40,17 @@ final class LinkCost implements Links.Receiver {
   }
 
   @Override
+  public void linkDown(String peer) {
+    linkBroken(peer);
+  }
+
+  @Override
   public void linkBroken(String peer) {
     throw new IllegalStateException("a link broke");
   }
 
   private void run(Optional<Tls> tls) throws Exception {
-    try (Doorway doorway = new Doorway(address, tls, new Answer.Welcome())) {
+    try (Doorway doorway = new Doorway(address, tls, new Answer.Welcome(0))) {
       Links links = links(tls, receiving);
       doorway.serve(new Switchboard(links, links), _ -> {});
       report("start", 1, 0);

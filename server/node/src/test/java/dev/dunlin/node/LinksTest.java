@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 class LinksTest {
   private static final Links.Limits SMALL = new Links.Limits(1 << 20, 60_000, 60);
 
-  private final List<Address> addresses = Address.freeLoopbackRange(2);
+  private final List<Address> addresses = Address.freeLoopbackRange(3);
   private final Address here = addresses.get(0);
   private final Address there = addresses.get(1);
 
@@ -61,16 +61,58 @@ class LinksTest {
   }
 
   @Test
-  void aRefusedCallAndALostLinkAreReportedAndTheLinkComesBack() throws InterruptedException {
+  void refusedCallsAreReportedAndEndInABreakAndTheLinkComesBack() throws InterruptedException {
     try (Peer stays = peer(here, Peer.PATIENT)) {
       for (int life = 0; life < 3; life++) {
         stays.send(there, new byte[] {6});
         assertThat(stays.next()).isSameAs(Peer.BROKEN);
+        assertThat(stays.failedCalls.drainPermits()).isPositive();
         try (Peer restarts = peer(there, Peer.PATIENT)) {
           stays.send(there, new byte[] {7, (byte) life});
           assertThat(restarts.next().array()).containsExactly(7, life);
         }
+        // The end of the peer is noticed with no further message.
+        stays.failedCalls.acquire();
         assertThat(stays.next()).isSameAs(Peer.BROKEN);
+      }
+    }
+  }
+
+  @Test
+  void connectionsThatAreCutAtAnyByteLoseAndRepeatNothing() throws Exception {
+    long seed = 5;
+    Random random = new Random(seed);
+    List<byte[]> messages = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      messages.add(new byte[1 + random.nextInt(1 << random.nextInt(17))]);
+      random.nextBytes(messages.getLast());
+    }
+    Address behindProxy = addresses.get(2);
+    try (CuttingProxy proxy = new CuttingProxy(there, behindProxy, random, 600_000);
+        Peer sender = peer(here, Peer.PATIENT);
+        Peer receiver = new Peer(there, behindProxy, Peer.PATIENT, _ -> {})) {
+      messages.forEach(message -> sender.send(there, message));
+      for (byte[] message : messages) {
+        assertThat(receiver.next()).as("seed " + seed).isEqualTo(ByteBuffer.wrap(message));
+      }
+      assertThat(proxy.connections()).isGreaterThan(10);
+      assertThat(sender.events).isEmpty();
+    }
+  }
+
+  @Test
+  void aSilentConnectionIsReplacedAndOnlyWhatIsMissingIsSentAgain() throws Exception {
+    try (ServerSocket server = listen();
+        Peer sender = peer(here, new Links.Limits(1 << 20, 500, 60))) {
+      sender.send(there, new byte[] {1});
+      sender.send(there, new byte[] {2});
+      try (Socket silent = welcome(server, Lane.DATA)) {
+        assertThat(silent.getInputStream().readNBytes(10))
+            .containsExactly(0, 0, 0, 1, 1, 0, 0, 0, 1, 2);
+        try (Socket next = welcome(server, Lane.DATA, 1)) {
+          assertThat(next.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 2);
+          assertThat(sender.events).isEmpty();
+        }
       }
     }
   }
@@ -101,7 +143,7 @@ class LinksTest {
       IntStream.range(0, 9).forEach(_ -> sender.send(there, Lane.BULK, new byte[100_000]));
       IntStream.range(0, 5).forEach(_ -> sender.send(there, Lane.DATA, new byte[100_000]));
       assertThat(sender.next()).isSameAs(Peer.BROKEN);
-      assertThat(sender.waitingBytes()).isEqualTo(5 * (Integer.BYTES + 100_000L));
+      assertThat(sender.waitingBytes()).isEqualTo(5 * 100_000L);
     }
   }
 
@@ -166,7 +208,7 @@ class LinksTest {
   }
 
   private byte[] greeting(Address to, long cluster) {
-    return new Greeting.Link(here.toString(), to.toString(), cluster, Lane.DATA).packet();
+    return new Greeting.Link(here.toString(), to.toString(), cluster, Lane.DATA, 1, 0).packet();
   }
 
   private ServerSocket listen() throws IOException {
@@ -174,13 +216,19 @@ class LinksTest {
   }
 
   private Socket welcome(ServerSocket server, Lane lane) throws IOException {
+    return welcome(server, lane, 0);
+  }
+
+  private Socket welcome(ServerSocket server, Lane lane, long received) throws IOException {
     Socket socket = server.accept();
     DataInputStream in = new DataInputStream(socket.getInputStream());
     int length = in.readInt();
     assertThat(in.readInt()).isEqualTo(Greeting.CODE);
-    assertThat(Greeting.read(in.readNBytes(length - Greeting.HEAD_BYTES)))
-        .isEqualTo(new Greeting.Link(here.toString(), there.toString(), Peer.CLUSTER, lane));
-    socket.getOutputStream().write(new Answer.Welcome().packet());
+    Greeting.Link link = (Greeting.Link) Greeting.read(in.readNBytes(length - Greeting.HEAD_BYTES));
+    assertThat(link)
+        .isEqualTo(
+            new Greeting.Link(here.toString(), there.toString(), Peer.CLUSTER, lane, link.id(), 0));
+    socket.getOutputStream().write(new Answer.Welcome(received).packet());
     return socket;
   }
 

@@ -18,6 +18,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -99,10 +100,16 @@ class MalformedMessagesTest {
       Lane lane = message[0] == MEMBERSHIP ? Lane.CONTROL : Lane.DATA;
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
       out.write(
-          new Greeting.Link(addresses.get(peer), addresses.getFirst(), roster.cluster(), lane)
+          new Greeting.Link(
+                  addresses.get(peer),
+                  addresses.getFirst(),
+                  roster.cluster(),
+                  lane,
+                  ThreadLocalRandom.current().nextLong(),
+                  0)
               .packet());
       DataInputStream in = new DataInputStream(socket.getInputStream());
-      assertThat(Answer.read(in.readNBytes(in.readInt()))).isEqualTo(new Answer.Welcome());
+      assertThat(Answer.read(in.readNBytes(in.readInt()))).isEqualTo(new Answer.Welcome(0));
       out.write(
           ByteBuffer.allocate(Integer.BYTES + message.length)
               .putInt(message.length)

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -30,13 +31,18 @@ final class Peer implements Links.Receiver, AutoCloseable {
   private final Doorway doorway;
   private final Links links;
   final BlockingQueue<ByteBuffer> events = new LinkedBlockingQueue<>();
+  final Semaphore failedCalls = new Semaphore(0);
   final LoopThread hub = new LoopThread("hub", guard);
 
   Peer(Address address, Links.Limits limits, Consumer<ClientConnection> clients) {
+    this(address, address, limits, clients);
+  }
+
+  Peer(Address address, Address listen, Links.Limits limits, Consumer<ClientConnection> clients) {
     links = new Links(address.toString(), CLUSTER, Optional.empty(), hub, limits, this);
     doorway =
         new Doorway(
-            address, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
+            listen, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
     doorway.serve(new Switchboard(links, links), clients);
   }
 
@@ -67,6 +73,11 @@ final class Peer implements Links.Receiver, AutoCloseable {
   @Override
   public void receive(String from, byte[] message) {
     events.add(ByteBuffer.wrap(message));
+  }
+
+  @Override
+  public void linkDown(String peer) {
+    failedCalls.release();
   }
 
   @Override

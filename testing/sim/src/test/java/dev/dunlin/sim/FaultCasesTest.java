@@ -271,6 +271,22 @@ class FaultCasesTest {
         });
   }
 
+  @Test
+  void connectionsThatBreakNeedNoRoster() {
+    play(
+        3,
+        stage -> {
+          stage.scheduler.runFor(20 * SECOND);
+          long roster = stage.cluster.rosters().newest().number();
+          for (int round = 0; round < 100; round++) {
+            stage.scheduler.runFor(SECOND / 10);
+            stage.cluster.network().breakOne();
+          }
+          stage.awaitService();
+          assertThat(stage.cluster.rosters().newest().number()).isEqualTo(roster);
+        });
+  }
+
   /** Only after six minutes does a node begin to forget old epochs' parcels. */
   @Test
   void rostersStillStartOnNodesThatHaveRunForLong() {
@@ -283,7 +299,7 @@ class FaultCasesTest {
             // So that a shard finishes an epoch of the last roster under the next.
             stage.cluster.processes().forEach(process -> process.stallOneThread(SECOND / 2));
             stage.scheduler.runFor(SECOND / 5);
-            stage.cluster.network().breakOne();
+            stage.cluster.network().overflowOne();
             stage.scheduler.runFor(SECOND);
             stage.awaitService();
           }

@@ -91,7 +91,13 @@ public final class Faults {
       case CRASH_SEVERAL -> all.subList(0, Math.max(2, some)).forEach(this::crash);
       case CRASH_ALL -> all.forEach(this::crash);
       case HAND_OVER -> all.subList(0, Math.min(some, 2)).forEach(this::handOver);
-      case BREAK_LINK -> network.breakOne();
+      case BREAK_LINK -> {
+        if (random.nextBoolean()) {
+          network.breakOne();
+        } else {
+          network.overflowOne();
+        }
+      }
       case ECHO -> network.echo();
       case PARTITION -> last(LASTING, block(split(all.subList(0, some))));
       case PARTIAL_PARTITION -> last(LASTING, block(partial(all, some)));

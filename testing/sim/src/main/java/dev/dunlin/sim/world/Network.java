@@ -3,20 +3,24 @@ package dev.dunlin.sim.world;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.engine.api.SendWindow;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connections between nodes, made on demand, one for each direction. A message is late, out of
- * order, and now and then repeated. While its way is blocked it waits, as in TCP. It is lost only
- * if its connection breaks, and then its sender is told, though not at once.
+ * Links between nodes, made on demand, one for each direction. A message is late, out of order, and
+ * now and then repeated. While its way is blocked it waits, as in TCP. When a connection breaks,
+ * its link makes another and sends again, by the {@link SendWindow} of real links. A message is
+ * lost only if its link gives up, and then its sender is told, though not at once.
  */
 public final class Network {
   private static final Delay NOTICE = new Delay(5_000, 8, 300_000);
@@ -39,22 +43,39 @@ public final class Network {
 
   private record Recorded(Machine from, Machine to, Bytes message) {}
 
-  private static final class Connection {
+  private record Numbered(long number, Bytes message) {}
+
+  private static final class Link {
     final Way way;
-    final List<byte[]> held = new ArrayList<>();
+    final SendWindow window = new SendWindow();
+
+    /** The numbers of the messages that have overtaken one which is yet to arrive. */
+    final Set<Long> overtakers = new HashSet<>();
+
+    Connection connection = new Connection(this);
+    boolean hasEnded;
+
+    Link(Way way) {
+      this.way = way;
+    }
+  }
+
+  private static final class Connection {
+    final Link link;
+    final List<Numbered> held = new ArrayList<>();
     @Nullable NodeProcess target;
     long stalls;
     boolean isBroken;
 
-    Connection(Way way) {
-      this.way = way;
+    Connection(Link link) {
+      this.link = link;
     }
   }
 
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final Map<Way, Connection> connections = new LinkedHashMap<>();
+  private final Map<Way, Link> links = new LinkedHashMap<>();
   private final List<Block> blocks = new ArrayList<>();
   private final List<Recorded> recorded = new ArrayList<>();
 
@@ -85,10 +106,14 @@ public final class Network {
     return blocks.stream().filter(Split.class::isInstance).map(Split.class::cast).toList();
   }
 
+  /** Breaks a connection. Its link loses nothing. */
   public void breakOne() {
-    if (!connections.isEmpty()) {
-      sever(List.copyOf(connections.values()).get(random.nextInt(connections.size())));
-    }
+    anyLink().ifPresent(link -> sever(link.connection));
+  }
+
+  /** Makes a link drop its messages, as one does for which too much waits. */
+  public void overflowOne() {
+    anyLink().ifPresent(this::giveUp);
   }
 
   /** Delivers a sample of all past messages again, to whichever processes run now. */
@@ -119,36 +144,40 @@ public final class Network {
       recorded.set(
           random.nextInt(RECORDED_MAX), new Recorded(from.machine(), to, new Bytes(message)));
     }
-    Connection connection = connections.computeIfAbsent(new Way(from, to), Connection::new);
-    transmit(connection, message);
-    if (random.nextInt(cluster.layout().repeatOneIn()) == 0) {
-      transmit(connection, message);
+    Link link = links.computeIfAbsent(new Way(from, to), Link::new);
+    if (!link.hasEnded) {
+      link.window.add(message);
+      flush(link);
     }
   }
 
   /** Its peers hear of it at once only if its machine is still on, and they can be reached. */
   void died(NodeProcess process) {
-    for (Connection connection : List.copyOf(connections.values())) {
-      if (connection.way.from().equals(process)
-          || (process.equals(connection.target) && !isStalled(connection))) {
-        sever(connection);
+    for (Link link : List.copyOf(links.values())) {
+      if (link.way.from().equals(process)) {
+        giveUp(link);
+      } else if (process.equals(link.connection.target) && !isStalled(link)) {
+        sever(link.connection);
       }
     }
   }
 
-  /** A way may have opened. What waited for it comes late, or is lost after all. */
+  /** A way may have opened. What waited for it comes late, is sent again, or is lost after all. */
   void retransmit() {
-    for (Connection connection : List.copyOf(connections.values())) {
-      if (!connection.held.isEmpty() && !isStalled(connection)) {
+    for (Link link : List.copyOf(links.values())) {
+      Connection connection = link.connection;
+      if (!connection.held.isEmpty() && !isStalled(link)) {
         long delayMicros = RETRANSMISSION.draw(random);
-        boolean breaks = random.nextInt(3) == 0;
+        int fate = random.nextInt(4);
         scheduler.after(
             delayMicros,
             () -> {
-              if (breaks) {
+              if (fate == 0) {
+                giveUp(link);
+              } else if (fate == 1) {
                 sever(connection);
               }
-              List<byte[]> due = List.copyOf(connection.held);
+              List<Numbered> due = List.copyOf(connection.held);
               connection.held.clear();
               connection.stalls++;
               due.forEach(message -> transmit(connection, message));
@@ -157,36 +186,67 @@ public final class Network {
     }
   }
 
-  private void transmit(Connection connection, byte[] message) {
+  private Optional<Link> anyLink() {
+    return links.isEmpty()
+        ? Optional.empty()
+        : Optional.of(List.copyOf(links.values()).get(random.nextInt(links.size())));
+  }
+
+  /** Until the sender notices a break, it goes on sending into the broken connection. */
+  private void flush(Link link) {
+    for (byte[] next = link.window.nextUnsent(); next != null; next = link.window.nextUnsent()) {
+      Numbered message = new Numbered(link.window.markSent(), new Bytes(next));
+      transmit(link.connection, message);
+      if (random.nextInt(cluster.layout().repeatOneIn()) == 0) {
+        transmit(link.connection, message);
+      }
+    }
+  }
+
+  private void transmit(Connection connection, Numbered message) {
     scheduler.after(cluster.layout().message().draw(random), () -> arrive(connection, message));
   }
 
-  private void arrive(Connection connection, byte[] message) {
-    if (connection.isBroken && (isStalled(connection) || random.nextBoolean())) {
+  private void arrive(Connection connection, Numbered message) {
+    Link link = connection.link;
+    if (connection.isBroken && (isStalled(link) || random.nextBoolean())) {
       return;
     }
-    if (isStalled(connection)) {
+    if (isStalled(link)) {
       hold(connection, message);
       return;
     }
     if (connection.target == null && !connection.isBroken) {
-      connection.target = connection.way.to().process().orElse(null);
+      connection.target = link.way.to().process().orElse(null);
     }
     if (connection.target != null && connection.target.isAlive()) {
-      connection.target.receive(connection.way.from().machine(), message);
+      connection.target.receive(link.way.from().machine(), message.message().array());
+      confirm(link, message.number());
     } else {
       sever(connection);
     }
   }
 
-  private void hold(Connection connection, byte[] message) {
+  private static void confirm(Link link, long number) {
+    long received = link.window.confirmed();
+    if (link.hasEnded || number < received) {
+      return;
+    }
+    link.overtakers.add(number);
+    while (link.overtakers.remove(received)) {
+      received++;
+    }
+    link.window.confirm(received);
+  }
+
+  private void hold(Connection connection, Numbered message) {
     if (connection.held.isEmpty()) {
       long stall = connection.stalls;
       scheduler.after(
           TIME_OUT.draw(random),
           () -> {
             if (connection.stalls == stall) {
-              sever(connection);
+              giveUp(connection.link);
             }
           });
     }
@@ -194,21 +254,52 @@ public final class Network {
   }
 
   private void sever(Connection connection) {
-    if (connection.isBroken) {
+    if (!connection.isBroken) {
+      connection.isBroken = true;
+      connection.stalls++;
+      scheduler.after(NOTICE.draw(random), () -> redial(connection.link));
+    }
+  }
+
+  private void redial(Link link) {
+    if (link.hasEnded) {
       return;
     }
-    connection.isBroken = true;
-    // Until the sender is told, it goes on sending into the broken connection.
+    if (isStalled(link) || link.way.to().process().isPresent()) {
+      link.connection = new Connection(link);
+      link.connection.target = isStalled(link) ? null : link.way.to().process().orElseThrow();
+      link.window.resume(link.window.confirmed());
+      flush(link);
+      return;
+    }
+    link.way.from().linkDown(link.way.to());
+    switch (link.window.callFailed()) {
+      case CALL_AGAIN -> scheduler.after(SendWindow.REDIAL_MILLIS * 1000, () -> redial(link));
+      case RETIRE -> {
+        link.hasEnded = true;
+        links.remove(link.way);
+      }
+      case GIVE_UP -> giveUp(link);
+    }
+  }
+
+  private void giveUp(Link link) {
+    if (link.hasEnded) {
+      return;
+    }
+    link.hasEnded = true;
+    link.connection.isBroken = true;
+    link.window.clear();
     scheduler.after(
         NOTICE.draw(random),
         () -> {
-          connections.remove(connection.way);
-          connection.way.from().linkBroken(connection.way.to());
+          links.remove(link.way);
+          link.way.from().linkBroken(link.way.to());
         });
   }
 
-  private boolean isStalled(Connection connection) {
-    return isBlocked(connection.way.from().machine(), connection.way.to());
+  private boolean isStalled(Link link) {
+    return isBlocked(link.way.from().machine(), link.way.to());
   }
 
   private boolean isBlocked(Machine from, Machine to) {

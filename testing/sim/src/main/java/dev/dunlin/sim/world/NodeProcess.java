@@ -240,6 +240,10 @@ public final class NodeProcess {
     }
   }
 
+  void linkDown(Machine peer) {
+    sentry.execute(() -> engine.linkDown(peer.address()));
+  }
+
   void linkBroken(Machine peer) {
     sentry.execute(() -> engine.linkBroken(peer.address()));
   }
