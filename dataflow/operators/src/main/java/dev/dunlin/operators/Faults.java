@@ -30,12 +30,25 @@ public final class Faults {
     return carry(rel, relations, Optional.empty());
   }
 
+  /** A view's query, by the rules of its plan version. */
+  public static Rel carry(Relation.View view, Function<RelationId, Relation> relations) {
+    return carry(view.query(), relations, view.key(), view.planVersion());
+  }
+
   /**
    * The same, for a view. Its {@code key} is what stays readable, and two rows share it only if it
    * is an error.
    */
   public static Rel carry(
       Rel rel, Function<RelationId, Relation> relations, Optional<List<Integer>> key) {
+    return carry(rel, relations, key, Relation.View.PLAN_VERSION);
+  }
+
+  private static Rel carry(
+      Rel rel,
+      Function<RelationId, Relation> relations,
+      Optional<List<Integer>> key,
+      int planVersion) {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
     // A shortcut's projections would keep filters above it too.
     Rel shorter = TimeShortcuts.apply(rel);
@@ -46,7 +59,7 @@ public final class Faults {
                     .allMatch(Relation.Table.class::isInstance)
             ? rel
             : FilterPushdown.apply(shorter);
-    Rel rewritten = new FaultCarrier(relations).rewrite(ready, key);
+    Rel rewritten = new FaultCarrier(relations, planVersion).rewrite(ready, key);
     return rewritten.equals(rel) ? rel : rewritten;
   }
 }

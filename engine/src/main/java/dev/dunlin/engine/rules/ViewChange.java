@@ -67,7 +67,7 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
         planner.addTable(input, table.primaryKey());
       }
     }
-    return view.withQuery(Faults.carry(view.query(), relations, view.key()));
+    return view.withQuery(Faults.carry(view, relations));
   }
 
   /** The name that its statement gave. */

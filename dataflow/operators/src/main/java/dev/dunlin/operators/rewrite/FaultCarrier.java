@@ -24,12 +24,14 @@ import java.util.stream.IntStream;
  */
 public final class FaultCarrier {
   private final Function<RelationId, Relation> relations;
+  private final int planVersion;
 
   /** Whether rows in doubt may break what the plan's key was proved from. */
   private boolean keyMayRepeat;
 
   /** For one plan. */
-  public FaultCarrier(Function<RelationId, Relation> relations) {
+  public FaultCarrier(Function<RelationId, Relation> relations, int planVersion) {
+    this.planVersion = planVersion;
     this.relations = relations;
   }
 
@@ -106,7 +108,8 @@ public final class FaultCarrier {
     return filter.input() instanceof Rel.Scan scan
             && relations.apply(scan.relation()) instanceof Relation.View view
         ? input.withRel(
-            KeyedErrors.candidates(scan, view.key().orElse(List.of()), filter.condition()))
+            KeyedErrors.candidates(
+                scan, view.key().orElse(List.of()), filter.condition(), planVersion))
         : input;
   }
 

@@ -39,6 +39,28 @@ class LookupTest {
   }
 
   @Test
+  void aCastThatMergesKeysDoesNotPassOverOneThatFailed() throws Exception {
+    try (Connection connection = CLUSTER.connect(0)) {
+      run(
+          connection,
+          "CREATE TABLE visits (at TEXT); INSERT INTO visits VALUES ('2027-01-04 10:00'), ('2027-01-04 11:00')");
+      run(
+          connection,
+          "CREATE MATERIALIZED VIEW hours AS SELECT at::timestamp AS hour, count(*) AS n FROM visits GROUP BY 1");
+      String total = "SELECT sum(n) FROM hours WHERE hour::date = '2027-01-04'";
+      run(connection, "CREATE MATERIALIZED VIEW day AS " + total);
+      assertThat(rows(connection, total)).containsExactly("2");
+
+      run(connection, "INSERT INTO visits VALUES ('2027-01-04 noon')");
+
+      assertThat(stateOf(connection, total)).isEqualTo("22007");
+      assertThat(stateOf(connection, "TABLE day")).isEqualTo("22007");
+      assertThat(rows(connection, "SELECT n FROM hours WHERE hour = '2027-01-04 10:00'"))
+          .containsExactly("1");
+    }
+  }
+
+  @Test
   void equalValuesThatAreSpelledOtherwiseAreFound() throws Exception {
     try (Connection connection = CLUSTER.connect(0)) {
       run(
