@@ -65,9 +65,14 @@ public interface Database {
   /** Completes once all of the write is saved. */
   CompletableFuture<Saved> write(Write write);
 
-  /** The same, for a client that connected in that tenure. It is refused if that has ended. */
-  default CompletableFuture<Saved> write(Write write, Tenure sentIn) {
+  /** The same, unless the caller's tenure has ended, or it leaves before the write can be sent. */
+  default CompletableFuture<Saved> write(Write write, Caller caller) {
     return write(write);
+  }
+
+  /** Whom {@link #write(Write)} writes for. */
+  default Caller caller() {
+    return Caller.staying(tenure());
   }
 
   /** This node's present tenure. */

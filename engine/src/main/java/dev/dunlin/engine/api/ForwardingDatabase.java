@@ -70,12 +70,12 @@ public abstract class ForwardingDatabase implements Database {
 
   @Override
   public final CompletableFuture<Saved> write(Write write) {
-    return write(write, tenure());
+    return write(write, caller());
   }
 
   @Override
-  public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
-    return inner.write(write, sentIn);
+  public CompletableFuture<Saved> write(Write write, Caller caller) {
+    return inner.write(write, caller);
   }
 
   @Override

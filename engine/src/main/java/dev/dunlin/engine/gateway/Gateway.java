@@ -8,6 +8,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.HotKey;
@@ -138,11 +139,11 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Saved> write(Write write) {
-    return write(write, tenure());
+    return write(write, caller());
   }
 
   @Override
-  public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
+  public CompletableFuture<Saved> write(Write write, Caller caller) {
     return request(result -> {
       checkRoomForWrite();
       Batch rows = write.mutation().rows();
@@ -155,9 +156,10 @@ public final class Gateway implements Database {
           new PendingWrite(
               SplitWrite.of(StoredWrites.of(write, id), id),
               write.mutation().onlyDeletes(),
+              caller,
               desk,
               result);
-      startIn(sentIn, result, () -> writes.start(pending));
+      startIn(caller.tenure(), result, () -> writes.start(pending));
     });
   }
 
@@ -172,7 +174,8 @@ public final class Gateway implements Database {
   @Override
   public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
     return request(result -> {
-      PendingWrite pending = new PendingWrite(SplitWrite.recalling(id, table), true, desk, result);
+      PendingWrite pending =
+          new PendingWrite(SplitWrite.recalling(id, table), true, caller(), desk, result);
       desk.hub.execute(() -> writes.start(pending));
     });
   }

@@ -10,6 +10,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
@@ -55,6 +56,8 @@ final class PendingWrite {
   /** Whether one row could be rejected and another saved, or its shards must agree on an epoch. */
   final boolean needsTrial;
 
+  private final Caller caller;
+
   Phase phase = Phase.QUEUED;
 
   /** When it arrived, or a piece of it was last answered. */
@@ -88,7 +91,12 @@ final class PendingWrite {
 
   /** This is the costly part of a write, so it runs on the client's thread. */
   PendingWrite(
-      SplitWrite split, boolean onlyDeletes, Desk desk, CompletableFuture<Database.Saved> result) {
+      SplitWrite split,
+      boolean onlyDeletes,
+      Caller caller,
+      Desk desk,
+      CompletableFuture<Database.Saved> result) {
+    this.caller = caller;
     this.split = split;
     this.onlyDeletes = onlyDeletes;
     this.result = result;
@@ -117,6 +125,12 @@ final class PendingWrite {
     open.clear();
     unsettled.forEach(strand ->
         open.put(next == Phase.TRYING ? strand.forTrial() : strand, OptionalLong.empty()));
+  }
+
+  /** Whether its client has left. If it {@code hasWaited}, one that is only leaving counts too. */
+  boolean isOrphan(boolean hasWaited) {
+    Caller.Presence presence = caller.presence().get();
+    return presence == Caller.Presence.GONE || (hasWaited && presence == Caller.Presence.LEAVING);
   }
 
   /** Whether it is on trial, or has passed or failed and has heard nothing since. */

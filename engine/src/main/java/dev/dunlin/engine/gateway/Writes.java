@@ -30,6 +30,7 @@ final class Writes {
   private static final long ROOM_WAIT_MILLIS = 1_000;
 
   private static final long ANSWER_WAIT_MILLIS = 60_000;
+  private static final long ORPHAN_WAIT_MILLIS = 20;
   private static final int EPOCHS_TO_A_RESULT = 4;
 
   /** {@code toSave} is what it takes of the budget. */
@@ -97,7 +98,9 @@ final class Writes {
     for (PendingWrite write : List.copyOf(pending)) {
       write.movedAtMillis = desk.nowMillis();
       write.mayBeUnheard = write.mayBeLogged;
-      if (write.phase != PendingWrite.Phase.QUEUED) {
+      if (write.isOrphan(true)) {
+        dropOrphan(write);
+      } else if (write.phase != PendingWrite.Phase.QUEUED) {
         // A trial may have been answered by an owner that had been voted out, from old rows.
         begin(write, write.restsOnTrial() ? PendingWrite.Phase.TRYING : write.phase);
       }
@@ -189,6 +192,8 @@ final class Writes {
         PendingWrite write = queued.removeFirst();
         if (isBarred(write, cluster)) {
           fail(write, barred(cluster));
+        } else if (write.isOrphan(hasWaited(write))) {
+          dropOrphan(write);
         } else {
           begin(write, write.needsTrial ? PendingWrite.Phase.TRYING : PendingWrite.Phase.SAVING);
         }
@@ -279,7 +284,9 @@ final class Writes {
     if (!write.open.isEmpty()) {
       return;
     }
-    if (write.phase == PendingWrite.Phase.TRYING) {
+    if (write.phase == PendingWrite.Phase.TRYING && write.isOrphan(false)) {
+      dropOrphan(write);
+    } else if (write.phase == PendingWrite.Phase.TRYING) {
       begin(write, PendingWrite.Phase.SAVING);
     } else {
       forget(write);
@@ -343,6 +350,20 @@ final class Writes {
     paused.removeIf(entry -> entry.write().equals(write));
     forget(write);
     write.result.completeExceptionally(error);
+  }
+
+  private boolean hasWaited(PendingWrite write) {
+    return desk.nowMillis() - write.movedAtMillis > ORPHAN_WAIT_MILLIS;
+  }
+
+  private void dropOrphan(PendingWrite write) {
+    fail(
+        write,
+        write.mayBeLogged
+            ? Violations.unknownOutcome("the client closed its connection")
+            : new SqlException(
+                SqlState.UNAVAILABLE,
+                "the client closed its connection, and the write was not saved"));
   }
 
   private void forget(PendingWrite write) {

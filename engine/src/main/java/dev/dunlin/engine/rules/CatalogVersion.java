@@ -205,6 +205,7 @@ public final class CatalogVersion implements Catalog {
   CatalogVersion altered(Relation.Table table, long version) {
     CatalogVersion next = without(List.of());
     next.byId.put(table.id(), new Entry(table, queryVersions(table)));
+    next.byName.remove(require(table.id()).name());
     next.byName.put(table.name(), table);
     return next.with(tableDates.with(table, version).alteredAt(version));
   }

@@ -216,8 +216,7 @@ public final class Rulebook {
         listener.defined(ticket, version, false);
         return;
       }
-      throw new SqlException(
-          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
+      throw exists(relation);
     }
     if (create.relation() instanceof Relation.View view) {
       catalog = viewChanges.begin(ticket, List.of(view), catalog);
@@ -230,6 +229,11 @@ public final class Rulebook {
     }
     catalog = catalog.with(relation, version);
     listener.defined(ticket, version, true);
+  }
+
+  private static SqlException exists(Relation relation) {
+    return new SqlException(
+        SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
   }
 
   private void checkNoInputIsChanging(Relation.PlainView view) {
@@ -257,6 +261,12 @@ public final class Rulebook {
       return false;
     }
     Relation.Table table = Alteration.applyAll(alter, relation);
+    if (!table.name().equals(alter.table())) {
+      if (catalog.find(table.name()).isPresent()) {
+        throw exists(table);
+      }
+      viewChanges.checkNameIsFree(table.name());
+    }
     catalog = catalog.altered(table, version);
     return !table.equals(relation);
   }

@@ -13,6 +13,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
@@ -22,6 +23,7 @@ import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.membership.Tenure;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
@@ -75,7 +77,13 @@ class RetrialTest {
     Database.Write insert =
         new Database.Write(Optional.empty(), table, new Mutation.Insert(rows, false), false);
     writes = new Writes(desk);
-    writes.start(new PendingWrite(SplitWrite.of(insert, new WriteId("p", 1)), false, desk, result));
+    writes.start(
+        new PendingWrite(
+            SplitWrite.of(insert, new WriteId("p", 1)),
+            false,
+            Caller.staying(Tenure.FIRST),
+            desk,
+            result));
     assertThat(sent).hasSizeGreaterThan(1);
   }
 

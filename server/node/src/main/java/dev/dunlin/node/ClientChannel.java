@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.serve.ClientConnection;
 import io.netty.buffer.ByteBuf;
@@ -36,6 +37,9 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
   private static final int WRITE_BYTES_MAX = 512 << 10;
 
+  /** How long after a client's last byte its writes are still taken. */
+  private static final long LEAVING_NANOS = 1_000_000_000;
+
   private final Channel channel;
   private final InputStream input = new Input();
   private final Optional<byte[]> certificateHash;
@@ -48,6 +52,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private int waitingBytes;
   private int waitingBytesMax = WAITING_BYTES_MAX_BEFORE_LOGIN;
   private boolean ended;
+  private long endedAtNanos;
 
   ClientChannel(Channel channel, Optional<byte[]> certificateHash, Lobby lobby, Tenure tenure) {
     this.tenure = tenure;
@@ -163,7 +168,18 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   }
 
   @Override
+  public synchronized Caller.Presence presence() {
+    if (!ended) {
+      return Caller.Presence.PRESENT;
+    }
+    return channel.isActive() && System.nanoTime() - endedAtNanos < LEAVING_NANOS
+        ? Caller.Presence.LEAVING
+        : Caller.Presence.GONE;
+  }
+
+  @Override
   public synchronized void endInput() {
+    endedAtNanos = ended ? endedAtNanos : System.nanoTime();
     ended = true;
     notifyAll();
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve;
 
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import java.io.Closeable;
 import java.io.InputStream;
@@ -23,6 +24,11 @@ public interface ClientConnection extends Closeable {
   /** The node's tenure when the client connected, which may be long before it was accepted. */
   default Tenure tenure() {
     return Tenure.FIRST;
+  }
+
+  /** Any thread may call. */
+  default Caller.Presence presence() {
+    return Caller.Presence.PRESENT;
   }
 
   /** Takes no more from the client. What has come can still be read and answered. */

@@ -3,6 +3,7 @@ package dev.dunlin.serve;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.membership.Tenure;
@@ -28,8 +29,13 @@ final class ConnectionDatabase extends ForwardingDatabase {
   }
 
   @Override
-  public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
-    return endingIfOutdated(super.write(write, sentIn));
+  public Caller caller() {
+    return new Caller(tenure(), connection::presence);
+  }
+
+  @Override
+  public CompletableFuture<Saved> write(Write write, Caller caller) {
+    return endingIfOutdated(super.write(write, caller));
   }
 
   @Override

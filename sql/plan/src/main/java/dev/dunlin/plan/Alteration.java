@@ -100,6 +100,14 @@ public sealed interface Alteration {
     }
   }
 
+  /** Gives a table that CREATE TABLE AS has filled its name. Nothing else may know the old one. */
+  record Rename(String name) implements Alteration {
+    @Override
+    public Relation.Table applyTo(Relation.Table table) {
+      return table.named(name);
+    }
+  }
+
   /** What has the name of an ALTER's table comes to, or an error for the client. */
   static Relation.Table applyAll(Definition.Alter alter, @Nullable Relation named) {
     if (!(named instanceof Relation.Table table)) {
@@ -145,6 +153,7 @@ public sealed interface Alteration {
                           set.micros().stream().boxed().toList(),
                           (micros, to) -> to.writeLong(micros)));
       case DropRetention _ -> out.writeByte(3);
+      case Rename rename -> out.writeByte(5).writeString(rename.name());
     }
   }
 
@@ -164,6 +173,7 @@ public sealed interface Alteration {
               // Format 4 had no zone.
               tag == 2 ? RetentionZone.UTC : RetentionZone.read(in));
       case 3 -> new DropRetention();
+      case 5 -> new Rename(in.readString());
       default -> throw new MalformedException("unknown kind of alteration " + tag);
     };
   }

@@ -91,6 +91,10 @@ public sealed interface Relation {
       return new Table(number, name, fields, primaryKey, defaults, options);
     }
 
+    public Table named(String other) {
+      return new Table(id, other, fields, primaryKey, defaults, options);
+    }
+
     public Table with(TableOptions others) {
       return new Table(id, name, fields, primaryKey, defaults, others);
     }

@@ -2,10 +2,10 @@ package dev.dunlin.serve.monitor;
 
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Subscription;
-import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import java.util.OptionalLong;
@@ -32,8 +32,8 @@ final class MeteredDatabase extends ForwardingDatabase {
   }
 
   @Override
-  public CompletableFuture<Saved> write(Write write, Tenure sentIn) {
-    return traffic.write(write, sentIn);
+  public CompletableFuture<Saved> write(Write write, Caller caller) {
+    return traffic.write(write, caller);
   }
 
   @Override

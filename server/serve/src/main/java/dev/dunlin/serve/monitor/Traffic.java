@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Query;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -98,10 +98,10 @@ final class Traffic {
         .register(registry);
   }
 
-  CompletableFuture<Database.Saved> write(Database.Write write, Tenure sentIn) {
+  CompletableFuture<Database.Saved> write(Database.Write write, Caller caller) {
     long startNanos = System.nanoTime();
     int rowCount = write.mutation().rows().size();
-    CompletableFuture<Database.Saved> saving = database.write(write, sentIn);
+    CompletableFuture<Database.Saved> saving = database.write(write, caller);
     var _ =
         saving.whenComplete((_, failure) -> {
           wrote(failure);

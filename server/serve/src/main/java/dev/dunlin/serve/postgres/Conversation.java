@@ -55,6 +55,9 @@ final class Conversation {
   private Optional<SqlException> attempt(Message message) throws IOException {
     try (parsing) {
       return Attempt.errorOf(() -> {
+        if (message.type() != 'E') {
+          extended.sendDescription();
+        }
         if (message.type() == 'Q' || message.type() == 'P') {
           parsing.take(Command.parsingBytes(message.body()));
         }

@@ -20,11 +20,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of the extended query protocol, which name prepared statements and portals. */
 final class ExtendedQuery {
   private final Session session;
   private final Backend backend;
+
+  /** Whether the unnamed statement has been neither described nor bound since it was parsed. */
+  private boolean isUnnamedNew;
+
+  /** A portal whose description has been asked for, and waits in case it is executed next. */
+  private @Nullable Portal toDescribe;
 
   ExtendedQuery(Session session, Backend backend) {
     this.session = session;
@@ -52,26 +59,37 @@ final class ExtendedQuery {
     Command command = commands.isEmpty() ? new Command.Empty() : commands.getFirst();
     Prepared prepared = command.prepare(session, declared).declaredAs(oids);
     session.statements().put(name, prepared, prepared.heapBytes());
+    isUnnamedNew |= name.isEmpty();
     backend.signal(Backend.Signal.PARSE_COMPLETE);
   }
 
   void bind(Message message) {
     String portalName = message.readString();
-    Prepared prepared = session.statements().get(message.readString());
+    String statementName = message.readString();
+    Prepared prepared = session.statements().get(statementName);
     List<Expr.Literal> values = readParameters(message, prepared);
     Formats formats = Formats.read(message);
     message.end();
     session.portals().makeRoomFor(portalName);
     Supplier<Portal> binding = () -> prepared.command().bind(session, values, formats);
     Portal portal = binding.get();
-    prepared.checkStillDescribes(portal);
+    // A client that gives a format for each column has learned of the columns in some other way.
+    boolean isUntold = statementName.isEmpty() && isUnnamedNew && formats.codes().size() <= 1;
+    isUnnamedNew &= !statementName.isEmpty();
+    if (!isUntold) {
+      prepared.checkStillDescribes(portal);
+    }
     portal.fields().ifPresent(fields -> formats.checkCount(fields.size(), "columns"));
+    Portal kept = portalName.isEmpty() ? portal : portal.boundAgainBy(binding);
+    if (isUntold) {
+      kept.markUntold();
+    }
     // A portal with a name may outlive its statement.
     session
         .portals()
         .put(
             portalName,
-            portalName.isEmpty() ? portal : portal.boundAgainBy(binding),
+            kept,
             portalName.isEmpty()
                 ? Prepared.bytesOf(values)
                 : prepared.heapBytes() + Prepared.bytesOf(values));
@@ -85,19 +103,40 @@ final class ExtendedQuery {
     if (statement) {
       Prepared prepared = session.statements().get(name);
       Optional<List<Field>> fields = prepared.fields().get();
+      isUnnamedNew &= !name.isEmpty();
       backend.parameterDescription(prepared.oids());
       describeRows(fields, prepared.formats());
     } else {
-      Portal portal = session.portals().get(name);
-      describeRows(portal.fields(), portal.formats());
+      toDescribe = session.portals().get(name);
+      if (!toDescribe.isUntold() || toDescribe.fields().isEmpty()) {
+        sendDescription();
+      }
+    }
+  }
+
+  /** Sends the description that has waited, if there is one. It must precede any other answer. */
+  void sendDescription() {
+    if (toDescribe != null) {
+      describeRows(toDescribe.describe(), toDescribe.formats());
+      toDescribe = null;
     }
   }
 
   void execute(Message message) throws IOException {
-    Portal portal = session.portals().get(message.readString());
-    int countMax = message.readInt();
-    message.end();
-    session.setIsLastUnknown();
+    Portal portal;
+    int countMax;
+    try {
+      portal = session.portals().get(message.readString());
+      countMax = message.readInt();
+      message.end();
+      session.setIsLastUnknown();
+      if (portal.equals(toDescribe)) {
+        // A definition may overtake the statement, which then runs with the new columns.
+        portal.start();
+      }
+    } finally {
+      sendDescription();
+    }
     portal.execute(countMax > 0 ? OptionalLong.of(countMax) : OptionalLong.empty());
   }
 

@@ -20,6 +20,7 @@ import dev.dunlin.serve.transaction.Workspace;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -65,6 +66,10 @@ final class DeferredWrites {
 
   private final Session session;
   private final PendingDrops drops = new PendingDrops();
+
+  /** The tables of CREATE TABLE AS whose rows wait for the commit. */
+  private final List<Relation.Table> unfilled = new ArrayList<>();
+
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
   private boolean isDeferring;
@@ -230,6 +235,7 @@ final class DeferredWrites {
                 (id, table, part) -> send(writes, id, table, part))
             .run();
       }
+      unfilled.clear();
       try {
         last.forEach(this::drop);
       } catch (SqlException error) {
@@ -255,12 +261,18 @@ final class DeferredWrites {
             false,
             id.map(_ -> Database.Stretch.WHOLE),
             id.isEmpty() && part.rows().size() > 1 && part.rows().size() <= ONE_EPOCH_ROWS_MAX);
-    Database.Saved saved = writes.await(session.database().write(write));
+    Database.Saved saved = writes.send(write);
     session.versions().wrote(saved.version());
     return saved.rowCount();
   }
 
+  void dropUnlessCommitted(Relation.Table table) {
+    unfilled.add(table);
+  }
+
   void discard() {
+    unfilled.forEach(table -> CreateTableAs.drop(session, table));
+    unfilled.clear();
     if (isNamed()) {
       session.versions().setWriteId(Optional.empty());
     }

@@ -28,11 +28,14 @@ public final class Portal {
   }
 
   private final Session session;
-  private final Optional<List<Field>> fields;
+  private Optional<List<Field>> fields;
   private final Formats formats;
   private @Nullable Action action;
   private Life life = Life.TRANSACTION;
   private @Nullable Result result;
+
+  /** Whether the client has yet to be told of its columns, so that they may still change. */
+  private boolean isUntold;
 
   Portal(Session session, Optional<List<Field>> fields, Formats formats, Action action) {
     this.session = session;
@@ -64,6 +67,35 @@ public final class Portal {
     send(all, OptionalLong.empty());
   }
 
+  /**
+   * Notes that the client knows nothing of its columns, and will go by the portal's description.
+   */
+  public void markUntold() {
+    isUntold = true;
+  }
+
+  public boolean isUntold() {
+    return isUntold;
+  }
+
+  /** The columns, for a client that will decode the rows by them. */
+  public Optional<List<Field>> describe() {
+    isUntold = false;
+    return fields;
+  }
+
+  /**
+   * Runs the statement, unless it has run. Until it is described, it takes the columns that it
+   * gets.
+   */
+  public void start() throws IOException {
+    if (action != null) {
+      session.beginStatement();
+      Optional<List<Field>> given = fieldsOf(result());
+      fields = isUntold ? given : fields;
+    }
+  }
+
   /** Runs the statement the first time, and sends its next rows. */
   public void execute(OptionalLong countMax) throws IOException {
     if (action == null) {
@@ -72,7 +104,10 @@ public final class Portal {
         throw cannotRun();
       }
     }
-    session.beginStatement();
+    if (action == null) {
+      session.beginStatement();
+    }
+    start();
     Result running = result();
     Prepared.checkSameTypes(fields, fieldsOf(running));
     send(running, countMax);

@@ -70,7 +70,7 @@ final class Runner {
     session.deferred().prepareFor(statement);
     return switch (statement) {
       case Statement.Define define -> writes.define(define.definition());
-      case Statement.CreateAs create -> writes.createAs(create);
+      case Statement.CreateAs create -> new CreateTableAs(session, writes).run(create);
       case Statement.Write write -> writes.write(write);
       case Statement.Source source -> reads.open(source);
       case Statement.Inspect inspect ->

@@ -8,6 +8,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
@@ -18,7 +19,6 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.TextGrowth;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.connect.ConnectorChange;
@@ -113,22 +113,6 @@ record Writes(Session session, Reads reads) {
     // Ties are broken by the rows' values.
     List<SortKey> allTie = List.of(new SortKey(Ops.TRUE, false, false));
     return new Query(query.rows(), query.fields(), allTie, query.offset(), query.limit());
-  }
-
-  /** The rows are read first, so that a query which fails leaves no table. */
-  Result createAs(Statement.CreateAs statement) throws IOException {
-    String name = statement.create().relation().name();
-    if (session.deferred().visible(session.database().catalog()).find(name).isPresent()) {
-      define(statement.create());
-      return Result.done("CREATE TABLE AS");
-    }
-    Batch rows = reads.readForWrite(session.deferred().overlaid(statement.rows()));
-    define(new Definition.Create(statement.create().relation(), false));
-    if (!(session.database().catalog().find(name).orElse(null) instanceof Relation.Table table
-        && table.fields().equals(statement.create().relation().fields()))) {
-      throw Violations.dropped();
-    }
-    return Result.done("SELECT " + save(table, new Mutation.Insert(rows, false), false).rowCount());
   }
 
   Result write(Statement.Write write) throws IOException {
@@ -258,11 +242,7 @@ record Writes(Session session, Reads reads) {
         NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
     Database.Saved saved;
     try {
-      saved =
-          await(
-              session
-                  .database()
-                  .write(new Database.Write(id, table, filled, returning, toMark, inOneEpoch)));
+      saved = send(new Database.Write(id, table, filled, returning, toMark, inOneEpoch));
     } catch (SqlException error) {
       boolean repeatsDouble =
           id.isEmpty()
@@ -278,6 +258,17 @@ record Writes(Session session, Reads reads) {
       session.versions().wrote(saved.version());
     }
     return saved;
+  }
+
+  /** Once a transaction has saved something, its client's leaving must not leave it half done. */
+  Database.Saved send(Database.Write write) {
+    Database database = session.database();
+    return await(
+        database.write(
+            write,
+            session.transaction().hasWritten()
+                ? Caller.staying(database.tenure())
+                : database.caller()));
   }
 
   Database.Saved await(CompletableFuture<Database.Saved> answer) {

@@ -51,6 +51,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PreferQueryMode;
@@ -99,15 +101,13 @@ class TroubledClusterTest {
     assertThat(stateOf("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM t")).isEqualTo("57P03");
   }
 
-  @Test
-  void aReadThatWasBoundWithAnOldCatalogIsBoundAgain() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"SIMPLE", "EXTENDED"})
+  void aReadThatWasBoundWithAnOldCatalogIsBoundAgain(PreferQueryMode mode) throws Exception {
     Expr none = new Expr.Literal(Type.INTEGER, null);
     List<Field> fields = List.of(TABLE.fields().getFirst(), new Field("added", Type.INTEGER, true));
     tableAfterRead = new Relation.Table(TABLE.id(), "t", fields, List.of(0), List.of(none, none));
-    connection
-        .unwrap(BaseConnection.class)
-        .getQueryExecutor()
-        .setPreferQueryMode(PreferQueryMode.SIMPLE);
+    connection.unwrap(BaseConnection.class).getQueryExecutor().setPreferQueryMode(mode);
     isStale = false;
     assertThat(statement.executeQuery("SELECT * FROM t").getMetaData().getColumnCount())
         .isEqualTo(2);

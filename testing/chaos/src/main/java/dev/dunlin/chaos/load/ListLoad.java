@@ -65,11 +65,7 @@ final class ListLoad implements AutoCloseable {
           new TransactionAppender(lists, session("transaction-" + i), randoms.get()));
       clients.put("http-" + i, new HttpAppender(lists, http, "http-" + i, randoms.get()));
       clients.put(
-          "list-reader-" + i,
-          new ListReader(
-              lists,
-              Session.withSimpleQueries(stage, "list-reader-" + i, randoms.get()),
-              randoms.get()));
+          "list-reader-" + i, new ListReader(lists, session("list-reader-" + i), randoms.get()));
     }
     clients.put("alterer", new Alterer(lists, session("alterer"), randoms.get()));
     topics.ifPresent(

@@ -21,25 +21,14 @@ final class Session implements AutoCloseable {
   final String name;
   private final Stage stage;
   private final Random random;
-  private final String options;
   private @Nullable Connection connection;
   private int node;
   private long minVersion;
 
   Session(Stage stage, String name, Random random) {
-    this(stage, name, random, OPTIONS);
-  }
-
-  private Session(Stage stage, String name, Random random, String options) {
-    this.options = options;
     this.stage = stage;
     this.name = name;
     this.random = random;
-  }
-
-  /** It prepares nothing. A prepared {@code SELECT *} fails if its table gains a column. */
-  static Session withSimpleQueries(Stage stage, String name, Random random) {
-    return new Session(stage, name, random, OPTIONS + "&preferQueryMode=simple");
   }
 
   static String state(SQLException error) {
@@ -54,7 +43,7 @@ final class Session implements AutoCloseable {
       }
       node = random.nextInt(stage.addresses.size());
       try {
-        connection = Jdbc.connect(stage.addresses.get(node), options);
+        connection = Jdbc.connect(stage.addresses.get(node), OPTIONS);
         Jdbc.execute(connection, "SET min_version = " + minVersion);
       } catch (SQLException e) {
         close();

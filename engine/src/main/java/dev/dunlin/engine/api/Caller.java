@@ -1,0 +1,32 @@
+package dev.dunlin.engine.api;
+
+import dev.dunlin.membership.Tenure;
+import java.util.function.Supplier;
+
+/**
+ * The client that a write comes from.
+ *
+ * @param tenure the node's tenure when it connected. Its writes are refused once that has ended
+ * @param presence any thread may ask
+ */
+public record Caller(Tenure tenure, Supplier<Presence> presence) {
+  /**
+   * Whether it still waits for answers. One that has left may have written the same keys through
+   * another node since, so what it left behind must not land late.
+   */
+  public enum Presence {
+    PRESENT,
+
+    /**
+     * It has just sent its last byte, and TCP does not tell whether it still reads. Its write is
+     * run if that can be done at once.
+     */
+    LEAVING,
+    GONE
+  }
+
+  /** One whose writes are finished even if nobody hears of them. */
+  public static Caller staying(Tenure tenure) {
+    return new Caller(tenure, () -> Presence.PRESENT);
+  }
+}
