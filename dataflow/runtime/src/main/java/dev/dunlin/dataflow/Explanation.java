@@ -68,6 +68,11 @@ final class Explanation {
       text.add("route " + Stage.routeInto(operator.stage()));
       text.add("lane " + operator.inlets().getFirst().firstLane());
     }
+    if (operator.step() instanceof Step.Aggregate
+        && operator.inlets().getFirst() instanceof Inlet.Partials partials
+        && !partials.family().isScattered()) {
+      text.add("placed by " + partials.family().placedBy());
+    }
     if (operator.isSplit()) {
       text.add(
           operator.feeds().stream()

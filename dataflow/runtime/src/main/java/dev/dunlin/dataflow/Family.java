@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.IntIntHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.CallShape;
@@ -24,12 +25,19 @@ import org.jspecify.annotations.Nullable;
  * The shape of rows on the way to the operators of one stage. Operators of one family share lanes,
  * so what an epoch costs on the links follows the families, not the queries.
  *
- * @param keyTypes the columns that choose the shard
+ * @param keyTypes the columns by which an operator finds its state
  * @param otherTypes the columns after those, if the rows travel as they are
  * @param calls the aggregates, if partials travel instead
+ * @param placedBy the places in the key whose hash chooses the shard, or {@link
+ *     GroupPlacement#SCATTERED}
  */
 record Family(
-    int stage, Kind kind, List<Type> keyTypes, List<Type> otherTypes, List<CallShape> calls) {
+    int stage,
+    Kind kind,
+    List<Type> keyTypes,
+    List<Type> otherTypes,
+    List<CallShape> calls,
+    List<Integer> placedBy) {
   private static final int COUNT_BLOCK = 4;
 
   /** How the rows travel. */
@@ -94,14 +102,15 @@ record Family(
         Kind.ROWS,
         held.subList(0, keyCount),
         held.subList(keyCount, held.size()),
-        List.of());
+        List.of(),
+        GroupPlacement.SCATTERED);
   }
 
   /**
    * The narrowest family for an aggregate. Every group knows its row count anyway. Filtered counts
    * are so cheap that they come in blocks, which leaves room for those of later queries.
    */
-  static Family ofPartials(int stage, Step.Aggregate aggregate) {
+  static Family ofPartials(int stage, Step.Aggregate aggregate, List<Integer> placedBy) {
     List<Type> keyTypes = aggregate.keyTypes().stream().map(Step::heldAs).toList();
     List<CallShape> calls = new ArrayList<>(aggregate.calls());
     if (!calls.contains(CallShape.ROW_COUNT)) {
@@ -110,11 +119,23 @@ record Family(
     while (Collections.frequency(calls, CallShape.FILTERED_COUNT) % COUNT_BLOCK != 0) {
       calls.add(CallShape.FILTERED_COUNT);
     }
-    return new Family(stage, Kind.PARTIALS, keyTypes, List.of(), sorted(calls));
+    return new Family(stage, Kind.PARTIALS, keyTypes, List.of(), sorted(calls), placedBy);
   }
 
   Family as(Kind other) {
-    return new Family(stage, other, keyTypes, otherTypes, calls);
+    return new Family(stage, other, keyTypes, otherTypes, calls, placedBy);
+  }
+
+  boolean isScattered() {
+    return placedBy.equals(GroupPlacement.SCATTERED);
+  }
+
+  /** Where its rows go. Each starts with its operator's number, which the key follows. */
+  Section.Target target() {
+    return new Section.ByKey(
+        isScattered()
+            ? Lineage.places(0, 1 + keyTypes.size())
+            : placedBy.stream().map(place -> 1 + place).toList());
   }
 
   /** Whether this family has all the calls of another, and is otherwise the same. */
@@ -123,6 +144,7 @@ record Family(
         && kind == other.kind
         && keyTypes.equals(other.keyTypes)
         && otherTypes.equals(other.otherTypes)
+        && placedBy.equals(other.placedBy)
         && hasRoomFor(other.calls);
   }
 
@@ -148,7 +170,8 @@ record Family(
   Family merge(Family other) {
     List<CallShape> lacking = new ArrayList<>(other.calls);
     calls.forEach(lacking::remove);
-    return new Family(stage, kind, keyTypes, otherTypes, sorted(Step.concat(calls, lacking)));
+    return new Family(
+        stage, kind, keyTypes, otherTypes, sorted(Step.concat(calls, lacking)), placedBy);
   }
 
   /** A member's input in this family's columns: the calls that it lacks stay idle. */

@@ -13,6 +13,7 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,9 @@ final class Graph implements Normaliser.Operators {
   private IntTrie<Node> nodes = new IntTrie<>();
   private IntTrie<ViewPlan> views = new IntTrie<>();
   private int nextOperator;
+
+  /** That of the view which is being added. */
+  private int planVersion;
 
   SharedPlan plan() {
     return new SharedPlan(
@@ -101,6 +105,11 @@ final class Graph implements Normaliser.Operators {
 
   IntTrie<ViewPlan> views() {
     return views;
+  }
+
+  /** Makes the next operators by the rules of this {@link Relation.View#planVersion}. */
+  void usePlanVersion(int version) {
+    planVersion = version;
   }
 
   void setPrimaryKey(RelationId table, List<Integer> key) {
@@ -304,7 +313,7 @@ final class Graph implements Normaliser.Operators {
   }
 
   private Operator create(Step step) {
-    return add(placer.place(nextOperator++, step, lineage(step), upstream(step)));
+    return add(placer.place(nextOperator++, step, lineage(step), upstream(step), planVersion));
   }
 
   private Operator add(Operator operator) {

@@ -1,40 +1,63 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Looks for a group whose values, which no hop can fold, are a large part of all that a shard
- * takes.
+ * Looks for a key whose values, which no hop can fold, are a large part of all that a shard takes.
  */
 final class HotValues {
-  /** Rows that are no values count this many times less, so a fifth of all rows is enough. */
+  /**
+   * Rows that are no values count this many times less, so a fifth of all rows is enough. A
+   * shuffled row stands for several partials, and counts in full.
+   */
   private static final int OTHER_ROWS_PER_VALUE = 4;
 
   private final Majority groups = new Majority();
   private int aggregate = -1;
+  private long draws;
 
   void add(List<Section> sections, SharedPlan plan) {
     long otherRows = 0;
+    List<Section> values = new ArrayList<>();
     for (Section section : sections) {
-      if (section.lane() != Halts.LANE
+      if (Shuffle.hasLane(section.lane())) {
+        otherRows += (long) OTHER_ROWS_PER_VALUE * section.rows().size();
+      } else if (section.lane() != Halts.LANE
           && plan.inletsByLane().get(section.lane()) instanceof Inlet.Partials inlet
           && section.lane() > inlet.firstLane()
           && section.target() instanceof Section.ByKey(List<Integer> key)) {
-        int leader = groups.add(section.rows(), key);
-        if (leader >= 0) {
-          aggregate = (int) ((LongColumn) section.rows().column(0)).values()[leader];
-        }
+        groups.add(section.rows(), key);
+        values.add(section);
       } else {
         otherRows += section.rows().size();
       }
     }
     groups.oppose(otherRows / OTHER_ROWS_PER_VALUE);
+    drawAggregate(values);
   }
 
-  /** The leading group's aggregate, if it can be split further. */
+  /** Many aggregates may have the leading key. The more values one has, the sooner it is drawn. */
+  private void drawAggregate(List<Section> values) {
+    long total = values.stream().mapToLong(section -> section.rows().size()).sum();
+    long row = Math.floorMod(Hashing.combine(0, draws++), Math.max(1, total));
+    for (Section section : values) {
+      Batch rows = section.rows();
+      if (row >= 0
+          && row < rows.size()
+          && groups.isLeading(rows, ((Section.ByKey) section.target()).columns(), (int) row)) {
+        aggregate = (int) ((LongColumn) rows.column(0)).values()[(int) row];
+      }
+      row -= rows.size();
+    }
+  }
+
+  /** An aggregate of the leading key, if it can be split further. */
   Optional<Survey.Values> survey(SharedPlan plan) {
     return aggregate < 0
         ? Optional.empty()

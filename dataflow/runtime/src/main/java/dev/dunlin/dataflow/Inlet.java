@@ -22,7 +22,8 @@ sealed interface Inlet {
   /** Rows as they travel, not yet folded. */
   default List<Section> sections(Batch rows) {
     return switch (this) {
-      case JoinSide _ -> List.of(new Section(firstLane(), target(), Section.NO_FOLD, rows));
+      case JoinSide _, SourceRows _ ->
+          List.of(new Section(firstLane(), target(), Section.NO_FOLD, rows));
       case Rows _ -> List.of(new Section(firstLane(), target(), 0, rows));
       case Partials partials -> {
         List<Section> sections = new ArrayList<>();
@@ -38,6 +39,9 @@ sealed interface Inlet {
   /** One input of one join: side 0 is the left. 2 and 3 are those of a {@link JoinLayout} too. */
   record JoinSide(int stage, int firstLane, Section.Target target, int join, int side)
       implements Inlet {}
+
+  /** A source's rows for all the aggregates of a {@link Shuffle}. */
+  record SourceRows(int stage, int firstLane, Section.Target target) implements Inlet {}
 
   /** A family's rows, each after its operator's number. */
   record Rows(int stage, int firstLane, Section.Target target) implements Inlet {}

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.stream.IntStream;
 
 /** The inlets of the plan under construction, and their lanes. A lane is never used twice. */
 final class Inlets {
@@ -44,8 +43,8 @@ final class Inlets {
   }
 
   /** The family for an aggregate: its own shape, or else the narrowest that has its calls. */
-  Family familyFor(int stage, Step.Aggregate aggregate) {
-    Family exact = Family.ofPartials(stage, aggregate);
+  Family familyFor(int stage, Step.Aggregate aggregate, List<Integer> placedBy) {
+    Family exact = Family.ofPartials(stage, aggregate, placedBy);
     List<Family> families = byFamily.keySet().stream().filter(f -> f.stage() == stage).toList();
     if (families.size() < EXACT_FAMILIES_MAX) {
       return exact;
@@ -59,7 +58,9 @@ final class Inlets {
   /** A new family that also has the calls of an old one, so that later aggregates will fit it. */
   private static Family widest(Family exact, List<Family> families) {
     return families.stream()
-        .filter(family -> family.keyTypes().equals(exact.keyTypes()))
+        .filter(family ->
+            family.keyTypes().equals(exact.keyTypes())
+                && family.placedBy().equals(exact.placedBy()))
         .map(exact::merge)
         .filter(family -> family.calls().size() <= MERGED_CALLS_MAX)
         .max(Comparator.comparingInt(family -> family.calls().size()))
@@ -85,9 +86,7 @@ final class Inlets {
   }
 
   private Inlet create(Family family) {
-    // The operator's number is part of the key, so one hot key's groups land on many shards.
-    Section.Target target =
-        new Section.ByKey(IntStream.rangeClosed(0, family.keyTypes().size()).boxed().toList());
+    Section.Target target = family.target();
     return switch (family.kind()) {
       case ROWS -> new Inlet.Rows(family.stage(), nextLane, target);
       case PARTIALS, VALUES, COUNTS -> new Inlet.Partials(family, nextLane, target);

@@ -50,12 +50,32 @@ public final class KeySamples {
       } else if (node.operator().isSplit()) {
         handling = Handling.SPLIT;
       }
+      return Optional.of(new Shown(operator, text(types), handling));
+    }
+
+    /**
+     * A shuffled row has only the cells that place it, and is shown under one of its aggregates.
+     */
+    Optional<Shown> showShuffled(IntTrie<Node> nodes) {
+      return Optional.ofNullable(nodes.find(Shuffle.operatorOf(lane)))
+          .map(Node::operator)
+          .map(operator -> {
+            List<Integer> placedBy =
+                ((Inlet.Partials) operator.inlets().getFirst()).family().placedBy();
+            return new Shown(
+                operator.number(),
+                text(placedBy.stream().map(operator.step().keyTypes()::get).toList()),
+                Handling.ROWS);
+          });
+    }
+
+    private String text(List<Type> types) {
       StringJoiner text = new StringJoiner(", ", "(", ")");
       for (int c = 0; c < types.size(); c++) {
         Object cell = key.get(key.size() - types.size() + c);
         text.add(cell == null ? "NULL" : TextFormat.format(types.get(c), cell));
       }
-      return Optional.of(new Shown(operator, text.toString(), handling));
+      return text.toString();
     }
   }
 
@@ -114,9 +134,10 @@ public final class KeySamples {
     if (!(section.target() instanceof Section.ByKey(List<Integer> routing))) {
       return;
     }
+    Inlet inlet = plan.inletsByLane().find(section.lane());
     // A key stays hot when its join is spread, though it then routes nothing.
     List<Integer> columns =
-        plan.inletsByLane().find(section.lane()) instanceof Inlet.JoinSide side
+        inlet instanceof Inlet.JoinSide side
             ? joinKey((Step.Join) plan.nodes().get(side.join()).operator().step(), side)
             : routing;
     long point = Hashing.hash(section.rows().slice(row, row + 1).columns(columns), 1)[0];
@@ -124,7 +145,11 @@ public final class KeySamples {
       forgetOld(epoch);
     }
     List<@Nullable Object> key = new ArrayList<>(columns.size());
-    columns.forEach(column -> key.add(section.rows().column(column).cell(row)));
+    List<Integer> shown =
+        inlet instanceof Inlet.Partials partials
+            ? Lineage.places(0, 1 + partials.family().keyTypes().size())
+            : columns;
+    shown.forEach(column -> key.add(section.rows().column(column).cell(row)));
     Deque<Sample> kept = byRoute.computeIfAbsent(route, _ -> new ArrayDeque<>());
     if (kept.size() == SAMPLES_PER_ROUTE) {
       kept.removeFirst();

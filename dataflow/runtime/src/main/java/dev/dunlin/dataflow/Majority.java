@@ -16,22 +16,23 @@ final class Majority {
   private long candidate;
   private long lead;
 
-  /** Gives the last row whose key took the lead, or -1. */
-  int add(Batch rows, List<Integer> key) {
+  void add(Batch rows, List<Integer> key) {
     long[] hashes = Hashing.hash(rows.columns(key), rows.size());
     long[] weights = rows.weights();
-    int leader = -1;
+
     for (int row = 0; row < hashes.length; row++) {
       if (hashes[row] == candidate) {
         lead += Long.signum(weights[row]);
       } else if (weights[row] > 0 && --lead < 0) {
         candidate = hashes[row];
         lead = 1;
-        leader = row;
       }
     }
     lead = Math.clamp(lead, 0, LEAD_MAX);
-    return leader;
+  }
+
+  boolean isLeading(Batch rows, List<Integer> key, int row) {
+    return Hashing.hash(rows.slice(row, row + 1).columns(key), 1)[0] == candidate;
   }
 
   /** Counts rows against whichever key leads. */

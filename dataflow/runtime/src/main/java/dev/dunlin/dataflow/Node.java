@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import com.carrotsearch.hppc.IntHashSet;
 import dev.dunlin.core.Arc;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.match.Term;
@@ -8,8 +9,10 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -20,11 +23,15 @@ final class Node {
   /** Taps that have the same arc as this one, wherever the cursor is. */
   record Bundle(Tap like, Fanout<Inlet> fanout) {}
 
+  /** Shards seldom differ in the shuffles that they use. */
+  private static final int FANOUTS_MAX = 8;
+
   private final Operator operator;
   private final IntTrie<Feed> feeds;
   private final IntTrie<Tap> taps;
   private final int viewCount;
-  private @Nullable Fanout<Inlet> fanout;
+  private @Nullable Map<BitSet, Fanout<Inlet>> fanouts;
+  private @Nullable List<Shuffle> shuffles;
   private @Nullable List<Bundle> bundles;
   private @Nullable BitSet columnsRead;
 
@@ -125,11 +132,28 @@ final class Node {
   }
 
   /** Built by the first shard that has rows for it: many versions never see any. */
-  synchronized Fanout<Inlet> fanout() {
-    if (fanout == null) {
-      fanout = Feed.fanout(feeds.values());
+  synchronized List<Shuffle> shuffles() {
+    if (shuffles == null) {
+      shuffles = Shuffle.among(feeds.values());
     }
-    return fanout;
+    return shuffles;
+  }
+
+  /** For its feeds, less those of the shuffles at these places in {@link #shuffles}. */
+  synchronized Fanout<Inlet> fanoutWithout(BitSet shuffled) {
+    if (fanouts == null || (fanouts.size() == FANOUTS_MAX && !fanouts.containsKey(shuffled))) {
+      fanouts = new HashMap<>();
+    }
+    return fanouts.computeIfAbsent(
+        shuffled,
+        _ -> {
+          IntHashSet taken = new IntHashSet();
+          shuffled.stream()
+              .forEach(
+                  place -> shuffles().get(place).feeds().forEach(feed -> taken.add(feed.number())));
+          return Feed.fanout(
+              feeds.values().stream().filter(feed -> !taken.contains(feed.number())).toList());
+        });
   }
 
   /** The columns of its rows that any feed looks at. */

@@ -26,6 +26,7 @@ final class NodeCodec {
   private static final byte JOIN_SIDE = 1;
   private static final byte ROWS = 2;
   private static final byte PARTIALS = 3;
+  private static final int PLACED_FAMILY = -1;
 
   private final Terms terms;
   private final Map<Integer, Inlet> inletsByLane = new HashMap<>();
@@ -71,6 +72,10 @@ final class NodeCodec {
   }
 
   static void writeFamily(Family family, WireWriter out) {
+    // Format 4 has only scattered families. A negative number tells the others from those.
+    if (!family.isScattered()) {
+      out.writeInt(PLACED_FAMILY).writeInts(family.placedBy());
+    }
     out.writeInt(family.stage())
         .writeEnum(family.kind())
         .writeList(family.keyTypes(), Type::write)
@@ -79,12 +84,15 @@ final class NodeCodec {
   }
 
   static Family readFamily(WireReader in) {
+    int first = in.readInt();
+    List<Integer> placedBy = first == PLACED_FAMILY ? in.readInts() : GroupPlacement.SCATTERED;
     return new Family(
-        in.readInt(),
+        first == PLACED_FAMILY ? in.readInt() : first,
         in.readEnum(Family.Kind.class),
         in.readList(Type::read),
         in.readList(Type::read),
-        in.readList(StepCodec::readShape));
+        in.readList(StepCodec::readShape),
+        placedBy);
   }
 
   private Feed connected(WireReader in) {
@@ -130,6 +138,8 @@ final class NodeCodec {
       case Inlet.JoinSide side ->
           out.writeByte(JOIN_SIDE).writeInt(side.join()).writeInt(side.side());
       case Inlet.Rows _ -> out.writeByte(ROWS);
+      case Inlet.SourceRows _ ->
+          throw new IllegalStateException("no operator has a shuffle's inlet");
       case Inlet.Partials partials -> writeFamily(partials.family(), out.writeByte(PARTIALS));
     }
   }

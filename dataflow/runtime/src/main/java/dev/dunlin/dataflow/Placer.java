@@ -63,7 +63,7 @@ final class Placer {
   }
 
   /** {@code upstream} are the stages of its sources. */
-  Operator place(int number, Step step, Lineage lineage, Set<Integer> upstream) {
+  Operator place(int number, Step step, Lineage lineage, Set<Integer> upstream, int planVersion) {
     return switch (step) {
       case Step.Table _, Step.Constants _ ->
           new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());
@@ -76,7 +76,14 @@ final class Placer {
         yield new Operator(number, step, lineage, stage, List.of(left, right), feeds);
       }
       case Step.Aggregate aggregate ->
-          aggregate(number, aggregate, lineage, stages.acquire(upstream, Stages.NO_JOIN));
+          aggregate(
+              number,
+              aggregate,
+              lineage,
+              stages.acquire(upstream, Stages.NO_JOIN),
+              planVersion < GroupPlacement.SINCE_PLAN_VERSION
+                  ? GroupPlacement.SCATTERED
+                  : GroupPlacement.choose(aggregate, lineage));
       case Step.Partitioned rows -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
         Family family =
@@ -94,11 +101,13 @@ final class Placer {
   /** Places a helper of an aggregate in a stage. */
   Operator placeBefore(
       int stage, int number, Step.Aggregate step, Lineage lineage, Set<Integer> upstream) {
-    return aggregate(number, step, lineage, stages.acquireBefore(stage, upstream));
+    return aggregate(
+        number, step, lineage, stages.acquireBefore(stage, upstream), GroupPlacement.SCATTERED);
   }
 
-  private Operator aggregate(int number, Step.Aggregate step, Lineage lineage, int stage) {
-    Family family = inlets.familyFor(stage, step);
+  private Operator aggregate(
+      int number, Step.Aggregate step, Lineage lineage, int stage, List<Integer> placedBy) {
+    Family family = inlets.familyFor(stage, step, placedBy);
     return member(number, step, lineage, family, family.input(step));
   }
 

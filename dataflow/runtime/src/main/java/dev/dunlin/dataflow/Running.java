@@ -10,6 +10,8 @@ final class Running {
   /** Whether views can be read from it, so that its changes must be kept for scans. */
   final boolean scanned;
 
+  final Router router;
+
   /** A halted join gets an empty one. */
   Holder holder;
 
@@ -40,6 +42,7 @@ final class Running {
     number = node.operator().number();
     holder = Holder.of(this, shard);
     timeline = new Timeline(holder);
+    router = new Router(shard.ringShare());
     scanned = node.operator().step().canBeScanned();
   }
 }

@@ -14,7 +14,9 @@ import java.util.function.Consumer;
 
 /**
  * The shared plan's operators and state on one shard. One thread calls it. Its outputs depend only
- * on the epochs' inputs: never on their order of arrival, or on how the trees folded them.
+ * on the epochs' inputs: never on their order of arrival, or on how the trees folded them. Only the
+ * form in which it sends rows for a {@link Shuffle} may differ, and never what they add up to at a
+ * root.
  *
  * <p>The plan is cut into stages by routes. Each stage takes epochs in order and whole, but waits
  * only for its own inputs, so stages may be at different epochs.
@@ -24,6 +26,9 @@ public interface ShardFlow {
   interface Shard {
     /** Whether the shard holds this point of the ring. A key of no columns hashes to 0. */
     boolean holds(long hash);
+
+    /** The part of the ring that it holds, from 0 to 1. */
+    double ringShare();
 
     /**
      * This shard's rows of a table whose keys hash onto an arc, as they were at the end of an epoch

@@ -173,6 +173,9 @@ record SharedPlan(
 
   @Override
   public Optional<KeySamples.Shown> show(KeySamples.Sample sample) {
+    if (Shuffle.hasLane(sample.lane())) {
+      return sample.showShuffled(nodes);
+    }
     return Optional.ofNullable(inletsByLane.find(sample.lane()))
         .flatMap(inlet -> sample.show(inlet, nodes));
   }

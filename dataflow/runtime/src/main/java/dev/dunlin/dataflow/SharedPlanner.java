@@ -87,6 +87,7 @@ public final class SharedPlanner implements Planner {
 
   private void add(Relation.View view, Predicate<Step> mayFilterAfter) {
     inputs.put(view.id(), Rels.relations(view.query()));
+    graph.usePlanVersion(view.planVersion());
     List<Arm> arms = new Normaliser(graph, mayFilterAfter).arms(view.query());
     Arm tail =
         arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()

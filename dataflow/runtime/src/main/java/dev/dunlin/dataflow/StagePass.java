@@ -65,11 +65,16 @@ final class StagePass {
         announceHalt(halted);
       }
     }
+    Outbox matched = new Outbox();
     for (Section section : sections) {
-      if (section.lane() != Halts.LANE) {
+      if (Shuffle.hasLane(section.lane())) {
+        Shuffle shuffle = Shuffle.of(section.lane(), epoch.plan.nodes());
+        shuffle.fanout().send(shuffle.widen(section.rows()), matched::add);
+      } else if (section.lane() != Halts.LANE) {
         accept(section);
       }
     }
+    matched.sections().forEach(this::accept);
   }
 
   void add(Running operator, int part, Batch rows) {
@@ -254,7 +259,7 @@ final class StagePass {
     }
     Node node = operator.node;
     if (!node.feeds().isEmpty()) {
-      node.fanout().send(changes, sink);
+      operator.router.send(node, changes, sink);
     }
     if (!node.taps().isEmpty()) {
       long cursor = epoch.plan.fills().cursorOf(operator.number);

@@ -20,8 +20,11 @@ import java.util.stream.IntStream;
  *
  * @param columns in the order in which they are hashed
  * @param mayFail whether a row can have an error in one of them. Such a cell hashes as a NULL does
+ * @param placedBy the places among those columns that choose the shard, or none if all do, after
+ *     the operator's number
  */
-public record ViewIndex(int operator, List<Integer> columns, boolean mayFail) {
+public record ViewIndex(
+    int operator, List<Integer> columns, boolean mayFail, List<Integer> placedBy) {
   /** The view's index, if it shows all the cells that place the rows of its operator. */
   static Optional<ViewIndex> of(ViewPlan view, IntTrie<Node> nodes) {
     Arm tail = view.tail();
@@ -39,7 +42,11 @@ public record ViewIndex(int operator, List<Integer> columns, boolean mayFail) {
             tail.source(),
             places,
             IntStream.range(0, places.size())
-                .anyMatch(column -> fallibility.mayFail(tail.source(), column))));
+                .anyMatch(column -> fallibility.mayFail(tail.source(), column)),
+            nodes.get(tail.source()).operator().inlets().getFirst()
+                    instanceof Inlet.Partials partials
+                ? partials.family().placedBy()
+                : GroupPlacement.SCATTERED));
   }
 
   /** Where a view shows one of its operator's first columns, or a copy of it. -1 if it does not. */
@@ -59,6 +66,9 @@ public record ViewIndex(int operator, List<Integer> columns, boolean mayFail) {
 
   /** The point on the ring of each key. */
   public long[] homes(List<Column> key, int size) {
+    if (!placedBy.equals(GroupPlacement.SCATTERED)) {
+      return Hashing.hash(placedBy.stream().map(key::get).toList(), size);
+    }
     long[] tags = new long[size];
     Arrays.fill(tags, operator);
     return Hashing.hash(Lists.concat(List.of(new LongColumn(tags)), key), size);

@@ -248,6 +248,11 @@ final class FakeCluster {
     }
 
     @Override
+    public double ringShare() {
+      return 1.0 / shards.size();
+    }
+
+    @Override
     public boolean holds(long hash) {
       return ownerOf(hash) == index;
     }

@@ -481,6 +481,11 @@ public final class ShardWorker {
     }
 
     @Override
+    public double ringShare() {
+      return shard.share();
+    }
+
+    @Override
     public void scanTable(RelationId table, long epoch, Arc arc, Consumer<Batch> rows) {
       tables.scan(table, epoch, arc, rows);
     }

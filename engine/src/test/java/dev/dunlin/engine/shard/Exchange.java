@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.dataflow.ShuffledRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -93,7 +94,13 @@ final class Exchange implements ShardWorker.Trunk {
               .filter(section -> !section.rows().isEmpty())
               .toList();
       if (epoch > neededAfter[to]) {
-        observations.see(Observations.sum(part), "sent", from, to, route, epoch);
+        observations.see(
+            Observations.sum(ShuffledRows.asPartials(part, script.planAt(epoch))),
+            "sent",
+            from,
+            to,
+            route,
+            epoch);
       } else {
         // What is for every shard goes to all of them, or to none.
         assertThat(part)

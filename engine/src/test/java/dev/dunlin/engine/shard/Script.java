@@ -10,6 +10,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.RandomPlans;
 import dev.dunlin.dataflow.Scan;
 import dev.dunlin.engine.message.BuildOrder;
@@ -93,6 +94,10 @@ final class Script {
 
   long epochCount() {
     return notices.size();
+  }
+
+  Plan planAt(long epoch) {
+    return ledger.rulesAt(epoch).orElseThrow().plan();
   }
 
   List<byte[]> writes(long epoch, int shard) {

@@ -142,6 +142,8 @@ class FailoverTest {
         0,
         "SELECT count(*) FROM dunlin.shards WHERE (waiting_for IS NULL) = (owner > 3 OR second_replica > 3 OR third_replica > 3)",
         0);
+    assertThat(number(0, "SELECT count(*) FROM dunlin.shards WHERE waiting_for IS NOT NULL"))
+        .isPositive();
     leave("remove-node", 4, 0).assertFailure("could give up saved inputs");
     for (int node = 4; node < 6; node++) {
       Run.dunlin("remove-node", node, "--force", "--connect", address(0)).assertSuccess();

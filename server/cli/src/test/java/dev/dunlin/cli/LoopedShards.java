@@ -188,6 +188,11 @@ final class LoopedShards {
     }
 
     @Override
+    public double ringShare() {
+      return 1.0 / shards.size();
+    }
+
+    @Override
     public boolean holds(long hash) {
       return Math.unsignedMultiplyHigh(hash, shards.size()) == index;
     }

@@ -98,6 +98,7 @@ public final class Fanout<D> {
     void run(Sink<D> sink) {
       index.match(
           batch,
+          _ -> true,
           (filter, rows) -> {
             for (int path : pathsByFilter[filter]) {
               matched.set(path);
@@ -156,7 +157,7 @@ public final class Fanout<D> {
         filler.repeat(literal.cell(), rows.length);
       } else if (expression instanceof Expr.Call
           && Term.isCheaperOnSome(rows.length, usersByTerm[term], batch)) {
-        Column own = terms[term].evaluator().evaluate(batch.gather(rows, 0, rows.length));
+        Column own = terms[term].evaluate(batch, rows);
         filler.gather(own, RowSets.rows(RowSets.all(rows.length)));
       } else {
         filler.gather(evaluate(term), rows);
@@ -166,7 +167,7 @@ public final class Fanout<D> {
     private Column evaluate(int term) {
       Column column = evaluated[term];
       if (column == null) {
-        column = terms[term].evaluator().evaluate(batch);
+        column = terms[term].evaluate(batch);
         evaluated[term] = column;
       }
       return column;

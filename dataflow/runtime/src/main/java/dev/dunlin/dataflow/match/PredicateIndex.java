@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
-import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ final class PredicateIndex {
 
   private record Bounded(int index, int level, boolean below) implements Check {}
 
-  private record Evaluated(int condition, Evaluator evaluator, int users) implements Check {}
+  private record Evaluated(int condition, Term term, int users) implements Check {}
 
   private final List<EqualityIndex> equalities = new ArrayList<>();
   private final List<RangeIndex> ranges = new ArrayList<>();
@@ -65,9 +65,9 @@ final class PredicateIndex {
     }
   }
 
-  /** Reports, in no particular order, the filters that some row of a batch meets. */
-  void match(Batch batch, Matches matches) {
-    Probe probe = new Probe(batch, matches);
+  /** Reports, in no particular order, the wanted filters that some row of a batch meets. */
+  void match(Batch batch, IntPredicate isWanted, Matches matches) {
+    Probe probe = new Probe(batch, isWanted, matches);
     IntArrayList met = new IntArrayList();
     for (EqualityIndex index : equalities) {
       index.probe(batch, probe.rowsByCondition, met);
@@ -110,8 +110,8 @@ final class PredicateIndex {
           checks.put(term, new Bounded(ranges.size(), index.level(bound.bound()), bound.below())));
       ranges.add(index);
     });
-    users.forEach((term, count) ->
-        checks.putIfAbsent(term, new Evaluated(checks.size(), term.evaluator(), count)));
+    users.forEach(
+        (term, count) -> checks.putIfAbsent(term, new Evaluated(checks.size(), term, count)));
     return checks;
   }
 
@@ -126,13 +126,15 @@ final class PredicateIndex {
   /** What is known of one batch so far. */
   private final class Probe {
     private final Batch batch;
+    private final IntPredicate isWanted;
     private final Matches matches;
     private final long[] @Nullable [] rowsByCondition = new long[woken.length][];
     private final long[] @Nullable [] reachedByIndex = new long[ranges.size()][];
     private final long[] all;
     private final long[] candidates;
 
-    Probe(Batch batch, Matches matches) {
+    Probe(Batch batch, IntPredicate isWanted, Matches matches) {
+      this.isWanted = isWanted;
       this.batch = batch;
       this.matches = matches;
       all = RowSets.all(batch.size());
@@ -142,7 +144,7 @@ final class PredicateIndex {
     void test(IntArrayList filters) {
       for (int i = 0; i < filters.size(); i++) {
         int filter = filters.get(i);
-        if (narrow(checksByFilter[filter])) {
+        if (isWanted.test(filter) && narrow(checksByFilter[filter])) {
           matches.accept(filter, RowSets.rows(candidates));
         }
       }
@@ -186,12 +188,12 @@ final class PredicateIndex {
       }
       if (Term.isCheaperOnSome(RowSets.count(candidates), check.users(), batch)) {
         int[] rows = RowSets.rows(candidates);
-        int[] chosen = check.evaluator().select(batch.gather(rows, 0, rows.length));
+        int[] chosen = check.term().evaluator().select(check.term().gatherInputs(batch, rows));
         int[] met = new int[chosen.length];
         Arrays.setAll(met, i -> rows[chosen[i]]);
         return RowSets.of(met, batch.size());
       }
-      known = RowSets.of(check.evaluator().select(batch), batch.size());
+      known = RowSets.of(check.term().evaluator().select(batch), batch.size());
       rowsByCondition[check.condition()] = known;
       return known;
     }

@@ -1,8 +1,12 @@
 package dev.dunlin.dataflow.match;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class Term {
   private final Expr expression;
   private final Evaluator evaluator;
+  private final BitSet inputs;
   private final @Nullable Comparison comparison;
 
   Term(Expr expression) {
     this.expression = expression;
     evaluator = Evaluator.compile(expression);
     comparison = Comparison.of(expression);
+    inputs = expression.inputs();
   }
 
   /**
@@ -31,6 +37,33 @@ public final class Term {
 
   public Expr expression() {
     return expression;
+  }
+
+  /** The columns that it reads. The set must not be changed. */
+  public BitSet inputs() {
+    return inputs;
+  }
+
+  public Column evaluate(Batch batch) {
+    return evaluator.evaluate(batch);
+  }
+
+  /** The value for each of these rows. */
+  Column evaluate(Batch batch, int[] rows) {
+    return expression instanceof Expr.Input input
+        ? batch.column(input.index()).gather(rows, 0, rows.length)
+        : evaluator.evaluate(gatherInputs(batch, rows));
+  }
+
+  /** Some rows of a batch, in which only the columns that it reads hold their cells. */
+  Batch gatherInputs(Batch batch, int[] rows) {
+    long[] filler = new long[rows.length];
+    Column[] columns = new Column[inputs.length()];
+    Arrays.fill(columns, new LongColumn(filler));
+    for (int read = inputs.nextSetBit(0); read >= 0; read = inputs.nextSetBit(read + 1)) {
+      columns[read] = batch.column(read).gather(rows, 0, rows.length);
+    }
+    return new Batch(Arrays.asList(columns), filler);
   }
 
   Evaluator evaluator() {

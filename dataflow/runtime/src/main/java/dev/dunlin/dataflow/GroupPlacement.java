@@ -1,0 +1,69 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.normal.CallShape;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.AggregateCall;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the key columns whose hash places an aggregate's groups. Aggregates that leave out their
+ * time windows and their own numbers have a row's groups on one shard, so a {@link Shuffle} can
+ * take that row there once for all of them.
+ */
+final class GroupPlacement {
+  /** Views of earlier plan versions have their groups where their saved state is. */
+  static final int SINCE_PLAN_VERSION = 5;
+
+  /** Stands for the operator's number and all its key, which spreads groups the most evenly. */
+  static final List<Integer> SCATTERED = List.of();
+
+  private static final List<String> WINDOW_FUNCTIONS = List.of("date_trunc", "date_bin");
+  private static final List<Type.Kind> TIMES =
+      List.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ);
+  private static final List<Type.Kind> IDENTIFIERS =
+      List.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.UUID);
+
+  private GroupPlacement() {}
+
+  /** Some places in the aggregate's key, or {@link #SCATTERED}. */
+  static List<Integer> choose(Step.Aggregate aggregate, Lineage lineage) {
+    if (aggregate.input().size() > 1 || lineage.amplified()) {
+      return SCATTERED;
+    }
+    List<Expr> key = aggregate.input().getFirst().columns();
+    List<Integer> places =
+        IntStream.range(0, key.size()).filter(place -> !isWindow(key.get(place))).boxed().toList();
+    boolean hasIdentifier =
+        places.stream().anyMatch(place -> IDENTIFIERS.contains(key.get(place).type().kind()));
+    // Sums fold on the way, so a key with few values burdens no root. Single values do not fold.
+    // They are risked only under a key that looks like an id, and if a ValueSplit can spread them.
+    boolean isSafe =
+        aggregate.calls().stream().allMatch(call -> folds(call) || (hasIdentifier && splits(call)));
+    return isSafe ? places : SCATTERED;
+  }
+
+  private static boolean folds(CallShape call) {
+    return !call.distinct()
+        && (call.kind() == AggregateCall.Kind.COUNT || call.kind() == AggregateCall.Kind.SUM);
+  }
+
+  private static boolean splits(CallShape call) {
+    return switch (call.kind()) {
+      case MIN, MAX, COUNT -> true;
+      case SUM, ORDERED -> false;
+    };
+  }
+
+  /** Whether it is a time that was rounded down, or one that is computed from such times alone. */
+  private static boolean isWindow(Expr expression) {
+    return expression instanceof Expr.Call call
+        && TIMES.contains(call.type().kind())
+        && (WINDOW_FUNCTIONS.contains(call.function())
+            || call.type().kind() == Type.Kind.DATE
+            || call.arguments().stream()
+                .allMatch(argument -> argument instanceof Expr.Literal || isWindow(argument)));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.dunlin.dataflow;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.dataflow.match.Fanout;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one operator's changes down its feeds, from one shard. For each {@link Shuffle} it samples
+ * how many aggregates a row reaches, and sends the row itself where that is fewer rows than their
+ * partials. The rows of a hot key always go as partials, so that every hop can fold them.
+ */
+final class Router {
+  private static final int SAMPLE_ROWS = 256;
+  private static final int ROWS_BETWEEN_SAMPLES = 64 * SAMPLE_ROWS;
+
+  /** A row is wider than a partial and is matched again, so it must replace this many of them. */
+  private static final double PARTIALS_PER_ROW_MIN = 1.5;
+
+  /** To send fewer rows than this share of all, it is worth matching them before they leave. */
+  private static final double MATCHING_SHARE_MAX = 0.75;
+
+  private final double ringShare;
+  private List<Shuffle> shuffles = List.of();
+  private IntObjectHashMap<Choice> choices = new IntObjectHashMap<>();
+
+  /** What travels for a shuffle's keys that are not hot. */
+  private enum Cargo {
+    PARTIALS,
+    MATCHING_ROWS,
+    ALL_ROWS
+  }
+
+  /** {@code ringShare} is the part of the ring that the shard holds. */
+  Router(double ringShare) {
+    this.ringShare = ringShare;
+  }
+
+  void send(Node source, Batch rows, Fanout.Sink<Inlet> sink) {
+    adopt(source.shuffles());
+    BitSet shuffled = new BitSet();
+    for (int index = 0; index < shuffles.size(); index++) {
+      Shuffle shuffle = shuffles.get(index);
+      Choice choice = choices.get(shuffle.lane());
+      choice.sample(shuffle, rows);
+      if (choice.cargo != Cargo.PARTIALS) {
+        shuffled.set(index);
+        choice.send(shuffle, rows, sink);
+      }
+    }
+    source.fanoutWithout(shuffled).send(rows, sink);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A node's list is the same object each time.
+  private void adopt(List<Shuffle> present) {
+    if (present == shuffles) {
+      return;
+    }
+    IntObjectHashMap<Choice> kept = new IntObjectHashMap<>();
+    for (Shuffle shuffle : present) {
+      Choice choice = choices.get(shuffle.lane());
+      kept.put(shuffle.lane(), choice == null ? new Choice() : choice);
+    }
+    shuffles = present;
+    choices = kept;
+  }
+
+  private final class Choice {
+    private Cargo cargo = Cargo.PARTIALS;
+    private @Nullable HeavyHitters hotKeys;
+    private long rowsUntilSample;
+    private int rowsInSample;
+
+    // Earlier samples count for less and less, so that the choice neither flaps nor sticks.
+    private double sampled;
+    private double matching;
+    private double partials;
+
+    void sample(Shuffle shuffle, Batch rows) {
+      if (rowsUntilSample > 0) {
+        rowsUntilSample -= rows.size();
+        return;
+      }
+      Batch some = rows.slice(0, Math.min(rows.size(), SAMPLE_ROWS));
+      sampled += some.size();
+      for (int count : shuffle.matcher().countMatches(some)) {
+        matching += Math.min(count, 1);
+        partials += count;
+      }
+      double sent = matching > MATCHING_SHARE_MAX * sampled ? sampled : matching;
+      if (partials <= PARTIALS_PER_ROW_MIN * sent) {
+        cargo = Cargo.PARTIALS;
+      } else {
+        cargo = sent < sampled ? Cargo.MATCHING_ROWS : Cargo.ALL_ROWS;
+      }
+      rowsInSample += some.size();
+      if (rowsInSample >= SAMPLE_ROWS) {
+        rowsInSample = 0;
+        rowsUntilSample = ROWS_BETWEEN_SAMPLES;
+        sampled *= 0.75;
+        matching *= 0.75;
+        partials *= 0.75;
+      }
+    }
+
+    void send(Shuffle shuffle, Batch rows, Fanout.Sink<Inlet> sink) {
+      if (hotKeys == null) {
+        hotKeys = new HeavyHitters(ringShare);
+      }
+      int size = rows.size();
+      long[] hashes = Hashing.hash(shuffle.keys(rows), size);
+      hotKeys.add(hashes);
+      int[] matches = cargo == Cargo.ALL_ROWS ? null : shuffle.matcher().countMatches(rows);
+      // The cold rows fill this from the front, and the hot ones from the back.
+      int[] places = new int[size];
+      int coldCount = 0;
+      int firstHot = size;
+      for (int row = 0; row < size; row++) {
+        if (matches == null || matches[row] > 0) {
+          places[hotKeys.isHeavy(hashes[row]) ? --firstHot : coldCount++] = row;
+        }
+      }
+      if (coldCount > 0) {
+        Batch narrow = shuffle.narrow(rows);
+        sink.accept(
+            shuffle.inlet(), coldCount == size ? narrow : narrow.gather(places, 0, coldCount));
+      }
+      if (firstHot < size) {
+        shuffle.fanout().send(rows.gather(places, firstHot, size), sink);
+      }
+    }
+  }
+}

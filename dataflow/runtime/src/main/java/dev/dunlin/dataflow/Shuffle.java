@@ -1,0 +1,170 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Section;
+import dev.dunlin.dataflow.match.Fanout;
+import dev.dunlin.dataflow.match.Matcher;
+import dev.dunlin.dataflow.match.Term;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Expr;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The feeds from one source to aggregates of one stage that are placed by the same key. A row of
+ * the source can travel once for all of them, and be matched with their filters at the root.
+ *
+ * <p>That is only a means of transport. The root gets the same sums as from the feeds' partials, so
+ * each shard chooses for each row as it likes, and may choose otherwise when it replays. A shuffle
+ * follows from a plan's feeds, and nothing of it is saved.
+ */
+final class Shuffle {
+  /** A shuffle's lane is this plus the lowest number among its aggregates. */
+  private static final int FIRST_LANE = 1 << 30;
+
+  private final List<Feed> feeds;
+  private final List<Term> key;
+  private final Inlet.SourceRows inlet;
+
+  /** The source's columns that travel. After them comes each part of the key that is computed. */
+  private final int[] columnsRead;
+
+  private final List<Term> computedKey;
+  private @Nullable Matcher matcher;
+  private @Nullable Fanout<Inlet> fanout;
+
+  private record Route(int stage, List<Term> key) {}
+
+  private Shuffle(Route route, List<Feed> feeds) {
+    this.feeds = feeds;
+    key = route.key();
+    BitSet read = new BitSet();
+    for (Feed feed : feeds) {
+      feed.conditions().forEach(term -> read.or(term.inputs()));
+      feed.columns().forEach(term -> read.or(term.inputs()));
+    }
+    columnsRead = read.stream().toArray();
+    computedKey = key.stream().filter(term -> !(term.expression() instanceof Expr.Input)).toList();
+    int lane = FIRST_LANE + feeds.stream().mapToInt(Feed::target).min().orElseThrow();
+    inlet =
+        new Inlet.SourceRows(
+            route.stage(), lane, new Section.ByKey(key.stream().map(this::placeOf).toList()));
+  }
+
+  /** One for each key that several of a source's feeds share. */
+  static List<Shuffle> among(List<Feed> feeds) {
+    Map<Route, List<Feed>> byRoute = new LinkedHashMap<>();
+    for (Feed feed : feeds) {
+      if (feed.inlet() instanceof Inlet.Partials partials
+          && partials.family().kind() == Family.Kind.PARTIALS
+          && !partials.family().isScattered()) {
+        // A feed's first column is its target's number.
+        List<Term> key =
+            partials.family().placedBy().stream().map(at -> feed.columns().get(1 + at)).toList();
+        byRoute.computeIfAbsent(new Route(partials.stage(), key), _ -> new ArrayList<>()).add(feed);
+      }
+    }
+    return byRoute.entrySet().stream()
+        .filter(group -> group.getValue().size() > 1)
+        .map(group -> new Shuffle(group.getKey(), group.getValue()))
+        .toList();
+  }
+
+  static boolean hasLane(int lane) {
+    return lane >= FIRST_LANE && lane != Halts.LANE;
+  }
+
+  /** The aggregate that a shuffle's lane is named after. */
+  static int operatorOf(int lane) {
+    return lane - FIRST_LANE;
+  }
+
+  /** The shuffle that has this lane in a plan. */
+  static Shuffle of(int lane, IntTrie<Node> nodes) {
+    Step.Aggregate named = (Step.Aggregate) nodes.get(operatorOf(lane)).operator().step();
+    return nodes.get(named.input().getFirst().source()).shuffles().stream()
+        .filter(shuffle -> shuffle.lane() == lane)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  int lane() {
+    return inlet.firstLane();
+  }
+
+  Inlet.SourceRows inlet() {
+    return inlet;
+  }
+
+  List<Feed> feeds() {
+    return feeds;
+  }
+
+  /** The key of each of the source's rows. */
+  List<Column> keys(Batch rows) {
+    return key.stream().map(term -> term.evaluate(rows)).toList();
+  }
+
+  /** The source's rows as they travel. */
+  Batch narrow(Batch rows) {
+    List<Column> columns = new ArrayList<>(columnsRead.length + computedKey.size());
+    for (int column : columnsRead) {
+      columns.add(rows.column(column));
+    }
+    computedKey.forEach(term -> columns.add(term.evaluate(rows)));
+    return rows.withColumns(columns);
+  }
+
+  /**
+   * Rows that have travelled, with each column where the source has it. The gaps are never read.
+   */
+  Batch widen(Batch rows) {
+    Column[] columns =
+        new Column[columnsRead.length == 0 ? 0 : columnsRead[columnsRead.length - 1] + 1];
+    Arrays.fill(columns, new LongColumn(rows.weights()));
+    for (int place = 0; place < columnsRead.length; place++) {
+      columns[columnsRead[place]] = rows.column(place);
+    }
+    return rows.withColumns(Arrays.asList(columns));
+  }
+
+  /**
+   * Takes the source's rows, and gives each aggregate its input: its key, and then its operands.
+   */
+  synchronized Matcher matcher() {
+    if (matcher == null) {
+      matcher =
+          new Matcher(
+              feeds.stream()
+                  .map(feed ->
+                      new Matcher.Path(
+                          feed.target(),
+                          feed.inlet().firstLane(),
+                          feed.conditions(),
+                          feed.columns().subList(1, feed.columns().size())))
+                  .toList());
+    }
+    return matcher;
+  }
+
+  /** Takes the source's rows, and gives the rows of the aggregates' families. */
+  synchronized Fanout<Inlet> fanout() {
+    if (fanout == null) {
+      fanout = Feed.fanout(feeds);
+    }
+    return fanout;
+  }
+
+  private int placeOf(Term part) {
+    return part.expression() instanceof Expr.Input input
+        ? Arrays.binarySearch(columnsRead, input.index())
+        : columnsRead.length + computedKey.indexOf(part);
+  }
+}

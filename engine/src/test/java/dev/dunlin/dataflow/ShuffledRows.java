@@ -1,0 +1,23 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Section;
+import java.util.List;
+
+/** Lets tests compare what two shards sent, though each chose for itself which rows to shuffle. */
+public final class ShuffledRows {
+  private ShuffledRows() {}
+
+  /** The same sections, with each shuffled row replaced by the partials that it stands for. */
+  public static List<Section> asPartials(List<Section> sections, Plan plan) {
+    Outbox all = new Outbox();
+    for (Section section : sections) {
+      if (Shuffle.hasLane(section.lane())) {
+        Shuffle shuffle = Shuffle.of(section.lane(), ((SharedPlan) plan).nodes());
+        shuffle.fanout().send(shuffle.widen(section.rows()), all::add);
+      } else {
+        all.add(section);
+      }
+    }
+    return all.sections();
+  }
+}
