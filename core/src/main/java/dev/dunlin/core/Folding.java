@@ -24,12 +24,17 @@ public final class Folding {
    * sums would overflow stay apart.
    */
   public static Batch fold(Batch batch, int sumCount) {
+    List<Column> keys = batch.columns().subList(0, batch.width() - sumCount);
+    return fold(batch, sumCount, Grouping.firstRows(keys, batch.size()));
+  }
+
+  /** The same for a caller that knows the {@link Grouping#firstRows}, an array that it gives up. */
+  public static Batch fold(Batch batch, int sumCount, int[] first) {
     int size = batch.size();
     int keyCount = batch.width() - sumCount;
     List<Column> keys = batch.columns().subList(0, keyCount);
     List<Column> sums = new ArrayList<>(batch.columns().subList(keyCount, batch.width()));
     sums.add(new LongColumn(batch.weights()));
-    int[] first = Grouping.firstRows(keys, size);
     if (!sums.stream().allMatch(Folding::cannotOverflow)) {
       separateOverflows(first, sums);
     }

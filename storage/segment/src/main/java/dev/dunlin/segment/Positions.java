@@ -1,17 +1,25 @@
 package dev.dunlin.segment;
 
 import dev.dunlin.core.Arc;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.ObjectColumn;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order of stored rows. A row's position starts with its key's point on the circle of {@link
- * Arc arcs}. The bits below tell the rows of one key apart, if a key can have very many.
+ * Arc arcs}. The bits below are a hash of its other columns, so that rows which fold together are
+ * neighbours.
  */
 public final class Positions {
   public static final int ROW_BITS = 30;
   public static final long KEY_SPAN = 1L << ROW_BITS;
   public static final long END = Arc.TURN << ROW_BITS;
 
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int INSERTION_SORT_MAX = 24;
 
   private Positions() {}
@@ -23,6 +31,33 @@ public final class Positions {
 
   public static long after(long keyHash) {
     return first(keyHash) + KEY_SPAN;
+  }
+
+  /** Of rows with these keys and other columns. It is part of the stored format. */
+  static long[] of(long[] keyHashes, List<Column> others) {
+    // One multiplication for each cell and one mix for each row cost far less than a full hash.
+    long[] positions = new long[keyHashes.length];
+    for (Column column : others) {
+      switch (column) {
+        case LongColumn longs -> {
+          long[] values = longs.values();
+          for (int row = 0; row < positions.length; row++) {
+            positions[row] = positions[row] * MULTIPLIER + values[row];
+          }
+        }
+        case ObjectColumn objects -> {
+          @Nullable Object[] values = objects.values();
+          for (int row = 0; row < positions.length; row++) {
+            positions[row] = positions[row] * MULTIPLIER + Hashing.word(values[row]);
+          }
+        }
+      }
+    }
+    for (int row = 0; row < positions.length; row++) {
+      long mixed = Hashing.combine(keyHashes[row], positions[row]);
+      positions[row] = first(keyHashes[row]) | (mixed >>> (Long.SIZE - ROW_BITS));
+    }
+    return positions;
   }
 
   /** The places of the positions, from the lowest. Hashes are even, so buckets sort them fast. */

@@ -1,0 +1,10 @@
+package dev.dunlin.segment;
+
+/** The bytes of a segment. Any thread may read them. */
+public interface ByteSource {
+  /** Throws {@link java.io.UncheckedIOException} if the disk cannot give them. */
+  byte[] read(long offset, int length);
+
+  /** Some of the bytes are not what was written, so another copy is needed. */
+  default void reportDamage() {}
+}

@@ -1,0 +1,194 @@
+package dev.dunlin.segment;
+
+import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * The list of a segment's runs, which ends the segment. Runs lie end to end, in the order of their
+ * stores, and a store may have several. It is held by column, since there may be thousands.
+ */
+public final class Directory {
+  /** The numbers that it has of each run. Their order is part of the stored format. */
+  @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+  private enum Field {
+    STORE(RunInfo::store),
+    LENGTH(RunInfo::length),
+    FOOTER_LENGTH(RunInfo::footerLength),
+    ROW_COUNT(RunInfo::rowCount),
+    NEGATIVE_ROWS(RunInfo::negativeRows),
+    WEIGHT(RunInfo::weight),
+    EARLIEST(run -> run.times().earliest()),
+    LATEST(run -> run.times().latest()),
+    DISCARDED_BEFORE(RunInfo::discardedBefore),
+    TAG(run -> tagOf(run.layout()).orElse(0));
+
+    final ToLongFunction<RunInfo> of;
+
+    Field(ToLongFunction<RunInfo> of) {
+      this.of = of;
+    }
+  }
+
+  private final Map<Field, long[]> columns;
+  private final long[] stores;
+  private final long[] layoutPlaces;
+  private final long[] offsets;
+
+  /** With 0 for any tag, which keeps them few. */
+  private final List<Layout> layouts;
+
+  private Directory(Map<Field, long[]> columns, long[] layoutPlaces, List<Layout> layouts) {
+    this.layoutPlaces = layoutPlaces;
+    stores = requireNonNull(columns.get(Field.STORE));
+    this.columns = columns;
+    this.layouts = layouts;
+    offsets = new long[size() + 1];
+    for (int place = 0; place < size(); place++) {
+      offsets[place + 1] = offsets[place] + get(Field.LENGTH, place);
+    }
+  }
+
+  /** Takes the runs in the order that they were written in. */
+  public static byte[] encode(List<RunInfo> runs) {
+    for (int place = 1; place < runs.size(); place++) {
+      check(runs.get(place - 1).store() <= runs.get(place).store(), "stores are out of order");
+    }
+    SequencedMap<Layout, Integer> layouts = new LinkedHashMap<>();
+    long[] layoutPlaces = new long[runs.size()];
+    Arrays.setAll(
+        layoutPlaces,
+        place -> layouts.computeIfAbsent(retag(runs.get(place).layout(), 0), _ -> layouts.size()));
+    return Checksummed.encode(out -> {
+      out.writeInt(runs.size());
+      for (Field field : Field.values()) {
+        writeColumn(runs.stream().mapToLong(field.of).toArray(), out);
+      }
+      writeColumn(layoutPlaces, out);
+      out.writeList(layouts.keySet(), Directory::writeLayout);
+    });
+  }
+
+  /** Reads the last {@code length} bytes before {@code end}. */
+  public static Directory read(ByteSource source, long end, int length) {
+    WireReader in = Checksummed.read(source, end - length, length);
+    int size = in.readInt();
+    Map<Field, long[]> columns = new EnumMap<>(Field.class);
+    for (Field field : Field.values()) {
+      columns.put(field, readColumn(size, in));
+    }
+    return new Directory(columns, readColumn(size, in), in.readList(Directory::readLayout));
+  }
+
+  int size() {
+    return stores.length;
+  }
+
+  long store(int place) {
+    return stores[place];
+  }
+
+  long offset(int place) {
+    return offsets[place];
+  }
+
+  long discardedBefore(int place) {
+    return get(Field.DISCARDED_BEFORE, place);
+  }
+
+  long latest(int place) {
+    return get(Field.LATEST, place);
+  }
+
+  double negativeShare(int place) {
+    return (double) get(Field.NEGATIVE_ROWS, place)
+        / (double) Math.max(1, get(Field.ROW_COUNT, place));
+  }
+
+  /** The place of the first run of this store or a later one. */
+  int placeOf(long store) {
+    int place = Arrays.binarySearch(stores, store);
+    if (place < 0) {
+      return -place - 1;
+    }
+    while (place > 0 && store(place - 1) == store) {
+      place--;
+    }
+    return place;
+  }
+
+  RunInfo run(int place) {
+    return new RunInfo(
+        store(place),
+        retag(layouts.get((int) layoutPlaces[place]), get(Field.TAG, place)),
+        get(Field.LENGTH, place),
+        (int) get(Field.FOOTER_LENGTH, place),
+        get(Field.ROW_COUNT, place),
+        get(Field.NEGATIVE_ROWS, place),
+        get(Field.WEIGHT, place),
+        new TimeRange(get(Field.EARLIEST, place), get(Field.LATEST, place)),
+        discardedBefore(place));
+  }
+
+  private long get(Field field, int place) {
+    return requireNonNull(columns.get(field))[place];
+  }
+
+  /** Neighbours are often alike, so their differences take a byte or two. */
+  private static void writeColumn(long[] values, WireWriter out) {
+    long last = 0;
+    for (long value : values) {
+      out.writeLong(value - last);
+      last = value;
+    }
+  }
+
+  private static long[] readColumn(int size, WireReader in) {
+    long[] values = new long[size];
+    Arrays.setAll(values, place -> in.readLong() + (place == 0 ? 0 : values[place - 1]));
+    return values;
+  }
+
+  private static OptionalLong tagOf(Layout layout) {
+    return layout.placement() instanceof Placement.ByHash hash ? hash.tag() : OptionalLong.empty();
+  }
+
+  private static Layout retag(Layout layout, long tag) {
+    return layout.placement() instanceof Placement.ByHash hash && hash.tag().isPresent()
+        ? layout.withPlacement(Placement.by(tag, hash.columns()))
+        : layout;
+  }
+
+  private static void writeLayout(Layout layout, WireWriter out) {
+    out.writeInts(layout.key()).writeInt(layout.sumCount());
+    switch (layout.placement()) {
+      case Placement.Everywhere _ -> out.writeByte(0);
+      case Placement.ByHash(OptionalLong tag, List<Integer> columns) ->
+          out.writeByte(tag.isEmpty() ? 1 : 2).writeInts(columns);
+    }
+    out.writeInt(layout.timeColumn()).writeEnum(layout.lookups());
+  }
+
+  private static Layout readLayout(WireReader in) {
+    return new Layout(
+        in.readInts(),
+        in.readInt(),
+        switch (in.readByte()) {
+          case 0 -> Placement.everywhere();
+          case 1 -> Placement.by(in.readInts());
+          default -> Placement.by(0, in.readInts());
+        },
+        in.readInt(),
+        in.readEnum(Layout.Lookups.class));
+  }
+}

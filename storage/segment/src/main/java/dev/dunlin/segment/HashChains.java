@@ -1,0 +1,78 @@
+package dev.dunlin.segment;
+
+import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
+import java.util.Arrays;
+
+/**
+ * Finds numbered rows by a hash. Buckets follow the order of the hashes' points, so it also lists
+ * the rows on an arc.
+ */
+final class HashChains {
+  static final int NONE = -1;
+
+  private long[] hashes = new long[0];
+  private int[] next = new int[0];
+  private int[] heads = {NONE};
+  private int shift = Integer.SIZE;
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  /** The rows get the next numbers. */
+  void add(long[] more) {
+    int linked = size;
+    if (size + more.length > hashes.length) {
+      int capacity = Integer.highestOneBit(size + more.length) * 2;
+      hashes = Arrays.copyOf(hashes, capacity);
+      next = new int[capacity];
+      heads = new int[capacity];
+      Arrays.fill(heads, NONE);
+      shift = Integer.SIZE - Integer.numberOfTrailingZeros(capacity);
+      linked = 0;
+    }
+    System.arraycopy(more, 0, hashes, size, more.length);
+    size += more.length;
+    for (int row = linked; row < size; row++) {
+      int bucket = bucketOf(hashes[row]);
+      next[row] = heads[bucket];
+      heads[bucket] = row;
+    }
+  }
+
+  /** The last row with a hash, or {@link #NONE}. */
+  int first(long hash) {
+    return skipTo(hash, heads[bucketOf(hash)]);
+  }
+
+  /** The one before it with the same hash, or {@link #NONE}. */
+  int next(int row) {
+    return skipTo(hashes[row], next[row]);
+  }
+
+  /** Adds the rows whose points are between two, both included. */
+  void between(long firstPoint, long lastPoint, IntArrayList into) {
+    for (int bucket = bucketOf(firstPoint); bucket <= bucketOf(lastPoint); bucket++) {
+      for (int row = heads[bucket]; row != NONE; row = next[row]) {
+        long point = hashes[row] & (Arc.TURN - 1);
+        if (firstPoint <= point && point <= lastPoint) {
+          into.add(row);
+        }
+      }
+    }
+  }
+
+  private int skipTo(long hash, int from) {
+    int row = from;
+    while (row != NONE && hashes[row] != hash) {
+      row = next[row];
+    }
+    return row;
+  }
+
+  private int bucketOf(long hash) {
+    return (int) ((hash & (Arc.TURN - 1)) >>> shift);
+  }
+}

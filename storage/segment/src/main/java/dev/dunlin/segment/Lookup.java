@@ -1,0 +1,130 @@
+package dev.dunlin.segment;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Folding;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Finds the rows of some targets. The filters and indexes first say where each may be. Blocks are
+ * then read for a few targets at a time, so that the memory stays bounded.
+ */
+final class Lookup {
+  /** A target whose blocks hold more rows than this many steps of a scan is scanned by itself. */
+  private static final int SLICE_STEPS = 4;
+
+  private final Sources sources;
+  private final Targets targets;
+  private final SegmentSettings settings;
+  private final Map<Run, Hits> inRuns = new LinkedHashMap<>();
+  private final Map<RecentRows, Hits> inRecents = new LinkedHashMap<>();
+
+  /** For each rank, how many rows may have to be decoded. */
+  private final long[] costs;
+
+  Lookup(Sources sources, Targets targets, SegmentSettings settings) {
+    this.sources = sources;
+    this.targets = targets;
+    this.settings = settings;
+    costs = new long[targets.size()];
+    int[] passed = new int[targets.size()];
+    sources.runs().forEach(run -> locate(run, passed));
+    for (RecentRows recent : sources.recents()) {
+      Hits hits = new Hits();
+      recent.find(targets, sources.version(), hits);
+      if (!hits.ranks.isEmpty()) {
+        inRecents.put(recent, hits);
+      }
+    }
+  }
+
+  void read(Consumer<Batch> out) {
+    if (inRuns.isEmpty() && inRecents.isEmpty()) {
+      return;
+    }
+    long costMax = (long) SLICE_STEPS * settings.stepRows();
+    for (int from = 0, to; from < costs.length; from = to) {
+      long cost = costs[from];
+      for (to = from + 1; to < costs.length && cost + costs[to] <= costMax; to++) {
+        cost += costs[to];
+      }
+      if (cost > costMax) {
+        cursor(() -> sources, targets, from, settings).forEachRemaining(out);
+      } else {
+        readSlice(from, to, out);
+      }
+    }
+  }
+
+  /** A scan of one target. */
+  static RowCursor cursor(
+      Supplier<Sources> sources, Targets targets, int rank, SegmentSettings settings) {
+    return new RowCursor(
+        sources,
+        settings.stepRows(),
+        targets.starts()[rank],
+        targets.span(),
+        rows -> rows.where(row -> targets.matches(rank, rows, row)));
+  }
+
+  private void locate(Run run, int[] passed) {
+    int count = run.filter(targets, passed);
+    if (count == 0) {
+      return;
+    }
+    Hits hits = new Hits();
+    for (int i = 0; i < count; i++) {
+      long start = targets.starts()[passed[i]];
+      int from = run.firstBlock(start);
+      int to = run.endBlock(start + targets.span());
+      hits.add(passed[i], from, to);
+      // One block is cheap to hold, since only the rows that match are kept.
+      costs[passed[i]] += 1 + (long) (to - from - 1) * settings.blockRows();
+    }
+    inRuns.put(run, hits);
+  }
+
+  private void readSlice(int fromRank, int toRank, Consumer<Batch> out) {
+    List<Batch> parts = new ArrayList<>();
+    inRuns.forEach((run, hits) -> readBlocks(run, hits, fromRank, toRank, parts));
+    inRecents.forEach((recent, hits) -> {
+      int from = hits.skipTo(fromRank);
+      recent.gather(Arrays.copyOfRange(hits.froms.buffer, from, hits.skipTo(toRank)), parts::add);
+    });
+    if (!parts.isEmpty()) {
+      Layout layout = sources.layout();
+      Batch rows =
+          Folding.fold(layout.select(Batch.concat(parts), sources.times()), layout.sumCount());
+      if (!rows.isEmpty()) {
+        out.accept(rows);
+      }
+    }
+  }
+
+  /** Targets whose blocks overlap are read together, so that no block is read twice. */
+  private void readBlocks(Run run, Hits hits, int fromRank, int toRank, List<Batch> parts) {
+    int next = hits.skipTo(fromRank);
+    for (int end = hits.skipTo(toRank); next < end; ) {
+      int first = next++;
+      while (next < end && hits.froms.get(next) < hits.tos.get(next - 1)) {
+        next++;
+      }
+      int firstRank = hits.ranks.get(first);
+      int endRank = hits.ranks.get(next - 1) + 1;
+      run.read(
+          hits.froms.get(first),
+          hits.tos.get(next - 1),
+          block -> {
+            Batch rows = targets.select(block, firstRank, endRank);
+            if (!rows.isEmpty()) {
+              parts.add(rows);
+            }
+          });
+    }
+  }
+}

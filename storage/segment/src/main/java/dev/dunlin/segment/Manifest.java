@@ -1,0 +1,45 @@
+package dev.dunlin.segment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The segments that add up to a shard's state at a cut, oldest first.
+ *
+ * @param release lets go of their files. To be run once, on any thread, after the last read
+ */
+public record Manifest(long cut, List<Segment> segments, Runnable release) {
+  public static final Manifest EMPTY = new Manifest(0, List.of(), () -> {});
+
+  /** The stores that have a run, in order. */
+  public long[] stores() {
+    return segments.stream()
+        .map(Segment::directory)
+        .flatMapToLong(runs -> IntStream.range(0, runs.size()).mapToLong(runs::store))
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  /** The layout of a store's newest run. */
+  public Optional<Layout> layoutOf(long store) {
+    List<Layout> layouts = new ArrayList<>();
+    for (Segment segment : segments) {
+      segment.forEachRun(store, place -> layouts.add(segment.directory().run(place).layout()));
+    }
+    return layouts.reversed().stream().findFirst();
+  }
+
+  /** See {@link RowSet#discardBefore}. */
+  long discardedBefore(long store) {
+    long[] latest = {Long.MIN_VALUE};
+    for (Segment segment : segments) {
+      segment.forEachRun(
+          store,
+          place -> latest[0] = Math.max(latest[0], segment.directory().discardedBefore(place)));
+    }
+    return latest[0];
+  }
+}

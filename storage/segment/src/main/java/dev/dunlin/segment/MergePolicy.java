@@ -1,0 +1,141 @@
+package dev.dunlin.segment;
+
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses which of a manifest's segments to merge. Only neighbours are merged, so rows of one age
+ * stay together, and old data is left alone.
+ *
+ * <ul>
+ *   <li>Segments of about one size are merged once there are {@code fanIn} of them. A row is then
+ *       written once for each such factor of growth.
+ *   <li>Segments are merged sooner if much of them is garbage, which levels the disk off.
+ *   <li>A segment from before a split, or with many runs of one store, is merged by itself.
+ * </ul>
+ *
+ * @param chargeBytes what a segment weighs on top of its length, so that small ones count as alike
+ * @param garbageBytesMin the least garbage that is worth a merge
+ */
+public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
+  public static final MergePolicy DEFAULT = new MergePolicy(10, 256 << 10, 4 << 20);
+
+  /** So low that a few hundred rows reach every rule. For simulations. */
+  public static final MergePolicy TINY = new MergePolicy(3, 256, 512);
+
+  /** The largest input may be this many times its even share. */
+  private static final double UNEVENNESS_MAX = 4.0 / 3;
+
+  private static final double GARBAGE_SHARE_MIN = 1.0 / 3;
+
+  /** Past this many times the fan-in, segments are merged whatever their sizes. */
+  private static final int CROWDED_FACTOR = 5;
+
+  /** The segments from one place in a manifest up to another. */
+  public record Choice(int from, int to) {}
+
+  /**
+   * @param deadBytes of the runs that a merge would drop unread
+   * @param retractionBytes of the rows that take back others
+   */
+  private record Usage(long bytes, long deadBytes, double retractionBytes, boolean isUntidy) {}
+
+  /** {@code isFree} says whether the segment at a place is in no merge yet. */
+  public Optional<Choice> choose(Manifest manifest, LongPredicate isLive, IntPredicate isFree) {
+    List<Usage> usages = usages(manifest, isLive);
+    return bySize(usages, isFree, false)
+        .or(() -> forGarbage(usages, isFree))
+        .or(() -> untidy(usages, isFree))
+        .or(() ->
+            usages.size() > CROWDED_FACTOR * fanIn
+                ? bySize(usages, isFree, true)
+                : Optional.empty());
+  }
+
+  /** The window that writes least for each segment that it removes. */
+  private Optional<Choice> bySize(List<Usage> usages, IntPredicate isFree, boolean mayBeUneven) {
+    Choice best = null;
+    double bestCost = Double.MAX_VALUE;
+    for (int from = 0; from < usages.size(); from++) {
+      double total = 0;
+      double largest = 0;
+      for (int to = from + 1; to <= usages.size() && isFree.test(to - 1); to++) {
+        double bytes = (double) (usages.get(to - 1).bytes() + chargeBytes);
+        total += bytes;
+        largest = Math.max(largest, bytes);
+        boolean isEven = mayBeUneven || largest * fanIn <= total * UNEVENNESS_MAX;
+        if (to - from >= fanIn && isEven && total / (to - from - 1) < bestCost) {
+          best = new Choice(from, to);
+          bestCost = total / (to - from - 1);
+        }
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  /** A retraction is sure to meet its row only in a merge that starts at the oldest segment. */
+  private Optional<Choice> forGarbage(List<Usage> usages, IntPredicate isFree) {
+    Choice best = null;
+    double bestShare = GARBAGE_SHARE_MIN;
+    for (int from = 0; from < usages.size(); from++) {
+      double total = 0;
+      double garbage = 0;
+      for (int to = from + 1; to <= usages.size() && isFree.test(to - 1); to++) {
+        Usage usage = usages.get(to - 1);
+        total += (double) usage.bytes();
+        garbage +=
+            (double) usage.deadBytes() + (from == 0 && to > 1 ? 2 * usage.retractionBytes() : 0);
+        if (garbage >= (double) garbageBytesMin && garbage / total > bestShare) {
+          best = new Choice(from, to);
+          bestShare = garbage / total;
+        }
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  private static Optional<Choice> untidy(List<Usage> usages, IntPredicate isFree) {
+    return IntStream.range(0, usages.size())
+        .filter(place -> usages.get(place).isUntidy() && isFree.test(place))
+        .mapToObj(place -> new Choice(place, place + 1))
+        .findFirst();
+  }
+
+  private List<Usage> usages(Manifest manifest, LongPredicate isLive) {
+    LongLongHashMap discardedBefore = new LongLongHashMap();
+    for (Segment segment : manifest.segments()) {
+      Directory runs = segment.directory();
+      for (int place = 0; place < runs.size(); place++) {
+        long time = runs.discardedBefore(place);
+        if (time > Long.MIN_VALUE
+            && time > discardedBefore.getOrDefault(runs.store(place), Long.MIN_VALUE)) {
+          discardedBefore.put(runs.store(place), time);
+        }
+      }
+    }
+    return manifest.segments().stream().map(each -> usage(each, isLive, discardedBefore)).toList();
+  }
+
+  private Usage usage(Segment segment, LongPredicate isLive, LongLongHashMap discardedBefore) {
+    Directory runs = segment.directory();
+    long deadBytes = 0;
+    double retractionBytes = 0;
+    boolean isUntidy = segment.isMixed();
+    for (int place = 0; place < runs.size(); place++) {
+      long store = runs.store(place);
+      long length = runs.offset(place + 1) - runs.offset(place);
+      if (!isLive.test(store)
+          || runs.latest(place) < discardedBefore.getOrDefault(store, Long.MIN_VALUE)) {
+        deadBytes += length;
+      } else {
+        retractionBytes += (double) length * runs.negativeShare(place);
+        isUntidy |= place >= 2 * fanIn && runs.store(place - 2 * fanIn) == store;
+      }
+    }
+    return new Usage(runs.offset(runs.size()), deadBytes, retractionBytes, isUntidy);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.dunlin.segment;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.procedures.ObjectProcedure;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+
+/** The manifest that a state tree reads, and the runs of it that have been needed. */
+final class OpenSegments {
+  private final LongPredicate shardHolds;
+  private final PageCache cache;
+  private final Map<Segment, IntObjectHashMap<Run>> opened = new HashMap<>();
+  private final LongObjectHashMap<List<Run>> byStore = new LongObjectHashMap<>();
+  private Manifest manifest = Manifest.EMPTY;
+
+  OpenSegments(LongPredicate shardHolds, PageCache cache) {
+    this.shardHolds = shardHolds;
+    this.cache = cache;
+  }
+
+  Manifest manifest() {
+    return manifest;
+  }
+
+  /** Runs of the segments that stay keep their cached pages. */
+  void switchTo(Manifest next) {
+    for (Segment segment : manifest.segments()) {
+      IntObjectHashMap<Run> runs =
+          next.segments().contains(segment) ? null : opened.remove(segment);
+      if (runs != null) {
+        runs.values().forEach((ObjectProcedure<Run>) run -> run.evict(Long.MAX_VALUE));
+      }
+    }
+    byStore.clear();
+    manifest.release().run();
+    manifest = next;
+  }
+
+  /** Those that have rows. */
+  List<Run> runsOf(long store) {
+    List<Run> known = byStore.get(store);
+    if (known != null) {
+      return known;
+    }
+    List<Run> runs = new ArrayList<>();
+    for (Segment segment : manifest.segments()) {
+      segment.forEachRun(store, place -> runs.add(open(segment, place)));
+    }
+    runs.removeIf(run -> run.info.rowCount() == 0);
+    byStore.put(store, runs);
+    return runs;
+  }
+
+  private Run open(Segment segment, int place) {
+    IntObjectHashMap<Run> runs = opened.computeIfAbsent(segment, _ -> new IntObjectHashMap<>());
+    Run run = runs.get(place);
+    if (run == null) {
+      run = segment.open(place, shardHolds, cache);
+      runs.put(place, run);
+    }
+    return run;
+  }
+}

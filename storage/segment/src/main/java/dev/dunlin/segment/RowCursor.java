@@ -1,0 +1,55 @@
+package dev.dunlin.segment;
+
+import dev.dunlin.core.Batch;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * A scan that goes a step at a time, in the order of {@link Positions}. It holds only a position,
+ * so it may rest between steps for as long as its version can be read.
+ */
+public final class RowCursor {
+  private final Supplier<Sources> sources;
+  private final int stepRows;
+  private final UnaryOperator<Batch> select;
+  private long from;
+  private long left;
+
+  /** Takes {@code length} positions, and goes on from 0 if it comes to their end. */
+  RowCursor(
+      Supplier<Sources> sources,
+      int stepRows,
+      long from,
+      long length,
+      UnaryOperator<Batch> select) {
+    this.sources = sources;
+    this.stepRows = stepRows;
+    this.from = from;
+    this.select = select;
+    left = length;
+  }
+
+  /** Gives at most one batch, which is not empty, and says whether more may be left. */
+  public boolean advance(Consumer<Batch> out) {
+    if (left == 0) {
+      return false;
+    }
+    Sources now = sources.get();
+    long to = from + Math.min(left, now.stepEnd(from, stepRows) - from);
+    SortedRows rows = now.read(from, to);
+    left -= to - from;
+    from = to % Positions.END;
+    Batch selected = rows == null ? null : select.apply(rows.rows());
+    if (selected != null && !selected.isEmpty()) {
+      out.accept(selected);
+    }
+    return left > 0;
+  }
+
+  public void forEachRemaining(Consumer<Batch> out) {
+    for (boolean more = true; more; ) {
+      more = advance(out);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.dunlin.segment;
+
+import static dev.dunlin.core.Invariants.check;
+
+import dev.dunlin.core.Batch;
+
+/**
+ * One store of a {@link StateTree}: the sum of all weighted rows that were ever added to it. This
+ * is only a handle, so it need not be closed, and a store may have several.
+ */
+public final class RowSet {
+  private final StateTree tree;
+  private final long store;
+  private final Layout layout;
+  private final boolean keepsVersions;
+
+  RowSet(StateTree tree, long store, Layout layout, boolean keepsVersions) {
+    this.tree = tree;
+    this.store = store;
+    this.layout = layout;
+    this.keepsVersions = keepsVersions;
+  }
+
+  /**
+   * For a store that is never read before the shard's last finished epoch. It holds less memory.
+   */
+  public RowSet withoutPastVersions() {
+    return new RowSet(tree, store, layout, false);
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  /**
+   * Adds rows in an epoch that is not finished. It reads and copies nothing. All batches of a store
+   * have the same number and classes of columns.
+   */
+  public void add(long epoch, Batch rows) {
+    if (!rows.isEmpty()) {
+      tree.add(store, layout, epoch, rows, keepsVersions);
+    }
+  }
+
+  /**
+   * Promises that from this epoch's version on, every read leaves out the rows before a time, by
+   * {@link Snapshot#within}. Merges then drop those, and whole runs unread. It holds for good, also
+   * for rows that are added later, so the time column must stay the same.
+   */
+  public void discardBefore(long epoch, long time) {
+    check(layout.timeColumn() != Layout.NO_TIME, "the store has no time column");
+    tree.memtable(store, layout, epoch).discardBefore(time);
+  }
+
+  /** The latest time that was given to {@link #discardBefore}, or the least long. */
+  public long discardedBefore() {
+    return tree.discardedBefore(store);
+  }
+
+  /** The rows that were added in the epochs up to a version, which need not be finished. */
+  public Snapshot at(long version) {
+    return new Snapshot(this, version, TimeRange.ALL);
+  }
+
+  /** All rows that have been added. */
+  public Snapshot latest() {
+    return at(Long.MAX_VALUE);
+  }
+
+  SegmentSettings settings() {
+    return tree.settings;
+  }
+
+  Sources sources(long version, TimeRange times) {
+    return tree.sources(store, layout, version, times);
+  }
+}

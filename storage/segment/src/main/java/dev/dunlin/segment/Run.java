@@ -1,0 +1,180 @@
+package dev.dunlin.segment;
+
+import com.carrotsearch.hppc.LongArrayList;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchCodec;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one run, and keeps the parts of its index that it has needed. One thread uses it. */
+final class Run {
+  final RunInfo info;
+
+  private final ByteSource source;
+  private final long offset;
+  private final @Nullable LongPredicate shardHolds;
+  private final PageCache cache;
+  private @Nullable Footer footer;
+  private @Nullable Page[] pages = new Page[0];
+  private long cachedBytes;
+  private int evictionHand;
+
+  /**
+   * {@code shardHolds} is given if the run was written before a split, and has others' rows too.
+   */
+  Run(
+      RunInfo info,
+      ByteSource source,
+      long offset,
+      @Nullable LongPredicate shardHolds,
+      PageCache cache) {
+    this.info = info;
+    this.source = source;
+    this.offset = offset;
+    this.shardHolds = shardHolds;
+    this.cache = cache;
+  }
+
+  int blockCount() {
+    return footer().blockCount();
+  }
+
+  /** Lists the targets that the filters do not rule out, in order, and says how many those are. */
+  int filter(Targets targets, int[] passed) {
+    long[] firsts = footer().firsts();
+    long[] starts = targets.starts();
+    long[] probes = targets.probes(info.layout());
+    long span = targets.span();
+    int page = 0;
+    int count = 0;
+    for (int rank = 0; rank < starts.length; rank++) {
+      page = lastBelow(firsts, page, starts[rank]);
+      boolean reachesNext = page + 1 < firsts.length && firsts[page + 1] < starts[rank] + span;
+      passed[count] = rank;
+      count += reachesNext ? 1 : BloomFilter.mayHave(page(page).filter(), probes[rank]);
+    }
+    return count;
+  }
+
+  /** The first block that may have a row at or after a position. */
+  int firstBlock(long position) {
+    int page = lastBelow(footer().firsts(), 0, position);
+    return blockCount() == 1 ? 0 : page * Page.BLOCKS + lastBelow(page(page).firsts(), 0, position);
+  }
+
+  /** The block after the last that may have a row before a position. */
+  int endBlock(long position) {
+    return firstBlock(position) + 1;
+  }
+
+  /** Where a block other than the first starts, or the end of all positions if there is none. */
+  long positionOf(long block) {
+    return block >= blockCount()
+        ? Positions.END
+        : page((int) block / Page.BLOCKS).firsts()[(int) block % Page.BLOCKS];
+  }
+
+  /** Decodes some neighbouring blocks, with one read for each page. */
+  void read(int fromBlock, int toBlock, Consumer<Batch> out) {
+    if (blockCount() == 1) {
+      out.accept(own(onlyBlock()));
+      return;
+    }
+    for (int block = fromBlock; block < toBlock; ) {
+      long[] offsets = page(block / Page.BLOCKS).offsets();
+      int from = block % Page.BLOCKS;
+      int to = Math.min(Page.BLOCKS, from + toBlock - block);
+      byte[] bytes =
+          Checksummed.fetch(
+              source, offset + offsets[from], Math.toIntExact(offsets[to] - offsets[from]));
+      for (int each = from; each < to; each++, block++) {
+        int at = (int) (offsets[each] - offsets[from]);
+        int length = (int) (offsets[each + 1] - offsets[each]);
+        out.accept(own(BatchCodec.read(Checksummed.verify(source, bytes, at, length))));
+      }
+    }
+  }
+
+  long cachedBytes() {
+    return cachedBytes;
+  }
+
+  /** Lets go of pages, each in its turn, until it has freed this much or has none. */
+  void evict(long bytes) {
+    long kept = Math.max(0, cachedBytes - bytes);
+    while (cachedBytes > kept) {
+      evictionHand = (evictionHand + 1) % pages.length;
+      Page page = pages[evictionHand];
+      if (page != null) {
+        pages[evictionHand] = null;
+        cachedBytes -= page.heapBytes();
+        cache.changed(this, -page.heapBytes());
+      }
+    }
+  }
+
+  private Batch own(Batch rows) {
+    return shardHolds == null ? rows : info.layout().placement().select(rows, shardHolds);
+  }
+
+  private Batch onlyBlock() {
+    return BatchCodec.read(Checksummed.read(source, offset, Math.toIntExact(info.length())));
+  }
+
+  private Footer footer() {
+    if (footer == null) {
+      int length = info.footerLength();
+      footer =
+          length == 0
+              ? Footer.ONE_BLOCK
+              : Footer.read(Checksummed.read(source, offset + info.length() - length, length));
+      pages = new Page[footer.firsts().length];
+    }
+    return footer;
+  }
+
+  private Page page(int number) {
+    Page page = pages[number];
+    return page == null ? load(number) : page;
+  }
+
+  private Page load(int number) {
+    Page page =
+        blockCount() == 1
+            ? pageOfOnlyBlock()
+            : Page.read(
+                Checksummed.read(
+                    source, offset + footer().offsets()[number], (int) footer().lengths()[number]));
+    cache.makeRoom();
+    pages[number] = page;
+    cachedBytes += page.heapBytes();
+    cache.changed(this, page.heapBytes());
+    return page;
+  }
+
+  /**
+   * Thousands of small stores write a run at every cut, so those do not pay for a stored filter.
+   */
+  private Page pageOfOnlyBlock() {
+    SortedRows rows = SortedRows.of(onlyBlock(), info.layout());
+    LongArrayList probes = new LongArrayList(rows.size());
+    RunWriter.addProbes(rows, 0, rows.size(), info.layout(), probes);
+    return new Page(new long[0], new long[0], BloomFilter.of(probes.buffer, probes.size()));
+  }
+
+  /**
+   * The last place whose value is below a position, or else {@code from}. Near ones are quickest.
+   */
+  private static int lastBelow(long[] values, int from, long position) {
+    int at = from;
+    int step = 1;
+    for (; at + step < values.length && values[at + step] < position; step *= 2) {
+      at += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      at += at + step < values.length && values[at + step] < position ? step : 0;
+    }
+    return at;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.dunlin.segment;
+
+import static dev.dunlin.core.Invariants.check;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Grouping;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+
+/**
+ * A store's rows at one version. Reads are folded: they give a row once, and not at all if it has
+ * cancelled out. It copies and pins nothing, and serves for as long as the version can be read.
+ */
+public final class Snapshot {
+  private final RowSet rows;
+  private final long version;
+  private final TimeRange times;
+
+  Snapshot(RowSet rows, long version, TimeRange times) {
+    this.rows = rows;
+    this.version = version;
+    this.times = times;
+  }
+
+  /** Only the rows whose time column is in a range. Runs that lie outside it cost nothing. */
+  public Snapshot within(TimeRange range) {
+    check(rows.layout().timeColumn() != Layout.NO_TIME, "the store has no time column");
+    return new Snapshot(rows, version, range);
+  }
+
+  /**
+   * Gives the rows of some keys, which are distinct, in no order. A key's rows come in one batch,
+   * unless it has tens of thousands. A key that was never added costs a cache miss for each run.
+   */
+  public void get(List<Column> keys, int size, Consumer<Batch> out) {
+    look(Targets.keys(rows.layout(), keys, size), out);
+  }
+
+  /** The stored weight of each of these rows, which are distinct. Their own weights are ignored. */
+  public long[] weights(Batch wanted) {
+    List<Batch> parts = new ArrayList<>(List.of(wanted));
+    look(Targets.rows(rows.layout(), wanted), parts::add);
+    long[] weights = new long[wanted.size()];
+    if (parts.size() > 1) {
+      Batch all = Batch.concat(parts);
+      int[] first =
+          Grouping.firstRows(all.columns(rows.layout().identity(all.width())), all.size());
+      for (int row = weights.length; row < first.length; row++) {
+        weights[first[row]] += all.weights()[row];
+      }
+    }
+    return weights;
+  }
+
+  /** Gives the rows whose keys hash onto an arc, a few thousand at a time. */
+  public void scan(Arc arc, Consumer<Batch> out) {
+    cursor(arc).forEachRemaining(out);
+  }
+
+  /** The same in steps. A key's rows come one after another, but may span steps. */
+  public RowCursor cursor(Arc arc) {
+    return new RowCursor(
+        this::sources,
+        rows.settings().stepRows(),
+        Positions.first(arc.from()),
+        Math.clamp(arc.to() - arc.from(), 0, Arc.TURN) * Positions.KEY_SPAN,
+        UnaryOperator.identity());
+  }
+
+  /** The rows of one key, which is the only row of these columns, in steps. */
+  public RowCursor cursor(List<Column> key) {
+    return Lookup.cursor(this::sources, Targets.keys(rows.layout(), key, 1), 0, rows.settings());
+  }
+
+  /** At least as many rows as a scan would give. */
+  public long rowCount() {
+    return sum(RunInfo::rowCount, recent -> recent.rowCount(version));
+  }
+
+  /** The sum of all weights. It counts discarded rows, and a split's other half, until merges. */
+  public long estimatedWeight() {
+    return sum(RunInfo::weight, recent -> recent.weight(version));
+  }
+
+  /** Bounds of the rows' times, which may be loose. {@link TimeRange#NONE} if there are no rows. */
+  public TimeRange times() {
+    Sources sources = sources();
+    int column = rows.layout().timeColumn();
+    TimeRange all = TimeRange.NONE;
+    for (Run run : sources.runs()) {
+      all = all.union(run.info.timesIn(column));
+    }
+    for (RecentRows recent : sources.recents()) {
+      all = all.union(recent.times(version, column));
+    }
+    return all;
+  }
+
+  private long sum(ToLongFunction<RunInfo> ofRun, ToLongFunction<RecentRows> ofRecent) {
+    Sources sources = sources();
+    long sum = 0;
+    for (Run run : sources.runs()) {
+      sum += ofRun.applyAsLong(run.info);
+    }
+    for (RecentRows recent : sources.recents()) {
+      sum += ofRecent.applyAsLong(recent);
+    }
+    return sum;
+  }
+
+  private void look(Targets targets, Consumer<Batch> out) {
+    if (targets.size() > 0) {
+      new Lookup(sources(), targets, rows.settings()).read(out);
+    }
+  }
+
+  private Sources sources() {
+    return rows.sources(version, times);
+  }
+}

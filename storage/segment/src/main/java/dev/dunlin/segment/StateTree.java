@@ -1,0 +1,269 @@
+package dev.dunlin.segment;
+
+import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Batch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+
+/**
+ * One shard's state: a log-structured tree of numbered <em>stores</em>, each the sum of the
+ * weighted rows that were added to it. One thread uses it.
+ *
+ * <p>A version is the segments of a {@link Manifest} and the memtables since. The rows between two
+ * cuts become the runs of one new segment, which the caller saves. Their memtables go once a
+ * manifest has that segment, and no earlier version is wanted. So nothing is ever undone or loaded.
+ */
+public final class StateTree {
+  /** What a step of encoding costs before its first row, counted in rows. */
+  private static final int STEP_COST_ROWS = 32;
+
+  /** The runs of the epochs {@code (after, through]}, in the order of their stores. */
+  public record Checkpoint(long after, long through, List<EncodedRun> runs) {}
+
+  /** The memtables between two cuts. Tables and early stages run ahead, so there may be several. */
+  private static final class Generation {
+    final long after;
+    final List<Memtable> memtables = new ArrayList<>();
+    final Map<Long, Memtable> open = new LinkedHashMap<>();
+    long through = Long.MAX_VALUE;
+    int encodedCount;
+    boolean isSealed;
+    boolean isTaken;
+    boolean hasVersions = true;
+
+    Generation(long after) {
+      this.after = after;
+    }
+  }
+
+  private record Due(Generation generation, Memtable memtable) {}
+
+  final SegmentSettings settings;
+
+  private final PageCache cache = new PageCache(Long.MAX_VALUE);
+  private final OpenSegments files;
+  private final Deque<Manifest> offered = new ArrayDeque<>();
+  private final List<Generation> generations = new ArrayList<>(List.of(new Generation(0)));
+  private final Map<Long, List<Memtable>> memtablesByStore = new HashMap<>();
+  private final Deque<Due> due = new ArrayDeque<>();
+  private long readableFrom;
+  private long memtableBytes;
+  private long dueBytes;
+
+  /** An empty tree at epoch 0, for the shard that holds some points of the ring. */
+  public StateTree(LongPredicate shardHolds, SegmentSettings settings) {
+    this.settings = settings;
+    files = new OpenSegments(shardHolds, cache);
+  }
+
+  /** Starts from a cut in place of epoch 0. Nothing has been added. */
+  public void startFrom(Manifest manifest) {
+    check(memtablesByStore.isEmpty() && generations.size() == 1, "the tree has been in use");
+    files.switchTo(manifest);
+    generations.set(0, new Generation(manifest.cut()));
+    readableFrom = manifest.cut();
+  }
+
+  public RowSet open(long store, Layout layout) {
+    return new RowSet(this, store, layout, true);
+  }
+
+  /** An epoch is a cut. To be said before anything is added in a later one. */
+  public void cutAt(long epoch) {
+    generations.getLast().through = epoch;
+    generations.add(new Generation(epoch));
+  }
+
+  /** A cut's epoch has finished, and nothing more will be added up to it. */
+  public void seal(long cut) {
+    Generation generation = generationOf(cut);
+    generation.isSealed = true;
+    generation.open.values().forEach(memtable -> queue(generation, memtable));
+    generation.open.clear();
+  }
+
+  public boolean hasWork() {
+    return !due.isEmpty();
+  }
+
+  /** Of the rows that wait for {@link #advance}. */
+  public long backlogBytes() {
+    return dueBytes;
+  }
+
+  /** Encodes about a millisecond's worth of rows. */
+  public void advance() {
+    for (long budgetRows = settings.stepRows(); budgetRows > 0 && hasWork(); ) {
+      Memtable memtable = due.getFirst().memtable();
+      long bytesBefore = memtable.heapBytes();
+      budgetRows -= memtable.encode(budgetRows) + STEP_COST_ROWS;
+      if (memtable.encoded() != null) {
+        due.removeFirst().generation().encodedCount++;
+        dueBytes -= bytesBefore;
+        memtableBytes += memtable.heapBytes() - bytesBefore;
+      }
+    }
+  }
+
+  /** Gives each sealed cut's runs once, in order, when they are all encoded. */
+  public List<Checkpoint> takeCheckpoints() {
+    List<Checkpoint> taken = new ArrayList<>();
+    for (Generation each : generations) {
+      if (!each.isSealed || each.encodedCount < each.memtables.size()) {
+        break;
+      }
+      if (!each.isTaken) {
+        each.isTaken = true;
+        each.memtables.stream().filter(one -> !one.keepsVersions()).forEach(this::dropRecent);
+        taken.add(new Checkpoint(each.after, each.through, runsOf(each)));
+      }
+    }
+    return taken;
+  }
+
+  /** A manifest to read from, once no earlier version is wanted. The tree releases it. */
+  public void offer(Manifest manifest) {
+    Manifest newest = offered.isEmpty() ? files.manifest() : offered.getLast();
+    if (manifest.cut() < newest.cut()) {
+      manifest.release().run();
+    } else {
+      offered.add(manifest);
+      forgetBefore(readableFrom);
+    }
+  }
+
+  /** No version below this one will be read again. */
+  public void forgetBefore(long version) {
+    readableFrom = Math.max(readableFrom, version);
+    long settled = files.manifest().cut();
+    for (Generation each : generations) {
+      if (each.isTaken && each.through <= readableFrom) {
+        settled = each.through;
+        if (each.hasVersions) {
+          each.hasVersions = false;
+          each.memtables.forEach(this::dropRecent);
+        }
+      }
+    }
+    while (!offered.isEmpty() && offered.getFirst().cut() <= settled) {
+      files.switchTo(offered.removeFirst());
+    }
+    while (generations.getFirst().through <= files.manifest().cut()) {
+      generations.removeFirst().memtables.forEach(this::remove);
+    }
+  }
+
+  /** How much memory the segments' indexes and filters may take. Any thread may call. */
+  public void limitCache(long bytes) {
+    cache.limitTo(bytes);
+  }
+
+  /** The memory of the rows that are not read from files yet. */
+  public long memtableBytes() {
+    return memtableBytes;
+  }
+
+  public long cacheBytes() {
+    return cache.bytes();
+  }
+
+  /** Releases its manifests. Nothing may be read afterwards. */
+  public void close() {
+    offered.forEach(manifest -> manifest.release().run());
+    offered.clear();
+    files.switchTo(Manifest.EMPTY);
+  }
+
+  void add(long store, Layout layout, long epoch, Batch rows, boolean keepsVersions) {
+    Memtable memtable = memtable(store, layout, epoch);
+    memtableBytes += memtable.add(epoch, rows, keepsVersions);
+    if (memtable.isFull()) {
+      Generation generation = generationOf(epoch);
+      generation.open.remove(store);
+      queue(generation, memtable);
+    }
+  }
+
+  Memtable memtable(long store, Layout layout, long epoch) {
+    Generation generation = generationOf(epoch);
+    check(!generation.isSealed && epoch > generation.after, "rows came for a finished epoch");
+    Memtable memtable = generation.open.get(store);
+    if (memtable == null || !memtable.takes(epoch, layout)) {
+      if (memtable != null) {
+        queue(generation, memtable);
+      }
+      memtable = new Memtable(store, layout, settings);
+      generation.open.put(store, memtable);
+      generation.memtables.add(memtable);
+      memtablesByStore.computeIfAbsent(store, _ -> new ArrayList<>(2)).add(memtable);
+    }
+    return memtable;
+  }
+
+  long discardedBefore(long store) {
+    return memtablesByStore.getOrDefault(store, List.of()).stream()
+        .mapToLong(Memtable::discardedBefore)
+        .reduce(files.manifest().discardedBefore(store), Math::max);
+  }
+
+  Sources sources(long store, Layout layout, long version, TimeRange times) {
+    if (version < readableFrom) {
+      throw new AssertionError("version %d was read after %d".formatted(version, readableFrom));
+    }
+    int column = layout.timeColumn();
+    List<Run> runs = new ArrayList<>(files.runsOf(store));
+    List<RecentRows> recents = new ArrayList<>();
+    for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
+      memtable.addSources(version, cache, runs, recents);
+    }
+    runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));
+    recents.removeIf(recent -> !recent.times(version, column).overlaps(times));
+    return new Sources(layout, version, times, runs, recents);
+  }
+
+  private Generation generationOf(long epoch) {
+    int place = generations.size() - 1;
+    while (place > 0 && generations.get(place).after >= epoch) {
+      place--;
+    }
+    return generations.get(place);
+  }
+
+  private void queue(Generation generation, Memtable memtable) {
+    due.add(new Due(generation, memtable));
+    dueBytes += memtable.heapBytes();
+  }
+
+  private static List<EncodedRun> runsOf(Generation generation) {
+    return generation.memtables.stream()
+        .map(memtable -> requireNonNull(memtable.encoded()))
+        .filter(run -> run.info().saysAnything())
+        .sorted(Comparator.comparingLong(run -> run.info().store()))
+        .toList();
+  }
+
+  private void dropRecent(Memtable memtable) {
+    memtableBytes -= memtable.heapBytes();
+    memtable.dropRecent();
+    memtableBytes += memtable.heapBytes();
+  }
+
+  private void remove(Memtable memtable) {
+    memtable.close();
+    memtableBytes -= memtable.heapBytes();
+    List<Memtable> others = requireNonNull(memtablesByStore.get(memtable.store));
+    others.remove(memtable);
+    if (others.isEmpty()) {
+      memtablesByStore.remove(memtable.store);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.dunlin.segment;
+
+import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The keys, or whole rows, that one lookup wants. Each has a <em>rank</em>, by its position. */
+final class Targets {
+  private final Layout layout;
+  private final boolean areRows;
+
+  /** The wanted cells, and the columns of a stored row that they are compared with. */
+  private final List<Column> cells;
+
+  private final List<Integer> columns;
+  private final int[] order;
+  private final long[] starts;
+  private final long[] keyHashes;
+  private long @Nullable [] keyProbes;
+  private long @Nullable [] rowProbes;
+
+  private Targets(
+      Layout layout,
+      boolean areRows,
+      List<Column> cells,
+      List<Integer> columns,
+      long[] hashes,
+      long[] positions) {
+    this.layout = layout;
+    this.areRows = areRows;
+    this.cells = cells;
+    this.columns = columns;
+    order = Positions.order(positions);
+    starts = new LongColumn(positions).gather(order, 0, order.length).values();
+    keyHashes = new LongColumn(hashes).gather(order, 0, order.length).values();
+  }
+
+  static Targets keys(Layout layout, List<Column> keys, int size) {
+    long[] hashes = Hashing.hash(keys, size);
+    return new Targets(layout, false, keys, layout.key(), hashes, firsts(hashes));
+  }
+
+  static Targets rows(Layout layout, Batch rows) {
+    long[] hashes = layout.keyHashes(rows);
+    List<Integer> identity = layout.identity(rows.width());
+    return new Targets(
+        layout, true, rows.columns(identity), identity, hashes, layout.positions(rows, hashes));
+  }
+
+  int size() {
+    return starts.length;
+  }
+
+  boolean areRows() {
+    return areRows;
+  }
+
+  /** Where each one's rows may begin. */
+  long[] starts() {
+    return starts;
+  }
+
+  /** How many positions each one's rows may take. */
+  long span() {
+    return areRows ? 1 : Positions.KEY_SPAN;
+  }
+
+  long keyHash(int rank) {
+    return keyHashes[rank];
+  }
+
+  /** What to ask the filters of a run that was written with some layout. */
+  long[] probes(Layout written) {
+    if (areRows && written.lookups() == Layout.Lookups.ROWS) {
+      if (rowProbes == null) {
+        rowProbes = new long[size()];
+        Arrays.setAll(rowProbes, rank -> BloomFilter.probeOfRow(keyHashes[rank], starts[rank]));
+      }
+      return rowProbes;
+    }
+    if (keyProbes == null) {
+      keyProbes = new long[size()];
+      Arrays.setAll(keyProbes, rank -> BloomFilter.probeOfKey(keyHashes[rank]));
+    }
+    return keyProbes;
+  }
+
+  boolean matches(int rank, Batch stored, int row) {
+    for (int i = 0; i < columns.size(); i++) {
+      if (!cells.get(i).sameCell(order[rank], stored.column(columns.get(i)), row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Of some rows in their stored order, those that the targets in a range of ranks want. */
+  Batch select(Batch stored, int fromRank, int toRank) {
+    long[] hashes = layout.keyHashes(stored);
+    long[] positions = areRows ? layout.positions(stored, hashes) : firsts(hashes);
+    IntArrayList picked = new IntArrayList();
+    int next = fromRank;
+    for (int row = 0; row < positions.length; row++) {
+      while (next < toRank && starts[next] < positions[row]) {
+        next++;
+      }
+      for (int rank = next; rank < toRank && starts[rank] == positions[row]; rank++) {
+        if (matches(rank, stored, row)) {
+          picked.add(row);
+          break;
+        }
+      }
+    }
+    return stored.gather(picked.buffer, 0, picked.size());
+  }
+
+  private static long[] firsts(long[] hashes) {
+    long[] firsts = new long[hashes.length];
+    Arrays.setAll(firsts, row -> Positions.first(hashes[row]));
+    return firsts;
+  }
+}

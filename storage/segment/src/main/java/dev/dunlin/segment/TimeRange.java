@@ -1,0 +1,23 @@
+package dev.dunlin.segment;
+
+/** The times from one to another, both included. NULL or an error counts as the least long. */
+public record TimeRange(long earliest, long latest) {
+  public static final TimeRange ALL = new TimeRange(Long.MIN_VALUE, Long.MAX_VALUE);
+  public static final TimeRange NONE = new TimeRange(Long.MAX_VALUE, Long.MIN_VALUE);
+
+  public static TimeRange since(long earliest) {
+    return new TimeRange(earliest, Long.MAX_VALUE);
+  }
+
+  boolean holds(long time) {
+    return earliest <= time && time <= latest;
+  }
+
+  boolean overlaps(TimeRange other) {
+    return Math.max(earliest, other.earliest) <= Math.min(latest, other.latest);
+  }
+
+  TimeRange union(TimeRange other) {
+    return new TimeRange(Math.min(earliest, other.earliest), Math.max(latest, other.latest));
+  }
+}

@@ -1,0 +1,292 @@
+package dev.dunlin.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Holds a tree against plain maps, through cuts, merges, new owners and splits. */
+class StateTreeTest {
+  /** Time, key, text, and a sum. */
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.TEXT, Type.BIGINT);
+
+  private static final SegmentSettings SETTINGS = SegmentSettings.TINY;
+
+  private record Row(long time, Long key, String text) {}
+
+  private record Total(long weight, long sum) {
+    Total plus(Total other) {
+      Total total = new Total(weight + other.weight, sum + other.sum);
+      return total.weight == 0 && total.sum == 0 ? null : total;
+    }
+  }
+
+  private record Added(long epoch, long store, Row row, Total total) {}
+
+  @Test
+  void everyReadEqualsTheSumOfWhatWasAdded() {
+    for (int seed = 0; seed < 60; seed++) {
+      new Scenario(seed).run();
+    }
+  }
+
+  @Test
+  void noFlippedBitIsTakenForAnAbsentRow() {
+    BatchBuilder rows = new BatchBuilder(TYPES, 0);
+    LongStream.range(0, 200).forEach(key -> rows.add(1, 0L, key, "t", 1L));
+    Batch all = rows.build();
+    Layout layout = Layout.keyed(List.of(1));
+    EncodedRun run = EncodedRun.of(1, layout, all, SETTINGS);
+    Directory directory = MemorySegments.of(List.of(run)).directory();
+    for (int at = 0; at < run.info().length(); at += 7) {
+      byte[] bytes = run.bytes().array().clone();
+      bytes[at] = (byte) (bytes[at] ^ 4);
+      ByteSource source = new EncodedRun(run.info(), new Bytes(bytes)).source();
+      StateTree tree = new StateTree(_ -> true, SETTINGS);
+      tree.startFrom(new Manifest(1, List.of(new Segment(source, directory, false)), () -> {}));
+      assertThatThrownBy(
+              () -> tree.open(1, layout).latest().get(List.of(all.column(1)), 200, _ -> {}))
+          .isInstanceOf(DamagedSegmentError.class);
+    }
+  }
+
+  @Test
+  void segmentsAndRewritesGrowOnlyWithTheLogarithmOfTheData() {
+    List<Segment> segments = new ArrayList<>();
+    long rewrittenBytes = 0;
+    int mostSegments = 0;
+    for (long cut = 0; cut < 500; cut++) {
+      segments.add(segmentOf(cut, 1));
+      rewrittenBytes += merge(segments);
+      mostSegments = Math.max(mostSegments, segments.size());
+    }
+    assertThat(mostSegments).isLessThanOrEqualTo(30);
+    assertThat(rewrittenBytes).isLessThan(3 * MemorySegments.bytes(segments));
+  }
+
+  @Test
+  void theDiskLevelsOffWhileAsManyRowsLeaveAsArrive() {
+    List<Segment> segments = new ArrayList<>();
+    long liveBytes = 50 * MemorySegments.bytes(List.of(segmentOf(0, 1)));
+    for (long cut = 0; cut < 400; cut++) {
+      segments.add(segmentOf(cut, 1));
+      if (cut >= 50) {
+        segments.add(segmentOf(cut - 50, -1));
+      }
+      merge(segments);
+      assertThat(MemorySegments.bytes(segments)).isLessThan(2 * liveBytes);
+    }
+  }
+
+  private static long merge(List<Segment> segments) {
+    return MemorySegments.mergeAll(
+        segments, new MergePolicy(10, 256, 512), _ -> true, _ -> true, SegmentSettings.DEFAULT);
+  }
+
+  private static Segment segmentOf(long cut, long weight) {
+    BatchBuilder rows = new BatchBuilder(List.of(Type.BIGINT), 0);
+    new SplittableRandom(cut).longs(400).forEach(key -> rows.add(weight, key));
+    return MemorySegments.of(
+        List.of(EncodedRun.of(1, Layout.keyed(List.of(0)), rows.build(), SegmentSettings.DEFAULT)));
+  }
+
+  private static final class Scenario {
+    final int seed;
+    final SplittableRandom random;
+    final List<Added> added = new ArrayList<>();
+    final List<Segment> segments = new ArrayList<>();
+    final long[] discardedBefore = {Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE};
+    LongPredicate holds = _ -> true;
+    StateTree tree = new StateTree(holds, SETTINGS);
+    long readable;
+    int heldManifests;
+
+    Scenario(int seed) {
+      this.seed = seed;
+      random = new SplittableRandom(seed);
+    }
+
+    void run() {
+      for (long epoch = 1; epoch <= 80; epoch++) {
+        for (int left = random.nextInt(4); left > 0; left--) {
+          add(epoch, random.nextInt(3));
+          compare(random.nextInt(3), random.nextLong(readable, epoch + 1));
+        }
+        if (random.nextInt(25) == 0) {
+          discardedBefore[0] = epoch - 30;
+          open(0).discardBefore(epoch, discardedBefore[0]);
+        }
+        if (random.nextBoolean()) {
+          tree.advance();
+        }
+        if (random.nextInt(3) == 0) {
+          cut(epoch);
+        }
+        readable = Math.max(readable, epoch - random.nextInt(12));
+        tree.forgetBefore(readable);
+      }
+      tree.close();
+      assertThat(heldManifests).isZero();
+      assertThat(tree.cacheBytes()).isLessThan(20_000);
+    }
+
+    RowSet open(int store) {
+      Layout.Lookups lookups = List.of(Layout.Lookups.values()).get((seed + store) % 3);
+      return tree.open(
+          store, Layout.keyed(List.of(1)).withSums(1).withTime(0).withLookups(lookups));
+    }
+
+    void add(long epoch, int store) {
+      BatchBuilder rows = new BatchBuilder(TYPES, 0);
+      for (int left = random.nextInt(random.nextInt(8) == 0 ? 300 : 20); left > 0; left--) {
+        Added one;
+        if (!added.isEmpty() && random.nextInt(3) == 0) {
+          Added old = added.get(random.nextInt(added.size()));
+          one =
+              new Added(
+                  epoch, store, old.row(), new Total(-old.total().weight(), -old.total().sum()));
+        } else {
+          Row row = new Row(epoch - random.nextInt(3), key(), "t" + random.nextInt(40));
+          one = new Added(epoch, store, row, new Total(1, random.nextInt(3)));
+        }
+        if (holds.test(hash(one.row()))) {
+          added.add(one);
+          rows.add(
+              one.total().weight(),
+              one.row().time(),
+              one.row().key(),
+              one.row().text(),
+              one.total().sum());
+        }
+      }
+      open(store).add(epoch, rows.build());
+    }
+
+    /** Zero and NULL have one hash, and many rows. */
+    Long key() {
+      return switch (random.nextInt(6)) {
+        case 0 -> null;
+        case 1 -> 0L;
+        default -> random.nextLong(200);
+      };
+    }
+
+    void cut(long epoch) {
+      tree.cutAt(epoch);
+      tree.seal(epoch);
+      while (tree.hasWork()) {
+        tree.advance();
+      }
+      segments.add(MemorySegments.of(tree.takeCheckpoints().getFirst().runs()));
+      if (random.nextBoolean()) {
+        MemorySegments.mergeAll(segments, MergePolicy.TINY, _ -> true, holds, SETTINGS);
+      }
+      boolean isNewOwner = random.nextInt(6) == 0;
+      if (isNewOwner && random.nextInt(3) == 0) {
+        int bit = random.nextInt(40, 64);
+        holds = holds.and(hash -> (hash >>> bit & 1) == 0);
+        segments.replaceAll(each -> new Segment(each.bytes(), each.directory(), true));
+      }
+      heldManifests++;
+      Manifest manifest = new Manifest(epoch, List.copyOf(segments), () -> heldManifests--);
+      if (isNewOwner) {
+        tree.close();
+        tree = new StateTree(holds, SETTINGS);
+        tree.limitCache(random.nextInt(5000));
+        tree.startFrom(manifest);
+        readable = epoch;
+        assertThat(open(0).discardedBefore()).isEqualTo(discardedBefore[0]);
+      } else {
+        tree.offer(manifest);
+      }
+    }
+
+    void compare(int store, long version) {
+      TimeRange range =
+          random.nextBoolean()
+              ? TimeRange.since(discardedBefore[store])
+              : new TimeRange(
+                  Math.max(discardedBefore[store], version - 9), version - random.nextInt(5));
+      Snapshot rows = open(store).at(version).within(range);
+      Map<Row, Total> all = new HashMap<>();
+      for (Added one : added) {
+        if (one.store() == store
+            && one.epoch() <= version
+            && range.holds(one.row().time())
+            && holds.test(hash(one.row()))) {
+          all.merge(one.row(), one.total(), Total::plus);
+        }
+      }
+      assertThat(rows.rowCount()).isGreaterThanOrEqualTo(all.size());
+      TimeRange bounds = rows.times();
+      assertThat(all.keySet()).allMatch(row -> bounds.holds(row.time()));
+
+      long from = random.nextLong(2 * Arc.TURN);
+      Arc arc = random.nextBoolean() ? Arc.WHOLE : new Arc(from, from + random.nextLong(Arc.TURN));
+      expect(all, row -> arc.holds(hash(row)), out -> rows.scan(arc, out));
+
+      Set<Long> keys = new HashSet<>();
+      IntStream.rangeClosed(0, random.nextInt(60)).forEach(_ -> keys.add(key()));
+      expect(all, row -> keys.contains(row.key()), out -> rows.get(column(keys), keys.size(), out));
+      expect(
+          all,
+          row -> row.key() == null,
+          out -> rows.cursor(column(Collections.singleton(null))).forEachRemaining(out));
+
+      List<Row> wanted =
+          added.stream().map(Added::row).filter(_ -> random.nextInt(9) == 0).distinct().toList();
+      BatchBuilder asked = new BatchBuilder(TYPES, 0);
+      wanted.forEach(row -> asked.add(7, row.time(), row.key(), row.text(), 0L));
+      assertThat(rows.weights(asked.build()))
+          .as("seed %d", seed)
+          .containsExactly(
+              wanted.stream()
+                  .mapToLong(row -> all.getOrDefault(row, new Total(0, 0)).weight())
+                  .toArray());
+    }
+
+    void expect(Map<Row, Total> all, Predicate<Row> isWanted, Consumer<Consumer<Batch>> read) {
+      Map<Row, Total> found = new HashMap<>();
+      read.accept(rows -> {
+        for (int i = 0; i < rows.size(); i++) {
+          List<Object> cells = rows.row(i);
+          Row row = new Row((Long) cells.get(0), (Long) cells.get(1), (String) cells.get(2));
+          assertThat(found.put(row, new Total(rows.weights()[i], (Long) cells.get(3)))).isNull();
+        }
+      });
+      Map<Row, Total> expected = new HashMap<>(all);
+      expected.keySet().removeIf(isWanted.negate());
+      assertThat(found).as("seed %d", seed).isEqualTo(expected);
+    }
+
+    static List<Column> column(Set<Long> keys) {
+      BatchBuilder rows = new BatchBuilder(List.of(Type.BIGINT), 0);
+      keys.forEach(key -> rows.add(1, new Object[] {key}));
+      return rows.build().columns();
+    }
+
+    static long hash(Row row) {
+      return Hashing.combine(0, row.key() == null ? 0 : row.key());
+    }
+  }
+}
