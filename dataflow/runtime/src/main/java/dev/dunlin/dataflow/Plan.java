@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.segment.Layout;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,9 @@ public interface Plan {
    * come.
    */
   boolean isDropped(long store);
+
+  /** How a live store's rows are kept. The rows that are given to it say how many are sums. */
+  Layout layoutOf(long store);
 
   /** Those of a live store's rows that belong to a shard which holds these hashes. */
   Batch within(long store, Batch rows, LongPredicate holds);

@@ -4,6 +4,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Probe;
 import dev.dunlin.store.Tier;
 import java.util.List;
@@ -26,6 +27,9 @@ public interface ShardFlow {
   interface Shard {
     /** Whether the shard holds this point of the ring. A key of no columns hashes to 0. */
     boolean holds(long hash);
+
+    /** Where operators keep their input. {@link Plan#layoutOf} says how. */
+    StateTree state();
 
     /** The part of the ring that it holds, from 0 to 1. */
     double ringShare();

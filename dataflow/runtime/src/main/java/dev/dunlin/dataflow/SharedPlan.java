@@ -2,13 +2,11 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Column;
-import dev.dunlin.core.Hashing;
-import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Placement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -146,18 +144,27 @@ record SharedPlan(
 
   @Override
   public Batch within(long store, Batch rows, LongPredicate holds) {
+    return placementOf(store).select(rows, holds);
+  }
+
+  @Override
+  public Layout layoutOf(long store) {
+    return Layout.unkeyed(placementOf(store));
+  }
+
+  /** A family's rows travel after their operator's number, and are stored without it. */
+  private Placement placementOf(long store) {
     if (isOnEveryShard(store)) {
-      return rows;
+      return Placement.everywhere();
     }
     Inlet inlet = inletOf(store);
-    List<Column> travelled = new ArrayList<>(rows.columns());
-    if (!(inlet instanceof Inlet.JoinSide)) {
-      long[] tags = new long[rows.size()];
-      Arrays.fill(tags, Intake.operatorOf(store));
-      travelled.addFirst(new LongColumn(tags));
-    }
     List<Integer> key = ((Section.ByKey) inlet.target()).columns();
-    return Hashing.within(rows, rows.withColumns(travelled).columns(key), holds);
+    if (inlet instanceof Inlet.JoinSide) {
+      return Placement.by(key);
+    }
+    List<Integer> stored =
+        key.stream().filter(column -> column > 0).map(column -> column - 1).toList();
+    return key.contains(0) ? Placement.by(Intake.operatorOf(store), stored) : Placement.by(stored);
   }
 
   @Override

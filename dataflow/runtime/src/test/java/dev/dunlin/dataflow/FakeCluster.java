@@ -10,6 +10,8 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Spiller;
 import dev.dunlin.store.StateBudget;
 import java.util.ArrayDeque;
@@ -222,6 +224,7 @@ final class FakeCluster {
 
   private final class FakeShard implements ShardFlow.Shard {
     private final int index;
+    private final StateTree state = new StateTree(this::holds, SegmentSettings.TINY);
     private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
     private final List<Map<RelationId, Batch>> history = new ArrayList<>();
     private final Deque<Runnable> unopened = new ArrayDeque<>();
@@ -250,6 +253,11 @@ final class FakeCluster {
     @Override
     public double ringShare() {
       return 1.0 / shards.size();
+    }
+
+    @Override
+    public StateTree state() {
+      return state;
     }
 
     @Override

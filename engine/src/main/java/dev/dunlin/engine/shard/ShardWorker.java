@@ -26,6 +26,8 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Spiller;
 import dev.dunlin.store.StateBudget;
 import java.util.HashMap;
@@ -69,6 +71,7 @@ public final class ShardWorker {
   private final Shard shard;
   private final Turns turns;
   private final Hub hub;
+  private final StateTree state;
   private final Tables tables;
   private final History history;
 
@@ -108,6 +111,7 @@ public final class ShardWorker {
     this.hub = hub;
     turns = new Turns(worker, hubThread);
     sender = new Sender(shard.id(), sent, turns);
+    state = new StateTree(shard::holds, SegmentSettings.DEFAULT);
     tables = new Tables(shard);
     spiller =
         new Spiller(
@@ -475,6 +479,11 @@ public final class ShardWorker {
   }
 
   private final class FlowShard implements ShardFlow.Shard {
+    @Override
+    public StateTree state() {
+      return state;
+    }
+
     @Override
     public boolean holds(long hash) {
       return shard.holds(hash);

@@ -19,6 +19,8 @@ import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
@@ -161,6 +163,7 @@ final class LoopedShards {
 
   private final class Shard implements ShardFlow.Shard {
     private final int index = shards.size();
+    private final StateTree state = new StateTree(this::holds, SegmentSettings.DEFAULT);
     private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
     private Intake intake = new Intake(this::encode);
     private long finished;
@@ -190,6 +193,11 @@ final class LoopedShards {
     @Override
     public double ringShare() {
       return 1.0 / shards.size();
+    }
+
+    @Override
+    public StateTree state() {
+      return state;
     }
 
     @Override
