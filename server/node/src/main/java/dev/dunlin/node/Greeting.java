@@ -5,11 +5,12 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.Lane;
 import java.nio.ByteBuffer;
+import java.time.zone.ZoneRulesProvider;
 
 /**
  * The start-up packet of a connection between nodes. As in PostgreSQL's, its first 8 bytes are its
- * length and a code. The version of the wire format and the caller's address follow, and an {@link
- * Answer} comes back.
+ * length and a code. The versions of the wire format and the time zone data and the caller's
+ * address follow, and an {@link Answer} comes back.
  */
 public sealed interface Greeting {
   /** "DUNP". */
@@ -20,6 +21,12 @@ public sealed interface Greeting {
 
   /** Covers all that nodes send each other. */
   int WIRE_VERSION = 5;
+
+  /**
+   * The release of the Java runtime's time zone rules. Nodes that differ in it would compute one
+   * view in two ways, and a row's retraction would miss the row.
+   */
+  String ZONE_RULES = ZoneRulesProvider.getVersions("UTC").lastKey();
 
   int HEAD_BYTES = 8;
   int BYTES_MAX = 1024;
@@ -44,7 +51,8 @@ public sealed interface Greeting {
   }
 
   default byte[] packet() {
-    WireWriter out = new WireWriter().writeInt(WIRE_VERSION).writeString(from());
+    WireWriter out =
+        new WireWriter().writeInt(WIRE_VERSION).writeString(ZONE_RULES).writeString(from());
     out.writeBoolean(this instanceof Link);
     if (this instanceof Link link) {
       out.writeString(link.to()).writeLong(link.cluster()).writeString(link.lane().name());
@@ -62,6 +70,12 @@ public sealed interface Greeting {
       throw new MalformedException(
           "the caller has wire format %d, and the node called has %d: run one version of Dunlin on both"
               .formatted(version, WIRE_VERSION));
+    }
+    String zoneRules = in.readString();
+    if (!zoneRules.equals(ZONE_RULES)) {
+      throw new MalformedException(
+          "the caller has time zone data %s, and the node called has %s: run JDKs with the same data on both"
+              .formatted(zoneRules, ZONE_RULES));
     }
     String from = in.readString();
     try {

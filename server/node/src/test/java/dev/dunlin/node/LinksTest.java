@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.WireWriter;
@@ -198,6 +199,10 @@ class LinksTest {
       byte[] newer = greeting(there, Peer.CLUSTER);
       newer[Greeting.HEAD_BYTES] = new WireWriter().writeInt(9).toBytes()[0];
       assertThat(refusal(newer)).contains("wire format 9");
+      byte[] otherZones = greeting(there, Peer.CLUSTER);
+      otherZones[new String(otherZones, ISO_8859_1).indexOf(Greeting.ZONE_RULES)] = '1';
+      assertThat(refusal(otherZones))
+          .contains("time zone data 1" + Greeting.ZONE_RULES.substring(1));
       assertThat(refusal(ByteBuffer.allocate(8).putInt(1 << 30).putInt(Greeting.CODE).array()))
           .contains("a greeting of");
     }

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.User;
+import dev.dunlin.serve.session.Catalogs;
 import java.util.Optional;
 
 /** Turns a client's claim into a {@link Principal}. Each refusal is an error for the client. */
@@ -61,7 +62,7 @@ public final class Logins {
           SqlState.LOGIN_REFUSED,
           "this cluster needs TLS and a password: set PGUSER, PGPASSWORD and PGSSLROOTCERT, or for dunlin's own commands DUNLIN_CREDENTIALS");
     }
-    return Principal.anonymous(database::catalog);
+    return Principal.anonymous(database::catalog, () -> Catalogs.confirmed(database));
   }
 
   /** The same, for a client that says who it is. It has only the rights of a user of that name. */

@@ -38,6 +38,9 @@ public final class Principal {
   /** Set until the name that it took has been looked up on a node that knows all users. */
   private volatile @Nullable BooleanSupplier knowsAllUsers;
 
+  /** Returns once this node's catalog is known to be the cluster's, or throws. */
+  private Runnable confirmCatalog = () -> {};
+
   /** Of the password that it logged in with. */
   private volatile String verifier;
 
@@ -49,32 +52,42 @@ public final class Principal {
   }
 
   /** For a cluster without credentials. It is an administrator, unless it takes a user's name. */
-  static Principal anonymous(Supplier<Catalog> catalog) {
+  static Principal anonymous(Supplier<Catalog> catalog, Runnable confirmCatalog) {
     Principal principal = new Principal("dunlin", User.ADMIN, catalog);
     principal.isAnonymous = true;
+    principal.confirmCatalog = confirmCatalog;
     return principal;
   }
 
   /**
    * Makes an anonymous client the user of this name, if there is one. A node that is not ready may
-   * not know that user yet. It lets the client in, so that operators can look at it, and each check
-   * looks again until the node is ready.
+   * not know that user yet. It lets the client in, so that operators can look at it. But the client
+   * gets no right to a table or view until the cluster has said whether it has such a user.
    */
   public void takeName(String claimed, BooleanSupplier isNodeReady) {
     if (isAnonymous) {
       isAnonymous = false;
       name = claimed;
       knowsAllUsers = claimed.equals(User.ADMIN.name()) ? null : isNodeReady;
-      lookUpName();
+      lookUpName(false);
     }
   }
 
-  private void lookUpName() {
+  /** Waits for the cluster, if this node cannot tell who the client is. */
+  private void identify() {
+    lookUpName(false);
+    if (knowsAllUsers != null) {
+      confirmCatalog.run();
+      lookUpName(true);
+    }
+  }
+
+  private void lookUpName(boolean isCatalogConfirmed) {
     BooleanSupplier isNodeReady = knowsAllUsers;
     if (isNodeReady == null) {
       return;
     }
-    boolean isFinal = isNodeReady.getAsBoolean();
+    boolean isFinal = isCatalogConfirmed || isNodeReady.getAsBoolean();
     Optional<User> user;
     try {
       user = catalog.get().access().user(name);
@@ -96,12 +109,13 @@ public final class Principal {
   }
 
   public long id() {
-    lookUpName();
+    identify();
     return id;
   }
 
   /** Throws if the user has been dropped or shut out, or has another password now. */
   public Permissions permissions() {
+    identify();
     Catalog now = catalog.get();
     return new Permissions(user(now), now);
   }
@@ -128,6 +142,7 @@ public final class Principal {
   }
 
   public void check(Privilege privilege, Relation relation) {
+    identify();
     if (!isAdmin()) {
       permissions().check(privilege, relation);
     }
@@ -135,6 +150,7 @@ public final class Principal {
 
   /** A row of positive weight may replace a stored one. */
   public void checkMayPut(Relation.Table table, Batch rows) {
+    identify();
     if (user().has(Power.WRITE_ALL)) {
       return;
     }
@@ -155,6 +171,7 @@ public final class Principal {
 
   /** The name that the shards know a write by, which no other user's write can have. */
   public WriteId scoped(WriteId given) {
+    identify();
     return isAdmin() && !given.producer().startsWith(SCOPE_MARK)
         ? given
         : new WriteId(SCOPE_MARK + id() + "/" + given.producer(), given.sequence());
@@ -168,12 +185,14 @@ public final class Principal {
   }
 
   private boolean isAdmin() {
-    return id() == User.ADMIN.id();
+    lookUpName(false);
+    return id == User.ADMIN.id();
   }
 
   private User user(Catalog now) {
+    lookUpName(false);
     return now.access()
-        .user(id())
+        .user(id)
         .filter(user -> isAdmin() || (user.has(Power.LOGIN) && user.verifier().equals(verifier)))
         .orElseThrow(() ->
             new SqlException(
