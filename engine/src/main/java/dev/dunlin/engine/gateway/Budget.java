@@ -9,7 +9,7 @@ import java.util.TreeMap;
 /**
  * Bounds the rows and bytes that this node has let in and whose results are not out yet. What a row
  * costs depends on the queries, so the bound on rows is learned: it grows while results come
- * promptly, and halves when they do not. That takes a second or more, in which rows that views
+ * promptly, and halves when they are late twice in a row. Late once says nothing, as that may be a fault. That takes a second or more, in which rows that views
  * multiply could fill the heap. So the changes that they will cause are bounded too.
  */
 final class Budget {
@@ -42,6 +42,11 @@ final class Budget {
   private long rows;
   private long cutAtMillis = Long.MIN_VALUE;
 
+  /** When results were first seen to be late, unless they have been in time since. */
+  private long lateAtMillis = Long.MAX_VALUE;
+
+  private long disregardedUntilMillis = Long.MIN_VALUE;
+
   private long bytes;
   private long abandonedRows;
   private long abandonedBytes;
@@ -55,6 +60,16 @@ final class Budget {
     return rows < rowsMax
         && bytes < bytesMax
         && (rows < ROWS_MIN || (double) rows * bytesCausedByRow < (double) causedBytesMax);
+  }
+
+  boolean isIdle() {
+    return rows == 0;
+  }
+
+  /** What was let in until now has waited for an outage to end, and teaches nothing. */
+  void disregardUntil(long nowMillis) {
+    disregardedUntilMillis = nowMillis;
+    lateAtMillis = Long.MAX_VALUE;
   }
 
   /** A write that passes its trial is sent at once, so it counts from the trial's start. */
@@ -101,21 +116,35 @@ final class Budget {
     abandonedBytes = 0;
     while (!byPosition.isEmpty() && byPosition.firstKey() <= version) {
       Saved done = byPosition.pollFirstEntry().getValue();
-      long waitMillis = nowMillis - done.admittedAtMillis() - graceMillis;
-      boolean isWary = cutAtMillis > nowMillis - WARY_MILLIS;
-      long step = isWary ? done.rows() / WARY_STEP_DIVISOR : done.rows();
-      if (waitMillis > LATE_MILLIS && done.admittedAtMillis() > cutAtMillis) {
-        rowsMax = Math.max(ROWS_MIN, rowsMax / 2);
-        cutAtMillis = nowMillis;
-      } else if (waitMillis < PROMPT_MILLIS) {
-        // At this pace, this many rows would just still be prompt. Grow towards that, step by step.
-        long prompt = rows * PROMPT_MILLIS / Math.max(1, waitMillis);
-        rowsMax = Math.clamp(Math.min(prompt, rowsMax + step), rowsMax, ROWS_MAX);
-      } else if (isWary && done.admittedAtMillis() > cutAtMillis) {
-        rowsMax = Math.max(ROWS_MIN, rowsMax - step);
+      if (done.admittedAtMillis() > disregardedUntilMillis) {
+        learn(done, nowMillis - done.admittedAtMillis() - graceMillis, nowMillis);
       }
       rows -= done.rows();
       bytes -= done.bytes();
+    }
+  }
+
+  private void learn(Saved done, long waitMillis, long nowMillis) {
+    boolean isWary = cutAtMillis > nowMillis - WARY_MILLIS;
+    boolean followsCut = done.admittedAtMillis() > cutAtMillis;
+    long step = isWary ? done.rows() / WARY_STEP_DIVISOR : done.rows();
+    if (waitMillis > LATE_MILLIS) {
+      if (done.admittedAtMillis() >= lateAtMillis && followsCut) {
+        rowsMax = Math.max(ROWS_MIN, rowsMax / 2);
+        cutAtMillis = nowMillis;
+      }
+      lateAtMillis = Math.min(lateAtMillis, nowMillis);
+      return;
+    }
+    if (done.admittedAtMillis() >= lateAtMillis) {
+      lateAtMillis = Long.MAX_VALUE;
+    }
+    if (waitMillis < PROMPT_MILLIS) {
+      // At this pace, this many rows would just still be prompt. Grow towards that, step by step.
+      long prompt = rows * PROMPT_MILLIS / Math.max(1, waitMillis);
+      rowsMax = Math.clamp(Math.min(prompt, rowsMax + step), rowsMax, ROWS_MAX);
+    } else if (isWary && followsCut) {
+      rowsMax = Math.max(ROWS_MIN, rowsMax - step);
     }
   }
 }

@@ -1,5 +1,10 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.dunlin.engine.rules.Rules;
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
@@ -21,7 +26,9 @@ final class Desk {
   /** How long a request waits for a cluster that is not live. */
   static final long OUTAGE_MILLIS_MAX = 10_000;
 
-  /** This node as a member. Any thread may read it. */
+  private static final long SHARED_TASK_BYTES = 256 << 10;
+
+/** This node as a member. Any thread may read it. */
   record Place(NodeId self, Ring ring) {}
 
   /** A cluster that takes no writes, as some shard lacks replicas, but has this version to read. */
@@ -41,6 +48,9 @@ final class Desk {
   volatile long clockMicros;
 
   private long lostAtMillis;
+  private @Nullable Rules rules;
+  private final List<Runnable> smallTasks = new ArrayList<>();
+  private long smallTaskBytes;
 
   @Nullable Standstill standstill;
 
@@ -97,17 +107,53 @@ final class Desk {
     return cluster == null && nowMillis() - Math.max(sinceMillis, lostAtMillis) > OUTAGE_MILLIS_MAX;
   }
 
-  /**
-   * Completes a future off the hub. A query changes no state, so even a bug in one only fails it.
-   */
+  /** Completes a future off the hub. */
   <T> void compute(CompletableFuture<T> result, Supplier<T> work) {
-    queries.execute(() -> {
+    queries.execute(completing(result, work));
+  }
+
+  /** A query changes no state, so even a bug in one only fails it. */
+  static <T> Runnable completing(CompletableFuture<T> result, Supplier<T> work) {
+    return () -> {
       try {
         result.complete(work.get());
       } catch (RuntimeException failure) {
         result.completeExceptionally(SqlException.of(failure));
       }
-    });
+    };
+  }
+
+  /**
+   * Runs a task off the hub, once this turn of the hub is over. An epoch has a small task for each of
+   * thousands of subscribers, so these share a thread's wake-up. Call on the hub.
+   */
+  void computeSoon(Runnable task, long bytes) {
+    if (smallTasks.isEmpty()) {
+      hub.execute(this::startSmallTasks);
+    }
+    smallTasks.add(task);
+    smallTaskBytes += bytes;
+    if (smallTaskBytes >= SHARED_TASK_BYTES) {
+      startSmallTasks();
+    }
+  }
+
+  private void startSmallTasks() {
+    if (!smallTasks.isEmpty()) {
+      List<Runnable> tasks = List.copyOf(smallTasks);
+      smallTasks.clear();
+      smallTaskBytes = 0;
+      queries.execute(() -> tasks.forEach(Runnable::run));
+    }
+  }
+
+  /** The newest that this node has applied, even if the cluster is not live. For the hub. */
+  Rules rules() {
+    return requireNonNull(rules);
+  }
+
+  void setRules(Rules newest) {
+    rules = newest;
   }
 
   static SqlException outOfMemory(String consequence) {

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.message.Tagged;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -18,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One relation's changes as they reach this node, put in order for its subscribers here. */
 final class Feed {
+  final RelationId origin;
+
   /** Names the notice that asks for this feed. */
   long ticket;
 
   final List<Subscriber> subscribers = new ArrayList<>();
   final long openedAtMillis;
-  private final Map<Long, Optional<Batch>> early = new HashMap<>();
+  private final NavigableMap<Long, List<Tagged>> early = new TreeMap<>();
 
   /** The route by which the versions from each key on come. A query change may move the view. */
   private final NavigableMap<Long, Integer> routes = new TreeMap<>();
@@ -34,26 +39,30 @@ final class Feed {
   private long version;
   private long lastVersion = Long.MAX_VALUE;
 
-  Feed(long openedAtMillis) {
+  Feed(RelationId origin, long openedAtMillis) {
+    this.origin = origin;
     this.openedAtMillis = openedAtMillis;
   }
 
-  boolean comesBy(int route, long epoch) {
-    return flowing && epoch > version && routes.floorEntry(epoch).getValue() == route;
+  boolean isFlowing() {
+    return flowing;
   }
 
-  void add(Subscriber subscriber, @Nullable Cluster cluster) {
+  boolean comesBy(int route, long epoch) {
+    return flowing && epoch > version && epoch <= lastVersion && routes.floorEntry(epoch).getValue() == route;
+  }
+
+  void add(Subscriber subscriber) {
     subscribers.add(subscriber);
-    if (cluster != null) {
-      attachAll(cluster);
+    if (flowing) {
+      subscriber.attach(version, requireNonNull(queryVersions));
     }
   }
 
   /** The shards send every version from {@code firstVersion} on. */
-  void start(long firstVersion, Cluster cluster) {
+  void start(long firstVersion) {
     flowing = true;
-    version = firstVersion - 1;
-    attachAll(cluster);
+    skipThrough(firstVersion - 1);
   }
 
   /** From {@code firstVersion} on, the relation has this route and these query versions. */
@@ -78,17 +87,16 @@ final class Feed {
     routes.put(onlyVersion, route);
   }
 
-  void attachAll(Cluster cluster) {
+  void attachAll() {
     if (flowing) {
-      subscribers.forEach(
-          subscriber -> subscriber.attach(version, requireNonNull(queryVersions), cluster));
+      subscribers.forEach(subscriber -> subscriber.attach(version, requireNonNull(queryVersions)));
     }
   }
 
+  /** The shards do not send it any longer. */
   void stop() {
     flowing = false;
     early.clear();
-    subscribers.forEach(Subscriber::detach);
   }
 
   /** The relation does not exist after this version. */
@@ -108,18 +116,45 @@ final class Feed {
     return flowing ? version >= lastVersion : lastVersion != Long.MAX_VALUE;
   }
 
-  void arrive(long epoch, @Nullable Batch rows) {
-    if (epoch <= version || epoch > lastVersion) {
-      return;
+  /**
+   * Takes a version that {@link #comesBy} has accepted. An earlier one that is missing will not come
+   * any more if it is no later than {@code unsureThrough}, since a route keeps its order.
+   */
+  void arrive(long epoch, List<Tagged> changes, long unsureThrough) {
+    if (epoch == version + 1) {
+      give(changes);
+      giveEarly();
+    } else {
+      early.put(epoch, changes);
+      giveUpThrough(Math.min(early.firstKey() - 1, unsureThrough));
     }
-    early.put(epoch, Optional.ofNullable(rows));
-    for (Optional<Batch> next = early.remove(version + 1);
-        next != null;
-        next = early.remove(version + 1)) {
-      version++;
-      for (Subscriber subscriber : subscribers) {
-        subscriber.version(version, next.orElse(null));
-      }
+  }
+
+  /** Waits no longer for any version up to this one. Its subscribers fetch what they lack. */
+  void giveUpThrough(long lost) {
+    if (flowing && version < Math.min(lost, lastVersion)) {
+      skipThrough(Math.min(lost, lastVersion));
+      giveEarly();
+    }
+  }
+
+  private void skipThrough(long last) {
+    version = last;
+    early.headMap(last, true).clear();
+    subscribers.forEach(subscriber -> subscriber.missThrough(last));
+    attachAll();
+  }
+
+  private void giveEarly() {
+    while (!early.isEmpty() && early.firstKey() == version + 1) {
+      give(early.pollFirstEntry().getValue());
+    }
+  }
+
+  private void give(List<Tagged> changes) {
+    version++;
+    for (Subscriber subscriber : subscribers) {
+      subscriber.version(version, changes);
     }
   }
 }

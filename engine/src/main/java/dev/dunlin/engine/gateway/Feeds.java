@@ -1,5 +1,10 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.engine.message.FeedParcels;
+import org.jspecify.annotations.Nullable;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.message.Tagged;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
@@ -23,6 +28,9 @@ import java.util.TreeMap;
 
 /**
  * Tells the cluster which relations this node's subscribers follow, and hands them what arrives.
+ *
+ * <p>That wish is logged, so a feed flows on through any roster. Only the versions that were on
+ * their way may be lost, and nobody sends those again: subscribers fetch them from the shards.
  */
 final class Feeds {
   /** How long changes are still kept after the last subscriber here has gone. */
@@ -32,6 +40,9 @@ final class Feeds {
   private final Map<RelationId, Feed> feeds = new TreeMap<>();
   private final Map<RelationId, Long> keptSinceMillis = new TreeMap<>();
 
+  /** The last version that the newest interruption may have lost. */
+  private long unsureThrough;
+
   Feeds(Desk desk) {
     this.desk = desk;
   }
@@ -39,25 +50,39 @@ final class Feeds {
   void subscribe(RelationId relation, Subscriber subscriber) {
     Feed feed = feeds.get(relation);
     if (feed == null) {
-      feed = new Feed(desk.nowMillis());
+      feed = new Feed(relation, desk.nowMillis());
       feeds.put(relation, feed);
-      request(relation, feed);
+      request(feed); } feed.add(subscriber);
+  }
+
+  /** The cluster is live again. Notices that it had not logged are lost. */
+  void resume(Cluster cluster) {
+    unsureThrough = cluster.versionWithAllSaved() + 1;
+    if (!feeds.isEmpty()) {
+      cluster.want(unsureThrough + 1);
     }
-    feed.add(subscriber, desk.cluster());
+    Map<RelationId, Watches.Watched> watched = cluster.rules().watches().byRelation();
+    for (Feed feed : feeds.values()) {
+      if (!feed.isFlowing() || !(feed.hasEnded() || isPushedHere(watched.get(feed.origin)))) {
+        request(feed);
+      }
+      feed.attachAll();
+    }
+    // An earlier process of this node may have asked for them.
+    for (RelationId relation : keptSinceMillis.keySet()) {
+      if (!feeds.containsKey(relation) && isPushedHere(watched.get(relation))) {
+        announce(relation, Command.Interest.KEEP);
+      }
+    }
   }
 
-  void resend() {
-    feeds.forEach(this::request);
-  }
-
-  void stop() {
-    feeds.values().forEach(Feed::stop);
+  private boolean isPushedHere(Watches.@Nullable Watched watched) {
+    return watched != null && watched.pushTo().contains(desk.place().self());
   }
 
   /** The rules have changed by these notices, from {@code version} on. It may be a replay. */
   void rulesChanged(List<Command.Notice> notices, long version) {
-    Cluster cluster = desk.cluster();
-    Set<Long> tickets = new HashSet<>();
+ Set<Long> tickets = new HashSet<>();
     for (Command.Notice notice : notices) {
       if (notice instanceof Command.Watch watch && watch.node().equals(desk.place().self())) {
         if (watch.interest() == Command.Interest.NONE) {
@@ -68,22 +93,20 @@ final class Feeds {
         tickets.add(watch.ticket());
       }
     }
-    if (cluster != null) {
-      feeds.forEach(
-          (origin, feed) -> follow(origin, feed, tickets.contains(feed.ticket), version, cluster));
-    }
+    feeds.values().forEach(feed -> follow(feed, tickets.contains(feed.ticket), version));
   }
 
-  private static void follow(
-      RelationId origin, Feed feed, boolean starts, long version, Cluster cluster) {
-    CatalogVersion catalog = cluster.rules().catalog();
-    Watches.Watched watched = cluster.rules().watches().byRelation().get(origin);
+  private void follow(Feed feed, boolean starts, long version) {
+    Rules rules = desk.rules();
+    RelationId origin = feed.origin;
+    CatalogVersion catalog = rules.catalog();
+    Watches.Watched watched = rules.watches().byRelation().get(origin);
 
-    if (catalog.isDropped(origin) && !isBuilding(origin, cluster)) {
+    if (catalog.isDropped(origin) && !isBuilding(origin, rules)) {
       feed.endAfter(version - 1, () -> catalog.whyEnded(origin));
     } else if (watched != null) {
       Relation live = catalog.findByOrigin(origin).orElseThrow();
-      Optional<Suspension> suspension = cluster.rules().plan().suspension(live.id());
+      Optional<Suspension> suspension = rules.plan().suspension(live.id());
       suspension.ifPresent(
           ended -> feed.endAfter(ended.lastVersion(), () -> ended.error(live.name())));
       QueryVersions versions = catalog.queryVersions(live);
@@ -92,36 +115,35 @@ final class Feeds {
         feed.divert(version, Routes.feedOf(Routes.SWITCH_STAGE));
       }
       if (starts && suspension.isEmpty()) {
-        feed.start(version, cluster);
+        feed.start(version);
       }
     }
   }
 
   /** A node that is behind may still be building what a subscriber has followed elsewhere. */
-  private static boolean isBuilding(RelationId origin, Cluster cluster) {
-    return cluster.rules().building().stream()
+  private static boolean isBuilding(RelationId origin, Rules rules) { return rules.building().stream()
         .flatMap(change -> change.views().stream())
         .anyMatch(view -> view.id().equals(origin));
   }
 
   void arrive(int route, long epoch, List<Section> sections) {
-    Map<Integer, Batch> byLane = new HashMap<>();
-    for (Section section : sections) {
-      byLane.merge(section.lane(), section.rows(), (a, b) -> Batch.concat(List.of(a, b)));
-    }
-    feeds.forEach((relation, feed) -> {
-      if (feed.comesBy(route, epoch)) {
-        feed.arrive(epoch, byLane.get(relation.number()));
-      }
-    });
-  }
+    Map<RelationId, List<Tagged>> changes = FeedParcels.open(epoch, sections);
+    for (Feed feed : feeds.values()) {
+        if (feed.comesBy(route, epoch)) {
+          feed.arrive(epoch, changes.getOrDefault(feed.origin, List.of()), unsureThrough); } } }
 
   void tick() {
     Backlogs.trim(feeds.values(), desk.memory);
     feeds.entrySet().removeIf(entry -> closes(entry.getKey(), entry.getValue()));
     Cluster cluster = desk.cluster();
     if (cluster != null) {
-      feeds.values().forEach(feed -> feed.attachAll(cluster));
+      for (Feed feed : feeds.values()) {
+        // No later version may come to show the gap, as when the relation has ended.
+        if (cluster.finished() > unsureThrough) {
+          feed.giveUpThrough(unsureThrough);
+        }
+        feed.attachAll();
+      }
       keptSinceMillis
           .entrySet()
           .removeIf(entry -> {
@@ -156,8 +178,7 @@ final class Feeds {
     return true;
   }
 
-  private void request(RelationId relation, Feed feed) {
-    feed.ticket = announce(relation, Command.Interest.PUSH);
+  private void request(Feed feed) { feed.stop(); feed.ticket = announce(feed.origin, Command.Interest.PUSH);
   }
 
   /** One node's notices all go to the first shard that it owns, so they keep their order. */

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.function.Consumer;
+import dev.dunlin.engine.message.Tagged;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -36,13 +39,14 @@ final class Outlet implements Subscription {
       int queryVersion,
       Cause cause,
       ChangeOp removal,
-      @Nullable Supplier<List<Batch>> rows,
+      @Nullable List<Tagged> rows,
       long bytes) {}
 
   private static final long BEHIND_BYTES_MAX = 64L << 20;
 
   private final Relation relation;
-  private final Desk desk;
+  private final Batch noRows;
+private final Desk desk;
   private final Deque<Version> versions = new ArrayDeque<>();
 
   /** The version that has been read in part. */
@@ -60,6 +64,7 @@ final class Outlet implements Subscription {
   Outlet(Relation relation, Desk desk) {
     this.relation = relation;
     this.desk = desk;
+noRows = Batch.empty(relation.types());
   }
 
   @Override
@@ -102,7 +107,7 @@ final class Outlet implements Subscription {
       long version,
       int queryVersion,
       Cause cause,
-      @Nullable Supplier<List<Batch>> rows,
+      @Nullable List<Tagged> rows,
       long rowBytes) {
     if (end != null) {
       return;
@@ -111,11 +116,7 @@ final class Outlet implements Subscription {
     if (!versions.isEmpty() && versions.getLast().rows() == null) {
       versions.removeLast();
     }
-    Cluster cluster = desk.cluster();
-    boolean expires =
-        cause == Cause.INPUTS
-            && cluster != null
-            && cluster.rules().catalog().tableDates().isForExpiry(version);
+    boolean expires = rows != null && cause == Cause.INPUTS && desk.rules().catalog().tableDates().isForExpiry(version);
     versions.add(
         new Version(
             version,
@@ -125,7 +126,8 @@ final class Outlet implements Subscription {
             rows,
             rowBytes));
     bytes += rowBytes;
-    serve();
+// What was fetched counts no bytes here, and may be large.
+serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, rowBytes));
   }
 
   /** Fails the subscriber once it has read what is waiting. */
@@ -151,6 +153,11 @@ final class Outlet implements Subscription {
   }
 
   private void serve() {
+    serve(desk.queries::execute);
+  }
+
+  /** {@code tasks} runs the pairing, which is too much work for the hub. */
+  private void serve(Consumer<Runnable> tasks) {
     CompletableFuture<Changes> waiting = reader;
     if (waiting == null || (begun == null && versions.isEmpty() && end == null)) {
       return;
@@ -163,13 +170,21 @@ final class Outlet implements Subscription {
     } else {
       Version version = versions.removeFirst();
       bytes -= version.bytes();
-      Supplier<List<Batch>> rows = version.rows();
+      List<Tagged> rows = version.rows();
       if (rows == null) {
-        waiting.complete(pair(version, List.of()));
+        waiting.complete(progress(version));
       } else {
-        desk.compute(waiting, () -> pair(version, rows.get()));
+        Runnable pairing = Desk.completing(waiting, () -> pair(version, rows.stream().map(Tagged::rows).toList()));
+        tasks.accept(pairing);
       }
     }
+  }
+
+  private Changes progress(Version version) {
+    if (version.number() >= fetchedThrough) {
+      fetchedBytes = 0;
+    }
+    return new Changes(version.number(), version.queryVersion(), List.of(), noRows, true);
   }
 
   private Changes pair(Version version, List<Batch> rows) {

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.engine.message.ChangeRange;
+
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Batch;
@@ -25,22 +27,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins one subscriber to its relation's feed with no gap and no repeat. The feed gives the
  * versions after some base. What the subscriber lacks up to that base is fetched from the shards.
- * One that is far behind first fetches pages of versions, as it reads them, until it is near the
- * feed.
+ * One that is far behind first fetches pages of versions, as it reads them, until it is near the feed. If the feed skips versions, it does the same, and keeps all that it has fetched or is fetching.
  */
 final class Subscriber {
   private static final long NO_VERSION = -1;
 
-  private static final long FIRST_PAGE_VERSIONS = 16;
+  private static final long FIRST_PAGE_VERSIONS = 64;
   private static final int PAGE_GROWTH_MAX = 4;
 
-  private record Held(long version, @Nullable Batch rows) {}
+  /** Stands for the base while it takes nothing from the feed. */
+  private static final long UNJOINED = Long.MAX_VALUE;
+
+  private record Held(long version, List<Tagged> changes) {}
 
   final Outlet outlet;
   private final Relation relation;
   private final boolean snapshot;
   private final Claim claim;
-  private final Gathers gathers;
+  private final Desk desk;
+private final Gathers gathers;
+private final HistoryReads history;
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
 
@@ -57,20 +63,37 @@ final class Subscriber {
   /** The last version that the feed is known to have passed. */
   private long feedVersion;
 
-  private long base = Long.MAX_VALUE;
-  private OptionalLong fetch = OptionalLong.empty();
+  private long base = UNJOINED;
+
+  /** What cancels the fetch that is under way. */
+  private @Nullable Runnable fetch;
+
+  /** How many fetches it has begun or canceled, so that it knows an answer that is out of date. */
+  private int fetchCount;
+
+  /** The cluster in which it picked its snapshot's version or began to check its claim. */
+  private @Nullable Cluster startedIn;
+
+  private long snapshotVersion = Long.MAX_VALUE;
+
+  /**
+   * Whether this node has finished the snapshot's version. Until then it may have been voted out
+   * when it picked that, and the version may lack saved writes.
+   */
+  private boolean isSnapshotProven;
 
   Subscriber(
       Relation relation,
       OptionalLong after,
       boolean snapshot,
       long versionMin,
-      Outlet outlet,
-      Gathers gathers) {
+      Desk desk, Gathers gathers, HistoryReads history) {
     this.relation = relation;
     this.snapshot = snapshot;
 
-    this.outlet = outlet;
+    this.desk = desk;
+this.history = history;
+outlet = new Outlet(relation, desk);
     this.gathers = gathers;
     queryVersions = QueryVersions.first(relation, 0);
     given = after.isPresent() ? Math.max(0, after.getAsLong()) : NO_VERSION;
@@ -80,70 +103,93 @@ final class Subscriber {
   /**
    * The feed will give every version after {@code feedVersion}. Call it until it has taken effect.
    */
-  void attach(long feedVersion, QueryVersions versions, Cluster cluster) {
+  void attach(long feedVersion, QueryVersions versions) {
     this.feedVersion = feedVersion;
-    if (base != Long.MAX_VALUE
-        || isFetching()
-        || !gathers.hasRoom()
-        || outlet.fetchedBytes() > outlet.bytesMax()) {
-      return;
-    }
     label(versions);
-    Optional<Relation> live = cluster.rules().catalog().findByOrigin(relation.origin());
-    try {
-      if (live.isEmpty() || !claim.isReached(cluster)) {
-        return;
-      }
-      checkResumable();
-    } catch (SqlException error) {
-      outlet.end(error);
+    Cluster cluster = desk.cluster();
+    if (cluster == null) {
       return;
     }
+    if (!cluster.equals(startedIn)) {
+      startedIn = cluster;
+      claim.reset();
+      if (given == NO_VERSION && !isSnapshotProven) {
+        detach();
+      }
+    }
+    isSnapshotProven |= snapshotVersion <= cluster.finished();
+    if (base == UNJOINED && !isFetching() && gathers.hasRoom() && outlet.fetchedBytes() <= outlet.bytesMax()) {
+      try {
+        join(cluster);
+      } catch (SqlException error) {
+        outlet.end(error);
+      }
+    }
+  }
+
+  /** The feed will give no version up to this one that it has not given. */
+  void missThrough(long version) {
+    feedVersion = version;
+    if (base < version) {
+      leaveFeed();
+    }
+  }
+
+  private void join(Cluster cluster) {
+    Optional<Relation> live = cluster.rules().catalog().findByOrigin(relation.origin());
+    if (live.isEmpty() || !claim.isReached(cluster)) {
+      return;
+    }
+    checkResumable();
     if (given == NO_VERSION) {
-      base = cluster.versionWithAllSaved();
-      // The subscriber starts where it has seen every saved write, which is never behind the feed.
-      check(
-          base >= feedVersion,
-          "a subscription starts at %d, before its feed at %d",
-          base,
-          feedVersion);
-      fetch(
-          base,
-          new Question.Rows(snapshot ? List.of(live.get().scan()) : List.of()),
-          rows -> caughtUp(base, Map.of(base, rows)),
-          this::fetchFailed);
+      fetchSnapshot(live.get(), cluster.versionWithAllSaved());
     } else if (given >= feedVersion) {
       base = given;
     } else if (feedVersion - given > pageVersions) {
-      fetchHistory(given + pageVersions, cluster);
+      fetchHistory(given + pageVersions);
     } else {
       base = feedVersion;
-      fetchHistory(base, cluster);
+      fetchHistory(base);
     }
   }
 
-  private void fetchHistory(long through, Cluster cluster) {
-    long count = through - given;
+  private void fetchSnapshot(Relation live, long version) {
+    // The subscriber starts where it has seen every saved write, which is never behind the feed.
+    check(version >= feedVersion, "a subscription starts at %d, before its feed at %d", version, feedVersion);
+    base = version;
+    snapshotVersion = version;
+    isSnapshotProven = false;
     fetch(
-        through,
-        new Question.History(relation.origin(), given),
+        version,
+        new Question.Rows(snapshot ? List.of(live.scan()) : List.of()),
+        rows -> caughtUp(version, Map.of(version, rows)));
+  }
+
+  private void fetchHistory(long through) {
+    long count = through - given;
+    int number = ++fetchCount;
+    fetch = () -> {};
+    history.read(
+        new ChangeRange(relation.origin(), given, through),
         rows -> {
-          long bytes = 1 + rows.stream().mapToLong(Tagged::heapBytes).sum();
-          pageVersions =
-              Math.clamp(
-                  count * (outlet.bytesMax() / 2) / bytes,
-                  1,
-                  PAGE_GROWTH_MAX * Math.max(count, FIRST_PAGE_VERSIONS));
-          caughtUpByTag(through, rows);
-          attach(feedVersion, queryVersions, cluster);
+          if (number == fetchCount) {
+            pageVersions =
+                Math.clamp(
+                    count * (outlet.bytesMax() / 2) / (1 + heapBytes(rows)),
+                    1,
+                    PAGE_GROWTH_MAX * Math.max(count, FIRST_PAGE_VERSIONS));
+            caughtUpByTag(through, rows);
+          }
         },
-        error -> historyFailed(error, count));
+        error -> {
+          if (number == fetchCount) {
+            historyFailed(error, count);
+          }
+        });
   }
 
   private void historyFailed(SqlException error, long count) {
-    boolean isTooLarge =
-        error.state().equals(SqlState.LIMIT_EXCEEDED)
-            || error.state().equals(SqlState.OUT_OF_MEMORY);
+    boolean isTooLarge = HistoryReads.isTooLarge(error);
     if (isTooLarge && count > 1) {
       pageVersions = 1;
       detach();
@@ -160,37 +206,52 @@ final class Subscriber {
     queryVersions = versions;
   }
 
-  /** The feed has stopped. */
+  /** Gives up what it is fetching, and takes nothing from the feed until it is attached again. */
   void detach() {
-    claim.reset();
-    fetch.ifPresent(gathers::cancel);
-    fetch = OptionalLong.empty();
-    base = Long.MAX_VALUE;
+    if (fetch != null) {
+      fetch.run();
+    }
+    fetch = null;
+    fetchCount++;
+    snapshotVersion = Long.MAX_VALUE;
+    leaveFeed();
+  }
+
+  private void leaveFeed() {
+    base = UNJOINED;
     held.clear();
     heldBytes = 0;
   }
 
   boolean isFetching() {
-    return fetch.isPresent();
+    return fetch != null;
   }
 
-  /** The feed's next version. {@code rows} is null if nothing changed. */
-  void version(long version, @Nullable Batch rows) {
+  /** The feed's next version. */
+  void version(long version, List<Tagged> changes) {
     feedVersion = version;
     if (version <= base) {
       return;
     }
     if (isFetching()) {
-      held.add(new Held(version, rows));
-      heldBytes += rows == null ? 0 : RowBytes.onHeap(rows);
+      held.add(new Held(version, changes));
+      heldBytes += heapBytes(changes);
       cutOffIfBehind();
-    } else if (rows == null) {
-      give(version, queryVersions.switchesAt(version) ? List::of : null, 0);
+    } else if (changes.isEmpty()) {
+      give(version, queryVersions.switchesAt(version) ? changes : null, 0);
     } else {
       // One large version is no sign of a slow reader, so only what waits already counts.
       cutOffIfBehind();
-      give(version, () -> List.of(rows), RowBytes.onHeap(rows));
+      give(version, changes, heapBytes(changes));
     }
+  }
+
+  private static long heapBytes(List<Tagged> parts) {
+    long bytes = 0;
+    for (Tagged part : parts) {
+      bytes += part.heapBytes();
+    }
+    return bytes;
   }
 
   long behindBytes() {
@@ -213,12 +274,9 @@ final class Subscriber {
   }
 
   private void fetchDifference() {
-    netVersion = base;
-    fetch(
-        base,
-        new Question.Difference(relation.origin(), given),
-        rows -> caughtUpByTag(base, rows),
-        this::fetchFailed);
+    long version = base;
+    netVersion = version;
+    fetch(version, new Question.Difference(relation.origin(), given), rows -> caughtUpByTag(version, rows));
   }
 
   /**
@@ -226,7 +284,9 @@ final class Subscriber {
    */
   private void fetchFailed(SqlException error) {
     if (error.state().equals(SqlState.OUTDATED_PLAN)
-        || error.state().equals(SqlState.UNDEFINED_TABLE)) {
+        || error.state().equals(SqlState.UNDEFINED_TABLE)
+        // A shard with a new owner may lack a snapshot's version. A newer one will do.
+        || (given == NO_VERSION && error.state().equals(SqlState.VERSION_TOO_OLD))) {
       detach();
     } else {
       outlet.end(error);
@@ -247,9 +307,9 @@ final class Subscriber {
     }
   }
 
-  private void fetch(
-      long version, Question question, Consumer<List<Tagged>> done, Consumer<SqlException> failed) {
-    fetch = OptionalLong.of(gathers.ask(version, question, done, failed));
+  private void fetch(long version, Question question, Consumer<List<Tagged>> done) {
+    long ticket = gathers.ask(version, question, done, this::fetchFailed);
+    fetch = () -> gathers.cancel(ticket);
   }
 
   private void caughtUpByTag(long through, List<Tagged> rows) {
@@ -269,20 +329,20 @@ final class Subscriber {
     outlet.fetched(
         through,
         versions.values().stream().flatMap(List::stream).mapToLong(Tagged::heapBytes).sum());
-    fetch = OptionalLong.empty();
-    versions.forEach(
-        (version, parts) -> give(version, () -> parts.stream().map(Tagged::rows).toList(), 0));
+    fetch = null;
+    versions.forEach((version, parts) -> give(version, parts, 0));
     if (given < through) {
       give(through, null, 0);
     }
     heldBytes = 0;
-    for (Held next : held) {
-      version(next.version(), next.rows());
-    }
+    long newest = feedVersion;
+    held.forEach(next -> version(next.version(), next.changes()));
     held.clear();
+    attach(newest, queryVersions);
   }
 
-  private void give(long version, @Nullable Supplier<List<Batch>> rows, long bytes) {
+  /** {@code rows} is null for mere progress. */
+  private void give(long version, @Nullable List<Tagged> rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
     given = version;
     Outlet.Cause cause =

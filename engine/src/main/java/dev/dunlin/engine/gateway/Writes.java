@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
@@ -26,8 +28,7 @@ import java.util.concurrent.CompletableFuture;
  * Admits writes, sends their pieces to the owners, and tells each client saved, refused or unknown.
  */
 final class Writes {
-  /** How long a write waits for room before it is refused. */
-  private static final long ROOM_WAIT_MILLIS = 1_000;
+  
 
   private static final long ANSWER_WAIT_MILLIS = 60_000;
   private static final long ORPHAN_WAIT_MILLIS = 20;
@@ -43,6 +44,7 @@ final class Writes {
   private final Budget budget;
   private final Registrations registrations;
   private final Shedding shedding = new Shedding();
+private final Stalls stalls = new Stalls();
   private final Set<PendingWrite> pending = new LinkedHashSet<>();
   private final Deque<PendingWrite> queued = new ArrayDeque<>();
   private final Deque<Paused> paused = new ArrayDeque<>();
@@ -69,9 +71,14 @@ final class Writes {
       write.result.completeExceptionally(barred(cluster));
       return;
     }
-    if (heldBytes > desk.memory.heldWriteBytesMax()
-        || (cluster != null && cluster.isBehindWithCheckpoints())) {
-      shedding.refusedOne(desk.nowMillis());
+    if (pending.isEmpty() && budget.isIdle() && cluster != null) {
+      stalls.idle(desk.nowMillis());
+    }
+    boolean isExcused = cluster == null || stalls.excuse(desk.nowMillis());
+    if (heldBytes > desk.memory.heldWriteBytesMax() || (cluster != null && cluster.isBehindWithCheckpoints())) {
+      if (!isExcused) {
+        shedding.refusedOne(desk.nowMillis());
+      }
       write.result.completeExceptionally(cluster == null ? desk.outage() : overloaded());
       return;
     }
@@ -93,6 +100,7 @@ final class Writes {
 
   /** Pieces keep their names, so one that was logged before is not applied again. */
   void resend() {
+    stalls.resumed(requireNonNull(desk.cluster()).versionWithAllSaved());
     registrations.resend();
     paused.clear();
     for (PendingWrite write : List.copyOf(pending)) {
@@ -119,7 +127,14 @@ final class Writes {
   }
 
   void finished(long version) {
-    budget.finished(version, desk.nowMillis(), graceMillis());
+    long now = desk.nowMillis();
+    if (pending.isEmpty() && budget.isIdle()) {
+      stalls.idle(now);
+    }
+    if (stalls.finished(version, now, graceMillis())) {
+      budget.disregardUntil(now);
+    }
+    budget.finished(version, now, graceMillis());
     admit();
   }
 
@@ -165,7 +180,7 @@ final class Writes {
                 : desk.outage());
       } else if (write.phase == PendingWrite.Phase.QUEUED
           && desk.cluster() != null
-          && now - write.movedAtMillis > ROOM_WAIT_MILLIS + graceMillis()) {
+          && now - write.movedAtMillis > stalls.roomWaitMillis(now) + graceMillis()) {
         shedding.refusedOne(now);
         fail(write, overloaded());
       }
@@ -206,7 +221,7 @@ final class Writes {
   private void reviewQueue() {
     long now = desk.nowMillis();
     shedding.review(
-        desk.cluster() == null || queued.isEmpty() ? 0 : now - queued.getFirst().movedAtMillis,
+        desk.cluster() == null || queued.isEmpty() || stalls.isOn(now) ? 0 : now - queued.getFirst().movedAtMillis,
         now);
   }
 

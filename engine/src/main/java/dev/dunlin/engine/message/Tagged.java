@@ -53,7 +53,11 @@ public record Tagged(long tag, Bytes encodedRows, Optional<ShardId> maker) {
     return once;
   }
 
-  public Tagged madeBy(ShardId shard) {
+  public Tagged withTag(long other) {
+return new Tagged(other, encodedRows, maker);
+}
+
+public Tagged madeBy(ShardId shard) {
     return new Tagged(tag, encodedRows, Optional.of(shard));
   }
 

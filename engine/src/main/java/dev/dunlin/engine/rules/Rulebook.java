@@ -36,7 +36,10 @@ public final class Rulebook {
 
     void rejected(long ticket, SqlException error);
 
-    /** The rules now hold all of these notices. */
+    /** These are the rules from now on. {@link #applied} follows. */
+default void published(Rules rules) {}
+
+/** The rules now hold all of these notices. */
     void applied(List<Command.Notice> notices, long version);
   }
 
@@ -151,7 +154,8 @@ public final class Rulebook {
     Plan plan = planner.plan();
     rules =
         new Rules(catalog, plan, interests.watches(catalog, plan), viewChanges.waiting(), recapped);
-    listener.applied(notices, version);
+    listener.published(rules);
+listener.applied(notices, version);
   }
 
   private boolean isNew(long ticket, long version) {

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.engine.message.FeedParcels;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -49,15 +51,14 @@ final class Outputs {
     if (gathered == null) {
       return List.of();
     }
-    List<Section> sections = new ArrayList<>();
+    FeedParcels parcels = new FeedParcels();
     gathered.forEach((relation, parts) -> {
-      Batch changes = Batch.concat(parts);
-      delta.add(history.keep(relation, epoch, changes));
+      History.Entry kept = history.keep(relation, epoch, Batch.concat(parts));
+      delta.add(kept);
       for (NodeId node : requireNonNull(watches.byRelation().get(relation)).pushTo()) {
-        sections.add(
-            new Section(relation.number(), new Section.ToNode(node), Section.NO_FOLD, changes));
+        parcels.add(node, relation, kept.changes());
       }
     });
-    return sections;
+    return parcels.sections();
   }
 }

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.engine.message.ChangeRange;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -252,13 +254,12 @@ final class Incarnation implements ShardWorker.Hub {
     }
     ask(
         version,
-        new Question.History(relation, after),
-        reply -> {
-          if (reply instanceof Message.Answered answer) {
+        new Question.History(List.of(new ChangeRange(relation, after, version))), reply -> {
+ if (reply instanceof Message.Answered answer && answer.rows().stream().noneMatch(rows -> rows.tag() == ChangeRange.NOT_KEPT)) {
             LongStream.rangeClosed(after + 1, version)
                 .forEach(epoch ->
                     observations.see(
-                        sum(answer.rows().stream().filter(changes -> changes.tag() == epoch)),
+                        sum(answer.rows().stream().filter(changes -> changes.tag() == ChangeRange.tag(0, epoch))),
                         "history",
                         index,
                         relation,

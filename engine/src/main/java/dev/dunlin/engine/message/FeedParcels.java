@@ -1,0 +1,54 @@
+package dev.dunlin.engine.message;
+
+import java.util.ArrayList;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Bytes;
+import java.util.HashMap;
+import java.util.List;
+import dev.dunlin.core.LongColumn;
+import java.util.Map;
+import dev.dunlin.core.NodeId;
+import java.util.Optional;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Section;
+import java.util.TreeMap;
+import dev.dunlin.core.Type;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * How watched relations' changes travel to their subscribers' nodes. A shard encodes each
+ * relation's changes once, and sends a node all of its own in one section. So relays and hubs pass
+ * on bytes, and their work does not grow with the rows or the columns.
+ */
+public final class FeedParcels {
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.UNKNOWN);
+
+  private final Map<NodeId, BatchBuilder> byNode = new TreeMap<>();
+
+  public void add(NodeId to, RelationId relation, Tagged changes) {
+    byNode
+        .computeIfAbsent(to, _ -> new BatchBuilder(TYPES, 16))
+        .add(1, (long) relation.number(), changes.encodedRows());
+  }
+
+  public List<Section> sections() {
+    List<Section> sections = new ArrayList<>(byNode.size());
+    byNode.forEach((node, rows) -> sections.add(new Section(0, new Section.ToNode(node), Section.NO_FOLD, rows.build())));
+    return sections;
+  }
+
+  /** What all shards have sent to one node in an epoch, for each relation that has changed. */
+  public static Map<RelationId, List<Tagged>> open(long epoch, List<Section> sections) {
+    Map<RelationId, List<Tagged>> changes = new HashMap<>();
+    for (Section section : sections) {
+      long[] relations = ((LongColumn) section.rows().column(0)).values();
+      for (int row = 0; row < relations.length; row++) {
+        Bytes rows = (Bytes) requireNonNull(section.rows().column(1).cell(row));
+        changes
+            .computeIfAbsent(new RelationId((int) relations[row]), _ -> new ArrayList<>())
+            .add(new Tagged(epoch, rows, Optional.empty()));
+      }
+    }
+    return changes;
+  }
+}
