@@ -2,11 +2,11 @@ package dev.dunlin.operators;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
-import dev.dunlin.expr.kernel.TextBudget;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.plan.Rel;
@@ -43,7 +43,9 @@ public final class OneOff {
   /** The plan's rows. A row may come more than once, but is never given and then retracted. */
   public static List<Batch> run(Rel rel, Source source) {
     List<Batch> result = new ArrayList<>();
-    Batch rows = TextBudget.during(() -> new OneOff(source, new Quota()).collect(rel));
+    Quota quota = new Quota();
+    Batch rows = new OneOff(source, quota).collect(rel);
+    quota.release();
     Batches.slices(rows, Batches.ROWS_MAX, result::add);
     return result;
   }
@@ -62,7 +64,12 @@ public final class OneOff {
     return batches.isEmpty() ? Batch.empty(rel.types()) : Batches.net(batches);
   }
 
-  void stream(Rel rel, Consumer<Batch> out) {
+  void stream(Rel rel, Consumer<Batch> reader) {
+    Consumer<Batch> out =
+        rows -> {
+          Meter.current().check();
+          reader.accept(rows);
+        };
     switch (rel) {
       case Rel.Scan scan -> source.scan(scan, out);
       case Rel.Values values -> out.accept(evaluate(values));

@@ -2,7 +2,6 @@ package dev.dunlin.operators;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.expr.kernel.TextBudget;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
@@ -30,11 +29,7 @@ public final class PiecewiseRun {
   /** Gives what is sure to be in the result. */
   public void add(OneOff.Source piece, Consumer<Batch> out) {
     if (groups != null) {
-      var _ =
-          TextBudget.during(() -> {
-            new OneOff(piece, quota).stream(groups.input, groups::add);
-            return groups;
-          });
+      new OneOff(piece, quota).stream(groups.input, groups::add);
     } else if (fragment instanceof Rel.Project(Rel.Rank rank, List<?> _)) {
       OneOff.run(fragment, piece).forEach(this::hold);
       if (rowCount > 2 * rankedCount) {

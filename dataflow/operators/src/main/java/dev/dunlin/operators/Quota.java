@@ -2,6 +2,7 @@ package dev.dunlin.operators;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.meter.Meter;
 import java.util.function.LongSupplier;
 
 /** What one run of a one-off query may use. Past it the query fails, and the node is unharmed. */
@@ -49,7 +50,14 @@ final class Quota {
     };
   }
 
+  /** Tells the meter that all which was held is gone, or is counted by whoever has it now. */
+  void release() {
+    Meter.current().charge(-cells * Long.BYTES);
+    cells = 0;
+  }
+
   void tryPairs(long count) {
+    Meter.current().check();
     pairs += count;
     if (pairs > pairsMax) {
       throw tooLarge("its joins try more than " + pairsMax + " pairs of rows");
@@ -78,6 +86,7 @@ final class Quota {
     if (cells > cellsMax) {
       throw tooLarge("it holds more than " + cellsMax + " cells");
     }
+    Meter.current().charge(count * Long.BYTES);
   }
 
   private static SqlException tooLarge(String reason) {

@@ -5,7 +5,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.kernel.TextBudget;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.ColumnPruning;
 import dev.dunlin.operators.rewrite.ErrorExprs;
@@ -91,7 +90,7 @@ public final class SplitQuery {
    *     step towards it is past the limits of {@link OneOff}
    */
   public Batch finish(List<List<Batch>> resultsByFragment) {
-    return TextBudget.during(() -> finish(resultsByFragment, new Quota()));
+    return finish(resultsByFragment, new Quota());
   }
 
   Batch finish(List<List<Batch>> resultsByFragment, Quota quota) {

@@ -15,6 +15,7 @@ import dev.dunlin.store.Probe;
 import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,7 @@ final class Flow implements ShardFlow {
   private final List<SlicedScan> scans = new ArrayList<>();
 
   private final Halts halts = new Halts();
+  private final Overruns overruns = new Overruns(halts, open);
   private final HotValues hotValues = new HotValues();
   private SharedPlan plan = new Graph().plan();
   private SharedPlan lastOpenedPlan = plan;
@@ -52,7 +54,14 @@ final class Flow implements ShardFlow {
   private @Nullable Watchers watchers;
   private long lastOpened;
   private int turn;
+  private boolean hasStageFinished;
   private long weighings;
+
+  /** Set while later epochs are open, for readers on other threads. */
+  private volatile @Nullable Progress progress;
+
+  /** The last epoch that each stage of a plan has finished. */
+  private record Progress(SharedPlan plan, Map<Integer, Long> byStage) {}
 
   /** Where one stage has got to. */
   private static final class Cursor {
@@ -101,7 +110,8 @@ final class Flow implements ShardFlow {
     adopt((SharedPlan) cutPlan);
     int operator = Intake.operatorOf(store);
     if (Intake.partOf(store) == Intake.HALT_PART) {
-      Arrays.stream(Halts.numbers(rows)).forEach(epoch -> halts.add(operator, epoch));
+      Arrays.stream(Halts.numbers(rows))
+          .forEach(epoch -> halts.add(operator, Halts.numberIn(epoch), Halts.kindIn(epoch)));
     } else {
       operators.get(operator).holder.load(Intake.partOf(store), rows);
     }
@@ -141,7 +151,25 @@ final class Flow implements ShardFlow {
         finish(cursor, pass.epoch());
       }
     }
+    overruns.publish(plan);
+    publishProgress();
     return budgetRows <= 0 || prepareArcs();
+  }
+
+  @Override
+  public List<Overrun> overruns() {
+    return overruns.found();
+  }
+
+  @Override
+  public long finishedFor(RelationId relation, boolean isTable) {
+    Progress known = progress;
+    if (known == null || (!isTable && known.plan().views().find(relation.number()) == null)) {
+      return 0;
+    }
+    return known
+        .byStage()
+        .getOrDefault(isTable ? Stage.TABLES : known.plan().stageOf(relation), 0L);
   }
 
   @Override
@@ -217,6 +245,7 @@ final class Flow implements ShardFlow {
                 each.number,
                 each.rowCount + each.timeline.postponedRowCount,
                 each.bytes,
+                each.cpuNanos,
                 lags.getOrDefault(each.node.operator().stage(), 0L)))
         .toList();
   }
@@ -294,6 +323,18 @@ final class Flow implements ShardFlow {
     return false;
   }
 
+  /** With one epoch open, no stage is far enough ahead for a reader to gain by it. */
+  private void publishProgress() {
+    if (open.size() <= 1) {
+      progress = null;
+    } else if (hasStageFinished) {
+      Map<Integer, Long> byStage = new HashMap<>();
+      cursors.forEach(cursor -> byStage.put(cursor.stage.number(), cursor.epoch - 1));
+      progress = new Progress(plan, byStage);
+    }
+    hasStageFinished = false;
+  }
+
   private @Nullable StagePass begin(Cursor cursor) {
     Epoch epoch = findEpoch(cursor.epoch);
     if (epoch == null || !isCurrent(epoch)) {
@@ -305,9 +346,9 @@ final class Flow implements ShardFlow {
       return null;
     }
     epoch.delivered[stage] = null;
-    StagePass pass = new StagePass(epoch, operators, sweeper, halts, shard);
+    StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, sweeper, halts, shard);
     hotValues.add(sections, epoch.plan);
-    pass.accept(stage, sections);
+    pass.accept(sections);
     if (stage == Stage.TABLES && !epoch.tableChanges.isEmpty()) {
       tables.forEach((id, table) -> {
         Batch changes = epoch.tableChanges.get(id);
@@ -323,6 +364,7 @@ final class Flow implements ShardFlow {
   private void finish(Cursor cursor, Epoch epoch) {
     cursor.pass = null;
     cursor.epoch++;
+    hasStageFinished = true;
     epoch.finish(cursor.stage, shard);
     if (epoch.isFinished()) {
       open.removeFirst();
@@ -366,6 +408,7 @@ final class Flow implements ShardFlow {
               }
             });
     plan = next;
+    overruns.switchedTo(next);
   }
 
   private void update(Running operator, Node node) {

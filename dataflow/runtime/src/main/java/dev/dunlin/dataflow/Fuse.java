@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Batch;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Bounds what a join that multiplies, or a series, may do on one shard in one epoch: the pairs that
@@ -35,6 +36,10 @@ final class Fuse {
     if (cellsLeft >= 0) {
       held.computeIfAbsent(inlet.stage(), _ -> new Outbox()).add(inlet, rows);
     }
+  }
+
+  void forEachHeld(BiConsumer<Integer, Batch> out) {
+    held.values().forEach(outbox -> outbox.forEachHeld(out));
   }
 
   boolean isBlown() {

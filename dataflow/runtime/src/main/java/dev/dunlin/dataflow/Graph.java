@@ -11,6 +11,7 @@ import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -247,12 +248,16 @@ final class Graph implements Normaliser.Operators {
   private Operator shareAggregate(Step.Aggregate wanted) {
     List<Integer> candidates =
         aggregatesByInput.computeIfAbsent(wanted.input(), _ -> new ArrayList<>());
-    for (int number : candidates) {
+    List<Integer> fitting =
+        candidates.stream()
+            .filter(number -> mayShare((Step.Aggregate) step(number), wanted))
+            .toList();
+    for (int number : fitting) {
       if (((Step.Aggregate) step(number)).measures().containsAll(wanted.measures())) {
         return nodes.get(number).operator();
       }
     }
-    for (int number : candidates) {
+    for (int number : fitting) {
       Operator operator = nodes.get(number).operator();
       Step.Aggregate merged = ((Step.Aggregate) operator.step()).merge(wanted);
       if (family(operator).hasRoomFor(merged.calls())
@@ -264,6 +269,19 @@ final class Graph implements Normaliser.Operators {
     Operator operator = create(wanted);
     candidates.add(operator.number());
     return operator;
+  }
+
+  /** A slow measure halts its whole operator, which must not take views with it that lack it. */
+  private boolean mayShare(Step.Aggregate held, Step.Aggregate wanted) {
+    return planVersion == Relation.View.FIRST_PLAN_VERSION
+        || openEnded(held).equals(openEnded(wanted));
+  }
+
+  private static Set<Measure> openEnded(Step.Aggregate aggregate) {
+    return aggregate.measures().stream()
+        .filter(
+            measure -> measure.operands().stream().flatMap(List::stream).anyMatch(OpenEnded::isIn))
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -1,9 +1,13 @@
 package dev.dunlin.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,16 +15,23 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * One shard's halted operators. A join halts when its {@link Fuse} blows. In that epoch and in each
- * later one, a halted operator tells every shard to halt the operators that it feeds, in the very
- * parcel that lacks its rows. So whatever has not halted has had all its input, and whatever has
- * stays as it was before that epoch, until a logged record suspends its views.
+ * One shard's halted operators. A join halts when its {@link Fuse} blows, and any operator when a
+ * {@link PassMeter} says so. In that epoch and in each later one, a halted operator tells every
+ * shard to halt the operators that it feeds, in the very parcel that lacks its rows. So whatever
+ * has not halted has had all its input, and whatever has stays as it was before that epoch, until a
+ * logged record suspends its views.
  */
 final class Halts {
   static final int LANE = Integer.MAX_VALUE;
   static final long NEVER = Long.MAX_VALUE;
 
+  /** An order or a saved halt has its {@link Overrun.Kind} in the top byte of its number. */
+  private static final int KIND_SHIFT = 56;
+
+  private static final List<Overrun.Kind> KINDS = List.of(Overrun.Kind.values());
+
   private final SortedMap<Integer, Long> firstEpochs = new TreeMap<>();
+  private final Map<Integer, Overrun.Kind> kinds = new HashMap<>();
 
   /** A row of one column, with the number of an operator or of an epoch. */
   static Batch row(long number) {
@@ -31,15 +42,29 @@ final class Halts {
     return ((LongColumn) rows.column(0)).values();
   }
 
-  static Section order(int operator) {
-    return new Section(LANE, new Section.EveryShard(), 0, row(operator));
+  static Section order(int operator, Overrun.Kind kind) {
+    return new Section(LANE, new Section.EveryShard(), 0, row(marked(operator, kind)));
   }
 
-  void add(int operator, long epoch) {
+  static long marked(long number, Overrun.Kind kind) {
+    return (long) KINDS.indexOf(kind) << KIND_SHIFT | number;
+  }
+
+  static long numberIn(long marked) {
+    return marked & ((1L << KIND_SHIFT) - 1);
+  }
+
+  static Overrun.Kind kindIn(long marked) {
+    return KINDS.get((int) (marked >>> KIND_SHIFT));
+  }
+
+  void add(int operator, long epoch, Overrun.Kind kind) {
+    kinds.putIfAbsent(operator, kind);
     firstEpochs.merge(operator, epoch, Math::min);
   }
 
   void remove(int operator) {
+    kinds.remove(operator);
     firstEpochs.remove(operator);
   }
 
@@ -52,19 +77,27 @@ final class Halts {
     return firstEpochs.getOrDefault(operator, NEVER);
   }
 
+  Overrun.Kind kindOf(int operator) {
+    return requireNonNull(kinds.get(operator));
+  }
+
   Set<Integer> operators() {
     return firstEpochs.keySet();
   }
 
   /** The part of a section that is for operators which have not halted. */
   Batch wanted(Inlet inlet, Batch rows) {
-    if (firstEpochs.isEmpty()) {
-      return rows;
-    }
+    return firstEpochs.isEmpty() ? rows : without(this::has, inlet, rows);
+  }
+
+  /** The rows for an inlet, less those that are for some operators alone. */
+  static Batch without(IntPredicate isHalted, Inlet inlet, Batch rows) {
     IntPredicate isWanted =
-        inlet instanceof Inlet.JoinSide side
-            ? _ -> !has(side.join())
-            : row -> !has((int) numbers(rows)[row]);
+        switch (inlet) {
+          case Inlet.JoinSide side -> _ -> !isHalted.test(side.join());
+          case Inlet.Rows _, Inlet.Partials _ -> row -> !isHalted.test((int) numbers(rows)[row]);
+          case Inlet.SourceRows _ -> _ -> true;
+        };
     int[] kept = IntStream.range(0, rows.size()).filter(isWanted).toArray();
     return kept.length == rows.size() ? rows : rows.gather(kept, 0, kept.length);
   }

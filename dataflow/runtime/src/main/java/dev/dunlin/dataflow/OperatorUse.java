@@ -6,13 +6,14 @@ package dev.dunlin.dataflow;
  * @param rowCount the rows that it has taken and given since its shard was loaded
  * @param lagEpochs the open epochs that its stage has yet to finish
  */
-public record OperatorUse(int operator, long rowCount, long bytes, long lagEpochs) {
+public record OperatorUse(int operator, long rowCount, long bytes, long cpuNanos, long lagEpochs) {
   /** The same operator on two shards together. */
   public OperatorUse plus(OperatorUse other) {
     return new OperatorUse(
         operator,
         rowCount + other.rowCount,
         bytes + other.bytes,
+        cpuNanos + other.cpuNanos,
         Math.max(lagEpochs, other.lagEpochs));
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** What one shard gathers for one stage in one epoch: at most one section for each lane. */
 final class Outbox {
@@ -27,6 +28,12 @@ final class Outbox {
 
   void add(Section section) {
     lanes.computeIfAbsent(section.lane(), _ -> new Lane(section)).add(section.rows());
+  }
+
+  /** Gives all the rows that it holds, each with its lane, and changes nothing. */
+  void forEachHeld(BiConsumer<Integer, Batch> out) {
+    waiting.forEach((lane, rows) -> rows.pile().batches.forEach(batch -> out.accept(lane, batch)));
+    lanes.forEach((lane, rows) -> rows.pile.batches.forEach(batch -> out.accept(lane, batch)));
   }
 
   List<Section> sections() {

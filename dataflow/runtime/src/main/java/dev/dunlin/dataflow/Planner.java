@@ -60,6 +60,9 @@ public interface Planner {
   /** Suspends every view that an operator's rows reach, and frees all that only they need. */
   void suspend(int operator, Suspension suspension);
 
+  /** Suspends one view, with no rows, and the views over it. */
+  void suspendView(RelationId view, Suspension suspension);
+
   /** As {@link Plan#suspension}, with every change so far. */
   Optional<Suspension> suspension(RelationId view);
 

@@ -30,6 +30,9 @@ final class Running {
   /** The rows that it has taken at once, and given. */
   long rowCount;
 
+  /** The CPU time that it has taken, with its feeds. */
+  long cpuNanos;
+
   /** Its state's size when it was last weighed. */
   long bytes;
 

@@ -113,6 +113,15 @@ public interface ShardFlow {
 
   List<OperatorUse> uses();
 
+  /** The halts that no suspension has followed yet. Any thread may ask. */
+  List<Overrun> overruns();
+
+  /**
+   * An epoch that all stages which a table or view depends on have finished, if those are ahead of
+   * others. Otherwise it may be 0. Any thread may ask.
+   */
+  long finishedFor(RelationId relation, boolean isTable);
+
   /** No version below this one will be scanned again. */
   void forgetBefore(long version);
 

@@ -165,21 +165,7 @@ public final class SharedPlanner implements Planner {
       return;
     }
     NavigableSet<Integer> reached = Node.downstream(graph.nodes(), List.of(operator));
-    Set<RelationId> emptied = new HashSet<>();
-    for (ViewPlan view : graph.views().values()) {
-      // A view over a view reads what that one reads, so the operator's rows may not reach it. If
-      // they
-      // were kept, it has halted too, and has an order of its own.
-      boolean losesInput =
-          !suspension.keepsRows()
-              && view.suspension().isEmpty()
-              && requireNonNull(inputs.get(view.id())).stream().anyMatch(emptied::contains);
-      if (reached.contains(view.tail().source()) || losesInput) {
-        emptied.add(view.id());
-        boolean neverLived = graph.endTrial(view.id());
-        suspend(view, neverLived ? suspension.withoutRows() : suspension);
-      }
-    }
+    suspendAll(view -> reached.contains(view.tail().source()), suspension);
     // What is left of them is what the views keep. Readers go before their sources.
     for (int number : reached.reversed()) {
       if (graph.nodes().find(number) != null) {
@@ -187,6 +173,30 @@ public final class SharedPlanner implements Planner {
       }
     }
     plan = null;
+  }
+
+  @Override
+  public void suspendView(RelationId id, Suspension suspension) {
+    suspendAll(
+        view -> view.id().equals(id) && view.suspension().isEmpty(), suspension.withoutRows());
+    plan = null;
+  }
+
+  private void suspendAll(Predicate<ViewPlan> isMeant, Suspension suspension) {
+    Set<RelationId> emptied = new HashSet<>();
+    for (ViewPlan view : graph.views().values()) {
+      // A view over a view reads what that one reads, so the operator's rows may not reach it. If
+      // they were kept, it has halted too, and has an order of its own.
+      boolean losesInput =
+          !suspension.keepsRows()
+              && view.suspension().isEmpty()
+              && requireNonNull(inputs.get(view.id())).stream().anyMatch(emptied::contains);
+      if (isMeant.test(view) || losesInput) {
+        emptied.add(view.id());
+        boolean neverLived = graph.endTrial(view.id());
+        suspend(view, neverLived ? suspension.withoutRows() : suspension);
+      }
+    }
   }
 
   private void suspend(ViewPlan view, Suspension suspension) {

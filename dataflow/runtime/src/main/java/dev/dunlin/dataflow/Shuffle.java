@@ -58,13 +58,17 @@ final class Shuffle {
             route.stage(), lane, new Section.ByKey(key.stream().map(this::placeOf).toList()));
   }
 
-  /** One for each key that several of a source's feeds share. */
+  /**
+   * One for each key that several of a source's feeds share. A feed that may be slow stays at its
+   * source, where it is metered.
+   */
   static List<Shuffle> among(List<Feed> feeds) {
     Map<Route, List<Feed>> byRoute = new LinkedHashMap<>();
     for (Feed feed : feeds) {
       if (feed.inlet() instanceof Inlet.Partials partials
           && partials.family().kind() == Family.Kind.PARTIALS
-          && !partials.family().isScattered()) {
+          && !partials.family().isScattered()
+          && !Blame.isOpenEnded(feed)) {
         // A feed's first column is its target's number.
         List<Term> key =
             partials.family().placedBy().stream().map(at -> feed.columns().get(1 + at)).toList();

@@ -9,6 +9,8 @@ import dev.dunlin.expr.Ops;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ final class StagePass {
   private final Sweeper sweeper;
   private final Halts halts;
   private final ShardFlow.Shard shard;
+  private final PassMeter meter;
+  private final Stage stage;
   private final Deque<Running> queue = new ArrayDeque<>();
   private final Fanout.Sink<Inlet> sink = this::send;
 
@@ -35,6 +39,8 @@ final class StagePass {
 
   StagePass(
       Epoch epoch,
+      Stage stage,
+      Overruns overruns,
       IntObjectHashMap<Running> operators,
       Sweeper sweeper,
       Halts halts,
@@ -44,6 +50,8 @@ final class StagePass {
     this.sweeper = sweeper;
     this.halts = halts;
     this.shard = shard;
+    this.stage = stage;
+    meter = new PassMeter(epoch, overruns, this::forEachHeld);
   }
 
   Epoch epoch() {
@@ -51,17 +59,17 @@ final class StagePass {
   }
 
   /** Hands each section's rows to the operators that they are for, unless those have halted. */
-  void accept(int stage, List<Section> sections) {
+  void accept(List<Section> sections) {
     for (Section section : sections) {
       if (section.lane() == Halts.LANE) {
         for (long number : Halts.numbers(section.rows())) {
-          halt(operators.get((int) number));
+          halt(operators.get((int) Halts.numberIn(number)), Halts.kindIn(number));
         }
       }
     }
     for (int number : halts.operators()) {
       Running halted = operators.get(number);
-      if (halted.node.operator().stage() == stage && epoch.plan.takesInput(number)) {
+      if (halted.node.operator().stage() == stage.number() && epoch.plan.takesInput(number)) {
         announceHalt(halted);
       }
     }
@@ -78,6 +86,7 @@ final class StagePass {
   }
 
   void add(Running operator, int part, Batch rows) {
+    meter.countInput(rows.size());
     operator.holder.add(part, rows);
     operator.rowCount += rows.size();
     workRows += rows.size();
@@ -87,9 +96,17 @@ final class StagePass {
   /** Gives some of what an operator held before this epoch to those of its readers that lack it. */
   void handOut(Handout handout) {
     Running operator = operators.get(handout.operator());
-    if (halts.has(operator.number)) {
-      return;
-    }
+    var _ =
+        meter.during(() ->
+            metered(
+                operator,
+                () -> {
+                  handOut(operator, handout);
+                  return false;
+                }));
+  }
+
+  private void handOut(Running operator, Handout handout) {
     enqueue(operator);
     if (operator.scanned && operator.firstEpoch == epoch.number) {
       return;
@@ -119,12 +136,19 @@ final class StagePass {
 
   /** Works on about this many rows at most, and says how many it did work on. */
   long advance(long budgetRows) {
+    return meter.during(() -> advanceQueue(budgetRows));
+  }
+
+  private long advanceQueue(long budgetRows) {
     while (workRows < budgetRows && !isFinished()) {
       Running operator = queue.getFirst();
       boolean more =
-          operator.node.operator().lineage().multiplies()
-              ? advanceFused(operator, (Multiplier) operator.holder)
-              : advance(operator);
+          metered(
+              operator,
+              () ->
+                  operator.node.operator().lineage().multiplies()
+                      ? advanceFused(operator, (Multiplier) operator.holder)
+                      : advance(operator));
       if (!more) {
         queue.removeFirst().queued = false;
       }
@@ -137,6 +161,28 @@ final class StagePass {
 
   boolean isFinished() {
     return queue.isEmpty();
+  }
+
+  /** Does a slice of an operator's work, unless it has halted, and says whether more is left. */
+  private boolean metered(Running operator, BooleanSupplier slice) {
+    if (halts.has(operator.number)) {
+      return false;
+    }
+    boolean more = meter.enter(operator) && slice.getAsBoolean();
+    Overrun.Kind overrun = meter.leave(operator, more);
+    if (overrun != null) {
+      fuse = null;
+      halt(operator, overrun);
+      announceHalt(operator);
+    }
+    return more && overrun == null;
+  }
+
+  private void forEachHeld(BiConsumer<Integer, Batch> out) {
+    stage.downstream().forEach(next -> epoch.outbox(next).forEachHeld(out));
+    if (fuse != null) {
+      fuse.forEachHeld(out);
+    }
   }
 
   private boolean advance(Running operator) {
@@ -160,6 +206,9 @@ final class StagePass {
   }
 
   private boolean advanceFused(Running operator, Multiplier join) {
+    if (fuse == null) {
+      meter.countSource(join.rowCount());
+    }
     Fuse own = fuse == null ? new Fuse(join, operator.node) : fuse;
     fuse = own;
     long triedBefore = join.pairsTried();
@@ -170,7 +219,7 @@ final class StagePass {
     }
     fuse = null;
     if (own.isBlown()) {
-      halt(operator);
+      halt(operator, Overrun.Kind.BURST);
       announceHalt(operator);
     } else {
       own.release(epoch);
@@ -178,22 +227,27 @@ final class StagePass {
     return false;
   }
 
-  private void halt(Running operator) {
+  private void halt(Running operator, Overrun.Kind kind) {
     if (!halts.has(operator.number) && !operator.scanned) {
       operator.holder = Holder.of(operator, shard);
     }
-    halts.add(operator.number, epoch.number);
+    halts.add(operator.number, epoch.number, kind);
   }
 
   /** Tells the checkpoint, the operators that it feeds and its views' subscribers. */
   private void announceHalt(Running operator) {
-    shard.intake(epoch.number).addHalt(operator.number, halts.firstEpochOf(operator.number));
+    Overrun.Kind kind = halts.kindOf(operator.number);
+    shard
+        .intake(epoch.number)
+        .addHalt(operator.number, Halts.marked(halts.firstEpochOf(operator.number), kind));
     for (Feed feed : operator.node.allFeeds()) {
-      epoch.outbox(feed.inlet().stage()).add(Halts.order(feed.target()));
+      epoch.outbox(feed.inlet().stage()).add(Halts.order(feed.target(), kind));
     }
-    for (ViewPlan view : epoch.watchers.of(operator.number)) {
-      shard.changed(view.id(), epoch.number, Suspension.sign(Ops.types(view.tail().columns())));
-    }
+    epoch.watchers.of(operator.number).forEach(this::showHalt);
+  }
+
+  private void showHalt(ViewPlan view) {
+    shard.changed(view.id(), epoch.number, Suspension.sign(Ops.types(view.tail().columns())));
   }
 
   private void accept(Section section) {
@@ -217,6 +271,7 @@ final class StagePass {
         epoch.number,
         arc,
         batch -> {
+          meter.countSource(batch.size());
           workRows += batch.size();
           rows.accept(batch);
         });
@@ -253,6 +308,7 @@ final class StagePass {
   private void pass(Running operator, Batch changes) {
     workRows += changes.size();
     operator.rowCount += changes.size();
+    meter.countSource(fuse == null ? changes.size() : 0);
     if (keepsChanges(operator)) {
       operator.timeline.addChange(epoch.number, changes);
       sweeper.track(operator);
@@ -274,11 +330,18 @@ final class StagePass {
   private void show(List<ViewPlan> views, Batch changes) {
     for (ViewPlan view : views) {
       view.derive(changes, rows -> shard.changed(view.id(), epoch.number, rows));
+      if (meter.isStopped(view)) {
+        showHalt(view);
+      }
     }
   }
 
-  private void send(Inlet inlet, Batch rows) {
-    workRows += rows.size();
+  private void send(Inlet inlet, Batch given) {
+    workRows += given.size();
+    Batch rows = meter.send(inlet, given);
+    if (rows.isEmpty()) {
+      return;
+    }
     if (fuse == null) {
       epoch.outbox(inlet.stage()).add(inlet, rows);
     } else {

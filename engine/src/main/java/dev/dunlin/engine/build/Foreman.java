@@ -1,6 +1,7 @@
 package dev.dunlin.engine.build;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.api.Environment;
@@ -13,6 +14,7 @@ import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +45,7 @@ public final class Foreman {
 
   private final List<Survey> surveys = new ArrayList<>();
 
+  private Set<Overrun> answered = Set.of();
   private int surveysOut;
   private long surveyed;
   private long surveyedAll;
@@ -74,6 +77,7 @@ public final class Foreman {
 
   /** To be called in each turn while the cluster is live. */
   public void advance() {
+    answerOverruns();
     Plan plan = residents.ledger().rules().plan();
     if (movesScans) {
       stride.observe(plan, residents.ledger().current(), residents.finished());
@@ -87,6 +91,16 @@ public final class Foreman {
         survey(movesScans || isStarving() ? 1 : 0);
       }
     }
+  }
+
+  /** This waits for no survey, since the shard's epoch may be long in finishing. */
+  private void answerOverruns() {
+    Set<Overrun> overruns = new LinkedHashSet<>();
+    residents.ownedWorkers().forEach(worker -> overruns.addAll(worker.overruns()));
+    overruns.stream()
+        .filter(overrun -> !answered.contains(overrun))
+        .forEach(overrun -> Runaways.after(overrun).ifPresent(log));
+    answered = overruns;
   }
 
   private boolean isStarving() {

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.build;
 
+import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.message.BuildOrder;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -50,6 +52,26 @@ final class Runaways {
       due.add(running(largest, BuildOrder.Cause.MEMORY));
     }
     return due.stream().sorted(Comparator.comparingLong(BuildOrder.Suspend::haltedAt)).toList();
+  }
+
+  /** The suspension that must follow a halt by a meter. Abandoned views are gone already. */
+  static Optional<BuildOrder> after(Overrun overrun) {
+    Optional<BuildOrder.Cause> cause =
+        switch (overrun.kind()) {
+          case BURST -> Optional.of(BuildOrder.Cause.BURST);
+          case SLOW_EXPRESSION -> Optional.of(BuildOrder.Cause.SLOW_EXPRESSION);
+          case LONG_VALUES -> Optional.of(BuildOrder.Cause.LONG_VALUES);
+          case MANY_ROWS -> Optional.of(BuildOrder.Cause.MANY_ROWS);
+          case FALLS_BEHIND -> Optional.of(BuildOrder.Cause.FALLS_BEHIND);
+          case STOPPED_NODE -> Optional.of(BuildOrder.Cause.STOPPED_NODE);
+          case ABANDONED -> Optional.empty();
+        };
+    return cause.map(why ->
+        switch (overrun) {
+          case Overrun.OfOperator halt ->
+              new BuildOrder.Suspend(halt.operator(), halt.epoch(), why);
+          case Overrun.OfView stop -> new BuildOrder.SuspendView(stop.view(), why);
+        });
   }
 
   private static BuildOrder.Suspend running(int operator, BuildOrder.Cause cause) {

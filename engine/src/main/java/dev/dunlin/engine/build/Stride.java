@@ -26,6 +26,12 @@ final class Stride {
   private static final double SCALE_MIN = 1.0 / 4;
   private static final double SCALE_MAX = 16;
 
+  /** Nothing says beforehand what a view's expressions cost, so its first step is a small one. */
+  private static final double FIRST_SCALE = 1.0 / 16;
+
+  /** After a step that is this much too long, steps may shrink below their usual least. */
+  private static final long STALL_MILLIS = 250;
+
   /** Nothing says beforehand how many pairs a row makes in a join that multiplies. */
   private static final double AMPLIFIED_SCALE_MIN = 1.0 / 1024;
 
@@ -45,6 +51,7 @@ final class Stride {
   private long finished;
   private double ordinaryMillis;
   private double scale = 1;
+  private boolean hasStalled;
   private Map<Integer, Long> ends = Map.of();
   private List<BuildOrder.Move> unapplied = List.of();
 
@@ -94,10 +101,11 @@ final class Stride {
     boolean amplified = scans.stream().anyMatch(Scan::amplified);
     for (Scan scan : scans) {
       if (scan.end() > ends.getOrDefault(scan.operator(), 0L)) {
-        scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : 1);
+        scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : FIRST_SCALE);
+        hasStalled = true;
       }
     }
-    scale = Math.clamp(scale, amplified ? AMPLIFIED_SCALE_MIN : SCALE_MIN, SCALE_MAX);
+    scale = Math.clamp(scale, amplified || hasStalled ? AMPLIFIED_SCALE_MIN : SCALE_MIN, SCALE_MAX);
     ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end));
     unapplied = scans.stream().map(scan -> move(scan, tableRows)).toList();
     if (scans.isEmpty()) {
@@ -135,6 +143,7 @@ final class Stride {
       double extraMax =
           Math.clamp(EXTRA_SHARE * ordinaryMillis, EXTRA_MILLIS_MIN, EXTRA_MILLIS_MAX);
       double extra = millis - ordinaryMillis;
+      hasStalled = extra > (hasStalled ? 2 * extraMax : STALL_MILLIS);
       double growth = scale < SCALE_MIN && extra <= extraMax / 4 ? 4 : 2;
       scale *= extra <= extraMax ? growth : extra <= 2 * extraMax ? 1 : 0.5;
     }

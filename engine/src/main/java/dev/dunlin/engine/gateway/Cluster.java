@@ -1,9 +1,11 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.Rules;
+import java.util.List;
 
 /** A live cluster, as a gateway uses it. Called on the hub. */
 public interface Cluster {
@@ -12,6 +14,11 @@ public interface Cluster {
 
   /** The newest version that this node has finished, and that every shard has closed. */
   long finished();
+
+  /** The same for a read of these relations alone, which need not wait for a view that lags. */
+  default long finishedFor(List<RelationId> relations) {
+    return finished();
+  }
 
   /** A version that holds every write acknowledged so far, on any node. */
   long versionWithAllSaved();

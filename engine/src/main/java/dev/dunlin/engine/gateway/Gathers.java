@@ -62,6 +62,8 @@ final class Gathers {
   /** So many questions of reads and subscribers may be under way. The rest wait. */
   private static final int OPEN_MAX = 128;
 
+  private static final long LONG_MILLIS = 200;
+
   private final Desk desk;
   private final Map<Long, Gather> open = new LinkedHashMap<>();
 
@@ -72,8 +74,18 @@ final class Gathers {
     this.desk = desk;
   }
 
+  /** Long queries do not count, or a crowd of them would keep everybody else's reads out. */
   boolean hasRoom() {
-    return open.size() < OPEN_MAX;
+    if (open.size() < OPEN_MAX) {
+      return true;
+    }
+    long longSinceMillis = desk.nowMillis() - LONG_MILLIS;
+    return open.values().stream()
+            .filter(gather ->
+                gather.askedAtMillis > longSinceMillis
+                    || !(gather.question instanceof Question.Rows))
+            .count()
+        < OPEN_MAX;
   }
 
   /** Goes on counting an answer against the node's memory, until {@code used} completes. */
@@ -106,7 +118,7 @@ final class Gathers {
 
   /** Forgets a question, and says whether it was still open. */
   boolean cancel(long ticket) {
-    return close(ticket) != null;
+    return withdraw(ticket) != null;
   }
 
   /**
@@ -141,7 +153,7 @@ final class Gathers {
   }
 
   void failed(long ticket, SqlException error) {
-    Gather gather = close(ticket);
+    Gather gather = withdraw(ticket);
     if (gather != null) {
       gather.failed.accept(error);
     }
@@ -162,6 +174,15 @@ final class Gathers {
         own -> heldBytes.get() <= memory.answerBytesMax() && memory.admitsAnswer(own));
   }
 
+  /** Closes a question, and stops the shards that may still be working on it. */
+  private @Nullable Gather withdraw(long ticket) {
+    Gather gather = close(ticket);
+    if (gather != null && gather.question instanceof Question.Rows) {
+      send(ticket, gather, new Question.Withdrawal());
+    }
+    return gather;
+  }
+
   private @Nullable Gather close(long ticket) {
     Gather gather = open.remove(ticket);
     if (gather != null) {
@@ -171,11 +192,14 @@ final class Gathers {
   }
 
   private void send(long ticket, Gather gather) {
+    send(ticket, gather, gather.question);
+  }
+
+  private void send(long ticket, Gather gather, Question question) {
     Cluster cluster = desk.readable();
     if (cluster != null) {
       cluster.want(gather.version);
-      Message.Ask ask =
-          new Message.Ask(desk.place().self(), ticket, gather.version, gather.question);
+      Message.Ask ask = new Message.Ask(desk.place().self(), ticket, gather.version, question);
       Ring ring = desk.place().ring();
       List<Shard> shards = ring.roster().shards();
       if (gather.homes.isEmpty()) {

@@ -93,7 +93,7 @@ final class Reads {
         .entrySet()
         .removeIf(entry -> {
           Read read = entry.getKey();
-          if (isOverdue(read) && gathers.cancel(entry.getValue())) {
+          if ((read.result.isDone() || isOverdue(read)) && gathers.cancel(entry.getValue())) {
             read.result.completeExceptionally(Desk.unavailable());
           }
           return read.result.isDone();
@@ -124,7 +124,7 @@ final class Reads {
   private boolean leaves(Read read) {
     try {
       Cluster cluster = desk.cluster();
-      if (cluster != null && tryAsk(read, cluster)) {
+      if (read.result.isDone() || (cluster != null && tryAsk(read, cluster))) {
         return true;
       }
       boolean hasWaited = desk.nowMillis() - read.startedAtMillis >= FRESH_WAIT_MILLIS;
@@ -158,6 +158,9 @@ final class Reads {
     }
     cluster.want(read.versionWanted);
     long version = cluster.finished();
+    if (version < read.versionWanted || read.latest) {
+      version = cluster.finishedFor(Rels.relations(read.query.rows()));
+    }
     boolean stale = version < read.versionWanted;
     if (version < read.versionMin
         || !gathers.hasRoom()
@@ -213,8 +216,11 @@ final class Reads {
             Lookup.homes(split.fragments(), rules),
             parts -> {
               gathers.hold(parts, read.result);
-              desk.compute(
-                  read.result, () -> new Database.Answer(version, stale, finish(split, parts)));
+              desk.queries.execute(
+                  new LastStep<>(
+                      parts,
+                      () -> new Database.Answer(version, stale, finish(split, parts)),
+                      read.result));
             },
             error -> failed(read, error)));
   }

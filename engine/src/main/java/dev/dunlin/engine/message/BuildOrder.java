@@ -18,6 +18,7 @@ public sealed interface BuildOrder {
   byte STARVE = 6;
   byte SPREAD = 7;
   byte GATHER = 8;
+  byte SUSPEND_VIEW = 32;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
@@ -49,11 +50,28 @@ public sealed interface BuildOrder {
     public static final long RUNNING = Long.MAX_VALUE;
   }
 
+  /** Suspends one view, whose operator goes on for others. */
+  record SuspendView(RelationId view, Cause cause) implements BuildOrder {}
+
   /** Why views are suspended. */
   enum Cause {
     BURST("a join, series or sliding window in it gave far too many rows at once", true),
     PAIRS("a join in it pairs each of its rows with thousands of others", true),
-    MEMORY("a join in it multiplies rows, and what comes of them no longer fits in memory", false);
+    MEMORY("a join in it multiplies rows, and what comes of them no longer fits in memory", false),
+    SLOW_EXPRESSION(
+        "an expression in it takes too long for each row. Simplify it, or compute in DOUBLE PRECISION",
+        false),
+    LONG_VALUES(
+        "an expression in it makes far more text or digits than it reads. Shorten its values",
+        false),
+    MANY_ROWS(
+        "it makes too many rows of each row that it reads. Use fewer grouping sets, windows or join partners",
+        false),
+    FALLS_BEHIND(
+        "each new row makes it revise very many others, so it cannot keep up. Give its joins a key, its window functions a PARTITION BY, or its sliding windows a longer step",
+        false),
+    STOPPED_NODE(
+        "a node has twice stopped by itself while it ran this view. See that node's log", false);
 
     public final String reason;
     public final boolean keepsRows;
@@ -73,6 +91,8 @@ public sealed interface BuildOrder {
       case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());
       case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());
       case Starve _ -> out.writeByte(STARVE);
+      case SuspendView one ->
+          out.writeByte(SUSPEND_VIEW).writeInt(one.view().number()).writeEnum(one.cause());
       case Suspend suspend ->
           out.writeByte(SUSPEND)
               .writeInt(suspend.operator())
@@ -91,6 +111,7 @@ public sealed interface BuildOrder {
       case PASS -> new Pass(new RelationId(in.readInt()));
       case CANCEL -> new Cancel(in.readLong());
       case STARVE -> new Starve();
+      case SUSPEND_VIEW -> new SuspendView(new RelationId(in.readInt()), in.readEnum(Cause.class));
       case SUSPEND -> new Suspend(in.readInt(), in.readLong(), in.readEnum(Cause.class));
       default -> throw new MalformedException("unknown order for builds " + tag);
     };

@@ -33,12 +33,16 @@ public sealed interface Question {
   /** What each operator costs. */
   record Uses() implements Question {}
 
+  /** Nobody waits any more for the question that was asked with this ticket. It has no answer. */
+  record Withdrawal() implements Question {}
+
   default void write(WireWriter out) {
     switch (this) {
       case Rows rows -> out.writeByte(1).writeList(rows.fragments(), RelCodec::write);
       case Samples _ -> out.writeByte(4);
       case Notes _ -> out.writeByte(20);
       case Uses _ -> out.writeByte(21);
+      case Withdrawal _ -> out.writeByte(22);
       case History history ->
           out.writeByte(2).writeInt(history.relation().number()).writeLong(history.after());
       case Difference difference ->
@@ -55,6 +59,7 @@ public sealed interface Question {
       case 4 -> new Samples();
       case 20 -> new Notes();
       case 21 -> new Uses();
+      case 22 -> new Withdrawal();
       default -> throw new MalformedException("unknown question " + tag);
     };
   }

@@ -12,14 +12,20 @@ import java.util.TreeMap;
 
 /** The answer to {@link Question.Uses}, as rows. */
 public final class Uses {
-  private static final List<Type> TYPES = Collections.nCopies(4, Type.BIGINT);
+  private static final List<Type> TYPES = Collections.nCopies(5, Type.BIGINT);
 
   private Uses() {}
 
   public static Batch ofShard(List<OperatorUse> uses) {
     BatchBuilder rows = new BatchBuilder(TYPES, uses.size());
-    uses.forEach(
-        use -> rows.add(1, (long) use.operator(), use.rowCount(), use.bytes(), use.lagEpochs()));
+    uses.forEach(use ->
+        rows.add(
+            1,
+            (long) use.operator(),
+            use.rowCount(),
+            use.bytes(),
+            use.cpuNanos(),
+            use.lagEpochs()));
     return rows.build();
   }
 
@@ -32,7 +38,8 @@ public final class Uses {
               .toArray(long[][]::new);
       for (int row = 0; row < cells[0].length; row++) {
         OperatorUse use =
-            new OperatorUse((int) cells[0][row], cells[1][row], cells[2][row], cells[3][row]);
+            new OperatorUse(
+                (int) cells[0][row], cells[1][row], cells[2][row], cells[3][row], cells[4][row]);
         uses.merge(use.operator(), use, OperatorUse::plus);
       }
     }

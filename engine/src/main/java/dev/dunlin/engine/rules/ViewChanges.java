@@ -106,6 +106,9 @@ final class ViewChanges {
       case BuildOrder.Move move -> moves.add(move);
       case BuildOrder.Spread spread -> planner.spread(spread.operator());
       case BuildOrder.Gather gather -> planner.gather(gather.join());
+      case BuildOrder.SuspendView one ->
+          planner.suspendView(
+              one.view(), new Suspension(one.cause().reason, version - 1, version, false));
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
         if (isWaiting(cancel.ticket())) {

@@ -2,9 +2,9 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
-import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SlicedScan;
@@ -17,18 +17,14 @@ import dev.dunlin.engine.message.Uses;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Lookup;
 import dev.dunlin.engine.rules.Rules;
-import dev.dunlin.operators.OneOff;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Probe;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Answers gateways' questions from one shard's state, at versions that it has finished. */
@@ -39,7 +35,7 @@ final class Answers {
   private final Tables tables;
   private final ShardFlow flow;
   private final History kept;
-  private final Deque<LongRead> longReads = new ArrayDeque<>();
+
   private long forgottenBefore;
 
   Answers(Shard shard, Tables tables, ShardFlow flow, History kept, KeySamples samples) {
@@ -50,63 +46,21 @@ final class Answers {
     this.kept = kept;
   }
 
-  /** Returns the version before which it has let go. A long read holds that back. */
-  long forgetBefore(long version) {
+  /** No new read may be of a version before the first, and none under way is before the second. */
+  void forgetBefore(long version, long unread) {
     forgottenBefore = Math.max(forgottenBefore, version);
-    long unread =
-        longReads.stream().mapToLong(read -> read.ask.version()).reduce(version, Math::min);
     tables.forgetBefore(unread);
     flow.forgetBefore(unread);
-    return unread;
   }
 
-  /** As {@link #answer}, but a scan is left to {@link #advance}, and then has no reply yet. */
-  Optional<Message.Reply> begin(Message.Ask ask, Rules rules, Allowance allowance) {
-    try {
-      if (!(ask.question() instanceof Question.Rows rows)
-          || rows.fragments().isEmpty()
-          || !rows.fragments().stream().allMatch(fragment -> canBeSliced(fragment, rules))) {
-        return Optional.of(answer(ask, rules, allowance));
-      }
-      List<LongRead.Slices> inputs =
-          rows.fragments().stream()
-              .map(fragment -> slices(scanOf(fragment), ask.version(), rules.catalog()))
-              .toList();
-      longReads.add(new LongRead(ask, rows.fragments(), inputs, allowance));
-      return Optional.empty();
-    } catch (RuntimeException failure) {
-      return Optional.of(new Message.Failed(ask.ticket(), SqlException.of(failure)));
-    }
+  /** Prepares a one-off query's fragments. Throws an error for the client. */
+  LongRead begin(Message.Ask ask, List<Rel> fragments, Rules rules, Allowance allowance) {
+    List<LongRead.Slices> inputs =
+        fragments.stream().map(fragment -> input(fragment, ask.version(), rules)).toList();
+    return new LongRead(ask, fragments, inputs, allowance);
   }
 
-  boolean hasLongReads() {
-    return !longReads.isEmpty();
-  }
-
-  void dropLongReads() {
-    longReads.clear();
-  }
-
-  /** Does a slice of the next long read, and replies if that ends it. */
-  void advance(BiConsumer<NodeId, Message.Reply> reply) {
-    LongRead read = longReads.poll();
-    if (read == null) {
-      return;
-    }
-    try {
-      if (read.advance()) {
-        longReads.add(read);
-      } else {
-        reply.accept(
-            read.ask.gateway(), new Message.Answered(read.ask.ticket(), shard.id(), read.answer));
-      }
-    } catch (RuntimeException failure) {
-      reply.accept(
-          read.ask.gateway(), new Message.Failed(read.ask.ticket(), SqlException.of(failure)));
-    }
-  }
-
-  /** {@code rules} are those of the last finished epoch. */
+  /** For all questions but those for {@link #begin}. {@code rules} are of a finished epoch. */
   Message.Reply answer(Message.Ask ask, Rules rules, Allowance allowance) {
     long version = ask.version();
     try {
@@ -114,7 +68,8 @@ final class Answers {
           ask.ticket(),
           shard.id(),
           switch (ask.question()) {
-            case Question.Rows rows -> rows(rows.fragments(), version, rules, allowance);
+            case Question.Rows _, Question.Withdrawal _ ->
+                throw new IllegalArgumentException("it has no answer at once: " + ask);
             case Question.Samples _ ->
                 List.of(Tagged.of(0, HotKeys.ofShard(samples.recent(version), rules.plan())));
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
@@ -129,19 +84,17 @@ final class Answers {
     }
   }
 
-  private List<Tagged> rows(List<Rel> fragments, long version, Rules rules, Allowance allowance) {
-    List<Tagged> answer = new ArrayList<>();
-
-    for (int i = 0; i < fragments.size(); i++) {
-      Optional<Probe> keys = Lookup.of(fragments.get(i), rules).map(lookup -> lookup.within(shard));
-      for (Batch rows :
-          OneOff.run(
-              fragments.get(i), (scan, out) -> scan(scan, version, keys, rules.catalog(), out))) {
-        answer.add(Tagged.of(i, rows));
-        allowance.take(answer.getLast());
-      }
+  private LongRead.Slices input(Rel fragment, long version, Rules rules) {
+    Rel.Scan scan = scanOf(fragment);
+    if (canBeSliced(fragment, rules)) {
+      return slices(scan, version, rules.catalog());
     }
-    return answer;
+    Optional<Probe> keys = Lookup.of(fragment, rules).map(lookup -> lookup.within(shard));
+    return rows -> {
+      // A scan may first bring the view's state up to date, which must not be stopped halfway.
+      Meter.suspend(() -> scan(scan, version, keys, rules.catalog(), rows));
+      return false;
+    };
   }
 
   private List<Tagged> history(

@@ -2,7 +2,11 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.StatementMeter;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Tagged;
@@ -11,13 +15,23 @@ import dev.dunlin.plan.Rel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * A read of state that may be on disk. It goes a slice at a time, so that epochs go on meanwhile,
- * and its version is kept until it is done.
+ * A shard's part of a one-off query. The worker only scans, a slice at a time. The query runs over
+ * each slice in the background, where it takes turns with other queries and can be canceled. So
+ * epochs go on meanwhile, however slow it is. Its version is kept until it is done.
  */
 final class LongRead {
+  /** A read of so few rows is tried on the worker first, which saves two changes of thread. */
+  private static final int BRIEF_ROWS_MAX = 4_096;
+
+  private static final long BRIEF_NANOS = 2_000_000;
+
+  /** A slice is longer than a few milliseconds only if it cannot be cut, as one partition. */
+  private static final long SCAN_NANOS_MAX = 700_000_000;
+
   /** The rows of a table or view at the read's version. */
   interface Slices {
     /** Gives the next slice, and says whether more are left. */
@@ -45,35 +59,133 @@ final class LongRead {
     }
   }
 
+  /** Rows for one fragment. All changes of a row are in one piece. */
+  private record Piece(int fragment, List<Batch> rows, boolean isLast) {}
+
   final Message.Ask ask;
   final List<Tagged> answer = new ArrayList<>();
-  private final List<PiecewiseRun> runs;
+
+  private final List<Rel> fragments;
   private final List<Slices> inputs;
   private final Allowance allowance;
-  private int fragment;
+  private final List<Piece> pieces = new ArrayList<>();
+  private final StatementMeter meter = new StatementMeter(this::isCanceled);
+  private List<PiecewiseRun> runs;
+  private long pieceRows;
+  private long pieceBytes;
+  private int scanning;
+  private volatile boolean isCanceled;
+
+  /** Whether a background thread has it. Till that is done, the worker may only cancel it. */
+  boolean isAway;
 
   /** There is one input for each fragment. */
   LongRead(Message.Ask ask, List<Rel> fragments, List<Slices> inputs, Allowance allowance) {
     this.ask = ask;
+    this.fragments = fragments;
     this.inputs = inputs;
     this.allowance = allowance;
-    runs = fragments.stream().map(PiecewiseRun::new).toList();
+    runs = newRuns();
   }
 
-  /** Does a slice, and says whether more are left. Throws an error for the client. */
-  boolean advance() {
-    List<Batch> slice = new ArrayList<>();
-    boolean more = inputs.get(fragment).advance(slice::add);
-    runs.get(fragment).add((_, rows) -> slice.forEach(rows), this::give);
-    if (!more) {
-      runs.get(fragment).finish(this::give);
-      fragment++;
+  /** Takes the next slice of rows, on the worker. Throws an error for the client. */
+  void scan() {
+    while (!isScanned() && pieceRows <= BRIEF_ROWS_MAX) {
+      List<Batch> rows = new ArrayList<>();
+      boolean more =
+          meter
+              .stepWithin(SCAN_NANOS_MAX, () -> scanInto(rows))
+              .orElseThrow(LongRead::tooLongAtOnce);
+      pieces.add(new Piece(scanning, rows, !more));
+      scanning += more ? 0 : 1;
     }
-    return fragment < runs.size();
   }
 
-  private void give(Batch rows) {
-    answer.add(Tagged.of(fragment, rows));
-    allowance.take(answer.getLast());
+  boolean isScanned() {
+    return scanning == inputs.size();
+  }
+
+  /** After the first scan, answers the whole read if that takes next to no time. */
+  boolean tryToFinish() {
+    if (!isScanned() || pieceRows > BRIEF_ROWS_MAX) {
+      return false;
+    }
+    Optional<List<Tagged>> rows = meter.stepWithin(BRIEF_NANOS, this::runPieces);
+    if (rows.isPresent()) {
+      give(rows.get());
+    } else {
+      runs = newRuns();
+    }
+    return rows.isPresent();
+  }
+
+  /** Runs the query over what has been scanned, on any thread. Throws an error for the client. */
+  void evaluate() {
+    give(meter.step(this::runPieces));
+  }
+
+  boolean isSmall() {
+    return meter.isSmall();
+  }
+
+  void cancel() {
+    isCanceled = true;
+  }
+
+  boolean isCanceled() {
+    return isCanceled;
+  }
+
+  void close() {
+    meter.close();
+  }
+
+  private boolean scanInto(List<Batch> rows) {
+    return inputs
+        .get(scanning)
+        .advance(batch -> {
+          long bytes = RowBytes.onHeap(batch);
+          pieceRows += batch.size();
+          pieceBytes += bytes;
+          meter.charge(bytes);
+          meter.check();
+          rows.add(batch);
+        });
+  }
+
+  private List<Tagged> runPieces() {
+    List<Tagged> result = new ArrayList<>();
+    for (Piece piece : pieces) {
+      PiecewiseRun run = runs.get(piece.fragment());
+      Consumer<Batch> out = rows -> result.add(Tagged.of(piece.fragment(), rows));
+      run.add((_, rows) -> piece.rows().forEach(rows), out);
+      if (piece.isLast()) {
+        run.finish(out);
+      }
+    }
+    return result;
+  }
+
+  private void give(List<Tagged> result) {
+    meter.charge(-pieceBytes);
+    pieces.clear();
+    pieceRows = 0;
+    pieceBytes = 0;
+    for (Tagged rows : result) {
+      allowance.take(rows);
+      meter.charge(rows.heapBytes());
+      answer.add(rows);
+    }
+  }
+
+  private List<PiecewiseRun> newRuns() {
+    return fragments.stream().map(PiecewiseRun::new).toList();
+  }
+
+  private static SqlException tooLongAtOnce() {
+    return new SqlException(
+            SqlState.LIMIT_EXCEEDED,
+            "the view cannot be read: one partition has too many rows, or its columns are too slow to compute")
+        .withDetail("Give its window functions a finer PARTITION BY, or simplify its columns.");
   }
 }

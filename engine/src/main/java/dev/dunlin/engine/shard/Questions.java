@@ -1,35 +1,49 @@
 package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.rules.Rules;
-import dev.dunlin.store.Spiller;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each question until the shard has finished its version, and then has it answered. */
 final class Questions {
-  private record Waiting(Message.Ask ask, Allowance allowance) {}
+  private record Waiting(Message.Ask ask, List<RelationId> relations, Allowance allowance) {}
 
   private final Answers answers;
-  private final Spiller spiller;
   private final Turns turns;
   private final BiConsumer<NodeId, Message.Reply> reply;
+  private final LongReads reads;
+  private final BiFunction<List<RelationId>, Long, Optional<Rules>> rulesIfReadable;
   private final List<Waiting> waiting = new ArrayList<>();
   private long finished;
   private @Nullable Rules finishedRules;
-  private boolean readQueued;
 
+  /** {@code rulesIfReadable} tells whether some relations have an epoch that others still lack. */
   Questions(
-      Answers answers, Spiller spiller, Turns turns, BiConsumer<NodeId, Message.Reply> reply) {
+      ShardId shard,
+      Answers answers,
+      Turns turns,
+      BiConsumer<NodeId, Message.Reply> reply,
+      BiFunction<List<RelationId>, Long, Optional<Rules>> rulesIfReadable) {
+    this.rulesIfReadable = rulesIfReadable;
     this.answers = answers;
-    this.spiller = spiller;
     this.turns = turns;
     this.reply = reply;
+    reads = new LongReads(shard, turns, reply);
   }
 
   /** The shard has finished an epoch. Nothing is answered before {@link #answerWaiting}. */
@@ -38,49 +52,84 @@ final class Questions {
     finishedRules = rules;
   }
 
+  /** Returns the version before which it has let go. A long read holds that back. */
+  long forgetBefore(long version) {
+    long unread = reads.oldestUnscanned(version);
+    answers.forgetBefore(version, unread);
+    return unread;
+  }
+
   void ask(Message.Ask ask, Allowance allowance) {
-    waiting.add(new Waiting(ask, allowance));
-    answerWaiting();
+    if (ask.question() instanceof Question.Withdrawal) {
+      drop(other -> other.ticket() == ask.ticket() && other.gateway().equals(ask.gateway()));
+    } else {
+      List<Rel> fragments =
+          ask.question() instanceof Question.Rows rows ? rows.fragments() : List.of();
+      waiting.add(
+          new Waiting(
+              ask,
+              fragments.stream().flatMap(rel -> Rels.relations(rel).stream()).toList(),
+              allowance));
+      answerWaiting();
+    }
   }
 
   /** Answers at once if the version is finished, and otherwise asks from the back of the queue. */
   void lookUp(Message.Ask ask, Allowance allowance) {
     Rules rules = finishedRules;
-    if (rules != null && ask.version() <= finished) {
-      reply.accept(ask.gateway(), answers.answer(ask, rules, allowance));
+    if (rules != null
+        && ask.version() <= finished
+        && !(ask.question() instanceof Question.Withdrawal)) {
+      answer(ask, rules, allowance);
     } else {
       turns.submit(() -> ask(ask, allowance));
     }
   }
 
   void dropAll() {
-    waiting.clear();
-    answers.dropLongReads();
+    drop(_ -> true);
+  }
+
+  void abandon() {
+    reads.abandon();
   }
 
   void answerWaiting() {
-    Rules rules = finishedRules;
-    for (Iterator<Waiting> asks = waiting.iterator(); rules != null && asks.hasNext(); ) {
+    for (Iterator<Waiting> asks = waiting.iterator(); asks.hasNext(); ) {
       Waiting next = asks.next();
-      Message.Ask ask = next.ask();
-      if (ask.version() <= finished) {
+      Rules rules = rulesFor(next);
+      if (rules != null) {
         asks.remove();
-        if (spiller.diskBytes() == 0) {
-          reply.accept(ask.gateway(), answers.answer(ask, rules, next.allowance()));
-        } else {
-          answers
-              .begin(ask, rules, next.allowance())
-              .ifPresent(now -> reply.accept(ask.gateway(), now));
-        }
+        answer(next.ask(), rules, next.allowance());
       }
     }
-    if (answers.hasLongReads() && !readQueued) {
-      readQueued = true;
-      turns.addSlice(() -> {
-        readQueued = false;
-        answers.advance(reply);
-        answerWaiting();
-      });
+  }
+
+  /** The rules to answer by, once it can be answered. A read waits only for what it reads. */
+  private @Nullable Rules rulesFor(Waiting question) {
+    long version = question.ask().version();
+    return version <= finished
+        ? finishedRules
+        : rulesIfReadable.apply(question.relations(), version).orElse(null);
+  }
+
+  private void drop(Predicate<Message.Ask> isMeant) {
+    waiting.removeIf(each -> isMeant.test(each.ask()));
+    reads.cancel(isMeant);
+  }
+
+  private void answer(Message.Ask ask, Rules rules, Allowance allowance) {
+    if (!(ask.question() instanceof Question.Rows rows)) {
+      reply.accept(ask.gateway(), answers.answer(ask, rules, allowance));
+      return;
     }
+    LongRead read;
+    try {
+      read = answers.begin(ask, rows.fragments(), rules, allowance);
+    } catch (RuntimeException failure) {
+      reply.accept(ask.gateway(), new Message.Failed(ask.ticket(), SqlException.of(failure)));
+      return;
+    }
+    reads.start(read);
   }
 }

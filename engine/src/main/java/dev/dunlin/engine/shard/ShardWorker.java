@@ -14,6 +14,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.Intake;
 import dev.dunlin.dataflow.KeySamples;
+import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.dataflow.Survey;
@@ -22,6 +23,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
@@ -125,7 +127,7 @@ public final class ShardWorker {
     history = new History(shard.id());
     outputs = new Outputs(history);
     answers = new Answers(shard, tables, flow, history, samples);
-    questions = new Questions(answers, spiller, turns, this::reply);
+    questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
   }
 
   /**
@@ -148,7 +150,7 @@ public final class ShardWorker {
       tables.loaded(rules.catalog());
       flow.loaded(rules.plan(), through);
       history.loaded(through);
-      answers.forgetBefore(through);
+      questions.forgetBefore(through);
       deltas.startAfter(through);
       sent.forgetThrough(through);
       flowed = through;
@@ -206,7 +208,10 @@ public final class ShardWorker {
   public void tryOut(long ticket, byte[] command, long clockMicros) {
     turns.submit(() -> {
       if (readable(command) instanceof Command.Write write) {
-        reply(write.gateway(), new Message.Written(ticket, tables.tryOut(write, clockMicros)));
+        reply(
+            write.gateway(),
+            new Message.Written(
+                ticket, TrialMeter.tryOut(() -> tables.tryOut(write, clockMicros))));
       }
     });
   }
@@ -287,7 +292,7 @@ public final class ShardWorker {
     turns.submit(() -> {
       history.forgetThrough(resumable);
       footprint.flowed(flowed, flow.recentBytes());
-      footprint.forgetBefore(answers.forgetBefore(readable));
+      footprint.forgetBefore(questions.forgetBefore(readable));
     });
   }
 
@@ -310,13 +315,29 @@ public final class ShardWorker {
     switches.limitTo(bytes / shardsOnNode, (long) (share * (double) bytes));
   }
 
+  /** The halts that no suspension has followed yet. It queues nothing. */
+  public List<Overrun> overruns() {
+    return flow.overruns();
+  }
+
+  /** A version at which some relations can be read though others lag, or 0. It queues nothing. */
+  public long finishedFor(List<RelationId> relations, CatalogVersion catalog) {
+    return relations.stream()
+        .mapToLong(relation -> flow.finishedFor(relation, catalog.isTable(relation)))
+        .min()
+        .orElse(0);
+  }
+
   public Footprint footprint() {
     return footprint;
   }
 
   /** Skips all work from now on. */
   public void abandon() {
-    turns.abandon(spiller::close);
+    turns.abandon(() -> {
+      questions.abandon();
+      spiller.close();
+    });
   }
 
   /** A piece that cannot be read is skipped, on every replay alike, and so never acknowledged. */
@@ -429,6 +450,12 @@ public final class ShardWorker {
     if (stage == Routes.SWITCH_STAGE || watches.feeds().contains(Routes.feedOf(stage))) {
       sender.feed(Routes.feedOf(stage), epoch, sections);
     }
+  }
+
+  /** The rules of an unfinished version, if all that a read of these relations needs is done. */
+  private Optional<Rules> rulesIfReadable(List<RelationId> relations, long version) {
+    return Optional.ofNullable(rulesOfOpenEpochs.get(version))
+        .filter(rules -> finishedFor(relations, rules.catalog()) >= version);
   }
 
   private Rules rulesOf(long epoch) {

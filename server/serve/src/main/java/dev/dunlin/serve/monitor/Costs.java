@@ -92,6 +92,6 @@ public final class Costs {
   }
 
   private static OperatorUse use(Workings workings, int operator) {
-    return workings.operators().getOrDefault(operator, new OperatorUse(operator, 0, 0, 0));
+    return workings.operators().getOrDefault(operator, new OperatorUse(operator, 0, 0, 0, 0));
   }
 }

@@ -6,12 +6,12 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Query;
-import dev.dunlin.plan.Rels;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** SELECT, SUBSCRIBE, and cursors over them. */
@@ -109,16 +109,21 @@ record Reads(Session session) {
   private Database.Answer read(Query query, boolean latest) throws IOException {
     Versions versions = session.versions();
     Database.Answer answer;
+    CompletableFuture<Database.Answer> reading =
+        session.database().read(query, versions.floor(), latest);
     try {
-      answer = session.waiter().await(session.database().read(query, versions.floor(), latest));
+      answer = session.waiter().await(reading);
     } catch (SqlException error) {
       // An error can quote a row.
       session.readGuard().run();
       throw error;
+    } finally {
+      // After a cancel, a time-out or the loss of the client, this stops the work on the shards.
+      reading.cancel(false);
     }
     // A node that was cut off hears of a revoke only as it comes back to read.
     session.readGuard().run();
-    if (!Rels.relations(query.rows()).isEmpty()) {}
+
     return answer;
   }
 

@@ -5,6 +5,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.value.Decimals;
@@ -16,7 +17,6 @@ import dev.dunlin.expr.value.JsonText;
 import dev.dunlin.expr.value.Lengths;
 import java.math.BigDecimal;
 import java.util.IntSummaryStatistics;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs any function a row at a time, and turns what it throws into an error mark. */
@@ -30,18 +30,30 @@ public final class Boxed implements Kernel {
     @Nullable Object apply(Arguments row);
   }
 
+  /** The meter hears of the rows in runs, each of about this time or this many rows at most. */
+  private static final long RUN_NANOS = 50_000;
+
+  private static final int RUN_ROWS_MAX = 128;
+
+  /** Shorter values are not charged one by one. They count as part of their rows. */
+  private static final int SHORT_LENGTH_MAX = 1024;
+
+  private final Expr.Call call;
   private final Kernel[] arguments;
   private final Type[] argumentTypes;
-  private final List<Expr> sources;
+
   private final Type type;
   private final Body body;
   private final boolean strict;
   private long growthMax = Integer.MAX_VALUE;
 
+  /** Only a guess from the last run, so threads may race on it. */
+  private int runRows = 1;
+
   private Boxed(Expr.Call call, Body body, boolean strict) {
     arguments = Kernels.compileAll(call.arguments());
     argumentTypes = Ops.types(call.arguments()).toArray(Type[]::new);
-    sources = call.arguments();
+    this.call = call;
     type = call.type();
     this.body = body;
     this.strict = strict;
@@ -74,30 +86,50 @@ public final class Boxed implements Kernel {
       }
     }
     Arguments cursor = new Arguments(argumentTypes, columns);
-    for (int row = 0; row < rows.count(); row++) {
-      if (!result.isMarked(row)) {
-        cursor.moveTo(row);
-        Object made = null;
-        try {
-          Object value = cell(body.apply(cursor));
-          checkGrowth(value, columns, row);
-          made = value;
-          result.set(row, made);
-        } catch (SqlException e) {
-          result.raise(row, Marks.error(e));
-        } catch (ArithmeticException _) {
-          result.raise(row, Marks.error(Errors.outOfRange(type)));
-        }
-        if (made instanceof String text && text.length() > TextBudget.SHORT_MAX) {
-          TextBudget.spend(Math.max(0, text.length() - lengthsRead(columns, row).getMax()));
-        }
+    Meter meter = Meter.current();
+    int row = 0;
+    long nanos = meter.nanos();
+    while (row < rows.count() && meter.admits(call)) {
+      int from = row;
+      int to = Math.min(rows.count(), from + runRows);
+      long grownBytes = 0;
+      for (; row < to && grownBytes == 0; row++) {
+        grownBytes = result.isMarked(row) ? 0 : compute(cursor, columns, row, result);
       }
+      long runNanos = meter.nanos() - nanos;
+      nanos += runNanos;
+      int nextRows = runNanos > RUN_NANOS ? 1 + runRows / 4 : Math.min(2 * runRows, RUN_ROWS_MAX);
+      if (nextRows != runRows) {
+        runRows = nextRows;
+      }
+      meter.computed(call, row - from, runNanos, grownBytes);
+    }
+    for (; row < rows.count(); row++) {
+      result.raise(row, Marks.halted());
     }
     return result.build();
   }
 
-  private void checkGrowth(@Nullable Object made, Column[] columns, int row) {
-    int length = Lengths.of(made);
+  /** Fills one cell. If that is long, it says by how much it is longer than what was read. */
+  private long compute(Arguments cursor, Column[] columns, int row, Result result) {
+    cursor.moveTo(row);
+    try {
+      Object value = cell(body.apply(cursor));
+      int length = Lengths.of(value);
+      checkGrowth(value, length, columns, row);
+      result.set(row, value);
+      return length > SHORT_LENGTH_MAX
+          ? Math.max(0, length - lengthsRead(columns, row).getMax())
+          : 0;
+    } catch (SqlException e) {
+      result.raise(row, Marks.error(e));
+    } catch (ArithmeticException _) {
+      result.raise(row, Marks.error(Errors.outOfRange(type)));
+    }
+    return 0;
+  }
+
+  private void checkGrowth(@Nullable Object made, int length, Column[] columns, int row) {
     if (length > growthMax && length > growthMax + 2 * lengthsRead(columns, row).getSum()) {
       throw new SqlException(
           SqlState.LIMIT_EXCEEDED,
@@ -110,7 +142,7 @@ public final class Boxed implements Kernel {
     IntSummaryStatistics lengths = new IntSummaryStatistics();
     lengths.accept(0);
     for (int c = 0; c < columns.length; c++) {
-      if (!(sources.get(c) instanceof Expr.Literal)) {
+      if (!(call.arguments().get(c) instanceof Expr.Literal)) {
         lengths.accept(Lengths.of(columns[c].cell(row)));
       }
     }

@@ -1,0 +1,50 @@
+package dev.dunlin.core.meter;
+
+import java.util.function.Supplier;
+
+/**
+ * Hears what the query work on this thread takes. Expressions and operators report to the {@link
+ * #current} one, and know nothing of limits. This base class allows everything.
+ */
+public class Meter {
+  private static final Meter NONE = new Meter();
+  private static final ScopedValue<Meter> CURRENT = ScopedValue.newInstance();
+
+  protected Meter() {}
+
+  public static Meter current() {
+    return CURRENT.orElse(NONE);
+  }
+
+  /** Does some work that no meter hears of. */
+  public static void suspend(Runnable work) {
+    ScopedValue.where(CURRENT, NONE).run(work);
+  }
+
+  /** Does some work with this as the current meter. */
+  public final <T> T during(Supplier<T> work) {
+    return ScopedValue.where(CURRENT, this).call(work::get);
+  }
+
+  /** A reading of the clock by which {@link #computed} is told its times. */
+  public long nanos() {
+    return 0;
+  }
+
+  /**
+   * Whether a function call may compute more rows. If not, the meter has seen to it that nobody
+   * uses the call's result.
+   */
+  public boolean admits(Object call) {
+    return true;
+  }
+
+  /** A function call has computed some rows, and made long values that much longer than it read. */
+  public void computed(Object call, int rowCount, long nanos, long grownBytes) {}
+
+  /** An operator of a one-off query is between two batches, where it may wait or be stopped. */
+  public void check() {}
+
+  /** A one-off query is about to hold this much more, or has let go of it if it is negative. */
+  public void charge(long bytes) {}
+}

@@ -1,0 +1,60 @@
+package dev.dunlin.core.meter;
+
+/**
+ * What a thread that runs queries gives its meters. The node binds one to each such thread. This
+ * base class has no clock and no limits, so a thread without a host works deterministically.
+ */
+public class MeterHost {
+  private static final MeterHost NONE = new MeterHost(new StatementMemory(Long.MAX_VALUE / 4));
+  private static final ScopedValue<MeterHost> CURRENT = ScopedValue.newInstance();
+
+  private final StatementMemory statementMemory;
+
+  protected MeterHost(StatementMemory statementMemory) {
+    this.statementMemory = statementMemory;
+  }
+
+  public static MeterHost current() {
+    return CURRENT.orElse(NONE);
+  }
+
+  /** Does some work with this as the current host. */
+  public final void during(Runnable work) {
+    ScopedValue.where(CURRENT, this).run(work);
+  }
+
+  /** That of the whole node. */
+  public final StatementMemory statementMemory() {
+    return statementMemory;
+  }
+
+  /** The CPU time of this thread. A pause, a collection or a busy neighbour does not count. */
+  public long cpuNanos() {
+    return 0;
+  }
+
+  public long elapsedNanos() {
+    return 0;
+  }
+
+  /** Runs a task on a thread that no epoch waits for, with a host of its own. */
+  public void runInBackground(Runnable task) {
+    task.run();
+  }
+
+  /** Lets other background tasks have their turn, if this is one and has had its own. */
+  public void yieldIfDue() {}
+
+  /** The memory that one view may make in the unfinished epochs of one shard. */
+  public long viewBytesMax() {
+    return Long.MAX_VALUE / 4;
+  }
+
+  /** Whether this operator was at work when the node stopped by itself, more than once. */
+  public boolean isBarred(int operator) {
+    return false;
+  }
+
+  /** Notes the operator that this thread is about to run, or with -1 that it runs none. */
+  public void running(int operator) {}
+}

@@ -1,0 +1,125 @@
+package dev.dunlin.dataflow;
+
+import com.carrotsearch.hppc.IntLongHashMap;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.dataflow.match.Term;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.OpenEnded;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/** Finds whose work a cost is. It runs only once a meter has found that cost too high. */
+final class Blame {
+  private final IntLongHashMap rowsByOperator = new IntLongHashMap();
+  private final IntLongHashMap bytesByOperator = new IntLongHashMap();
+
+  /** The operators that get what a call computes from a source's rows. */
+  static List<Feed> feedsUsing(Object call, Node source) {
+    return source.allFeeds().stream()
+        .filter(feed -> termsOf(feed).anyMatch(term -> contains(term, call)))
+        .toList();
+  }
+
+  static boolean isOpenEnded(Feed feed) {
+    return termsOf(feed).anyMatch(OpenEnded::isIn);
+  }
+
+  static boolean uses(ViewPlan view, Object call) {
+    return Stream.concat(view.tail().conditions().stream(), view.tail().columns().stream())
+        .anyMatch(expression -> contains(expression, call));
+  }
+
+  /** Whether an operator itself computes a call, as opposed to its feeds. */
+  static boolean uses(Step step, Object call) {
+    List<Expr> own = new ArrayList<>();
+    if (step instanceof Step.Join join) {
+      own.add(join.condition());
+    } else if (step instanceof Step.Partitioned rows) {
+      var _ =
+          Rels.mapExpressions(
+              rows.rel(),
+              expression -> {
+                own.add(expression);
+                return expression;
+              });
+    }
+    return own.stream().anyMatch(expression -> contains(expression, call));
+  }
+
+  /**
+   * Whether ordinary input can cost an operator as much as all that it holds. A join of tables on
+   * their keys does so only for a correction, however often those come.
+   */
+  static boolean canFallBehind(Operator operator, SharedPlan plan) {
+    return operator.lineage().amplified()
+        || switch (operator.step()) {
+          case Step.Partitioned rows -> rows.rel() instanceof Rel.Window;
+          case Step.Join _ -> readsDerivedRows(operator, plan);
+          case Step.Table _, Step.Constants _, Step.Aggregate _, Step.Keep _ -> false;
+        };
+  }
+
+  /** Counts rows that wait to go through an inlet. */
+  void add(Inlet inlet, Batch rows) {
+    long bytes = RowBytes.onHeap(rows);
+    if (inlet instanceof Inlet.JoinSide side) {
+      rowsByOperator.addTo(side.join(), rows.size());
+      bytesByOperator.addTo(side.join(), bytes);
+    } else if (inlet instanceof Inlet.Rows || inlet instanceof Inlet.Partials) {
+      for (int operator : Family.operators(rows)) {
+        rowsByOperator.addTo(operator, 1);
+        bytesByOperator.addTo(operator, bytes / rows.size());
+      }
+    }
+  }
+
+  /**
+   * The operators that have rows here, and work only for views that have too many.
+   *
+   * @param isTooMuch takes the bytes of a view that has over {@code rowsMax} rows
+   */
+  Set<Integer> flooded(SharedPlan plan, long rowsMax, BiPredicate<RelationId, Long> isTooMuch) {
+    Set<Integer> flooded = new TreeSet<>();
+    Set<Integer> needed = new TreeSet<>();
+    for (ViewPlan view : plan.views().values()) {
+      List<Integer> operators = plan.operatorsOf(view.id());
+      boolean isAtFault =
+          operators.stream().mapToLong(rowsByOperator::get).sum() > rowsMax
+              && isTooMuch.test(
+                  view.id(), operators.stream().mapToLong(bytesByOperator::get).sum());
+      operators.stream()
+          .filter(rowsByOperator::containsKey)
+          .forEach((isAtFault ? flooded : needed)::add);
+    }
+    flooded.removeAll(needed);
+    return flooded;
+  }
+
+  private static Stream<Expr> termsOf(Feed feed) {
+    return Stream.concat(feed.conditions().stream(), feed.columns().stream()).map(Term::expression);
+  }
+
+  private static boolean readsDerivedRows(Operator operator, SharedPlan plan) {
+    return operator.feeds().stream()
+        .map(feed -> plan.nodes().get(feed.source()).operator())
+        .anyMatch(source ->
+            source.step() instanceof Step.Aggregate
+                || source.step() instanceof Step.Partitioned
+                || readsDerivedRows(source, plan));
+  }
+
+  private static boolean contains(Expr expression, Object call) {
+    return expression instanceof Expr.Call outer
+        && (outer.equals(call)
+            || outer.arguments().stream().anyMatch(inner -> contains(inner, call)));
+  }
+}

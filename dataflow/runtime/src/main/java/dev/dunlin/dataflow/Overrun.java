@@ -1,0 +1,28 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.RelationId;
+
+/** A halt that a shard's meters have ordered, and that a logged suspension must follow. */
+public sealed interface Overrun {
+  Kind kind();
+
+  /** Why an operator halts. Checkpoints hold the places of these, so add only at the end. */
+  enum Kind {
+    /** Its {@link Fuse} has blown. */
+    BURST,
+    SLOW_EXPRESSION,
+    LONG_VALUES,
+    MANY_ROWS,
+    /** Epoch after epoch, it works far longer than its input explains. */
+    FALLS_BEHIND,
+    STOPPED_NODE,
+    /** Its views are gone in a later epoch, so nobody needs the rest of its work. */
+    ABANDONED
+  }
+
+  /** An operator that views are read from lacks this epoch and all later ones. */
+  record OfOperator(int operator, long epoch, Kind kind) implements Overrun {}
+
+  /** A view's last filter and projection have been stopped. Its operator goes on. */
+  record OfView(RelationId view, Kind kind) implements Overrun {}
+}

@@ -1,0 +1,128 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.RelationId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one shard's {@link PassMeter meters} remember from one epoch to the next. */
+final class Overruns {
+  /** One large correction is finite, so an operator falls behind only by several long epochs. */
+  private static final int STREAK_EPOCHS = 5;
+
+  private static final long STREAK_NANOS = 1_500_000_000;
+
+  /** A streak ends once the operator has taken less than this part of the time since it began. */
+  private static final int STREAK_PART = 10;
+
+  /** With fewer open epochs the shard is keeping up. */
+  private static final int BEHIND_EPOCHS = 4;
+
+  private record Streak(long sinceNanos, int epochs, long nanos) {}
+
+  private record Burst(RelationId view, long epoch) {}
+
+  private final Halts halts;
+  private final List<Epoch> open;
+  private final IdentityHashMap<Object, Overrun.Kind> stoppedCalls = new IdentityHashMap<>();
+  private final Map<RelationId, Overrun.Kind> stoppedViews = new TreeMap<>();
+  private final Map<Integer, Streak> streaks = new HashMap<>();
+  private final Map<Burst, Long> burstBytes = new HashMap<>();
+  private volatile List<Overrun> found = List.of();
+
+  /** {@code open} is the flow's own list of its open epochs. */
+  Overruns(Halts halts, List<Epoch> open) {
+    this.halts = halts;
+    this.open = open;
+  }
+
+  /** Any thread may ask. */
+  List<Overrun> found() {
+    return found;
+  }
+
+  void publish(SharedPlan plan) {
+    if (found.isEmpty() && stoppedViews.isEmpty() && halts.operators().isEmpty()) {
+      return;
+    }
+    List<Overrun> all = new ArrayList<>();
+    for (int operator : halts.operators()) {
+      Overrun.Kind kind = halts.kindOf(operator);
+      // The survey reports a blown fuse, once its epoch has finished.
+      if (kind != Overrun.Kind.BURST
+          && plan.takesInput(operator)
+          && plan.nodes().get(operator).viewCount() > 0) {
+        all.add(new Overrun.OfOperator(operator, halts.firstEpochOf(operator), kind));
+      }
+    }
+    stoppedViews.forEach((view, kind) -> all.add(new Overrun.OfView(view, kind)));
+    found = all;
+  }
+
+  /** Forgets what the plan no longer has. */
+  void switchedTo(SharedPlan plan) {
+    stoppedViews
+        .keySet()
+        .removeIf(
+            view -> plan.views().find(view.number()) == null || plan.suspension(view).isPresent());
+    streaks.keySet().removeIf(operator -> !plan.takesInput(operator));
+    if (stoppedViews.isEmpty() && halts.operators().stream().noneMatch(plan::takesInput)) {
+      stoppedCalls.clear();
+    }
+  }
+
+  void stop(Object call, Overrun.Kind kind) {
+    stoppedCalls.put(call, kind);
+  }
+
+  Overrun.@Nullable Kind whyStopped(Object call) {
+    return stoppedCalls.isEmpty() ? null : stoppedCalls.get(call);
+  }
+
+  void stopView(RelationId view, Overrun.Kind kind) {
+    stoppedViews.putIfAbsent(view, kind);
+  }
+
+  boolean isStopped(RelationId view) {
+    return !stoppedViews.isEmpty() && stoppedViews.containsKey(view);
+  }
+
+  /** Notes an epoch in which an operator took too long, and says whether that is one too many. */
+  boolean fallsBehind(int operator, long excessNanos, long nowNanos) {
+    Streak streak =
+        Optional.ofNullable(streaks.get(operator))
+            .filter(old -> (old.nanos() + excessNanos) * STREAK_PART > nowNanos - old.sinceNanos())
+            .map(old -> new Streak(old.sinceNanos(), old.epochs() + 1, old.nanos() + excessNanos))
+            .orElseGet(() -> new Streak(nowNanos - excessNanos, 1, excessNanos));
+    streaks.put(operator, streak);
+    return streak.epochs() >= STREAK_EPOCHS
+        && streak.nanos() >= STREAK_NANOS
+        && open.size() >= BEHIND_EPOCHS;
+  }
+
+  /** Notes the rows that a view has made in an epoch, and gives its total of all open epochs. */
+  long addBurst(RelationId view, long epoch, long bytes) {
+    burstBytes.keySet().removeIf(burst -> burst.epoch() < open.getFirst().number);
+    burstBytes.merge(new Burst(view, epoch), bytes, Math::max);
+    return open.stream()
+        .mapToLong(each -> burstBytes.getOrDefault(new Burst(view, each.number), 0L))
+        .sum();
+  }
+
+  /**
+   * Whether a later epoch has dropped all that an operator works for. A view that is replaced must
+   * be whole until its successor takes over, so nothing is abandoned while one may be on its way.
+   */
+  boolean isAbandoned(int operator, SharedPlan plan) {
+    SharedPlan later = open.getLast().plan;
+    return later.nodes().find(operator) == null
+        && later.views().values().stream()
+            .allMatch(
+                view -> plan.views().find(view.id().number()) != null && plan.isBuilt(view.id()));
+  }
+}

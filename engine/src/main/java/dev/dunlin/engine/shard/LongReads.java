@@ -1,0 +1,139 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.engine.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** Passes one shard's reads back and forth between its worker and the background. */
+final class LongReads {
+  private final ShardId shard;
+  private final Turns turns;
+  private final BiConsumer<NodeId, Message.Reply> reply;
+
+  /** The oldest first. */
+  private final List<LongRead> reads = new ArrayList<>();
+
+  private int nextPlace;
+  private boolean isScanQueued;
+
+  LongReads(ShardId shard, Turns turns, BiConsumer<NodeId, Message.Reply> reply) {
+    this.shard = shard;
+    this.turns = turns;
+    this.reply = reply;
+  }
+
+  void start(LongRead read) {
+    reads.add(read);
+    scan(read, true);
+  }
+
+  /** This version, or the oldest that a read still has to scan. */
+  long oldestUnscanned(long version) {
+    return reads.stream()
+        .filter(read -> !read.isScanned() && !read.isCanceled())
+        .mapToLong(read -> read.ask.version())
+        .reduce(version, Math::min);
+  }
+
+  /** Stops some reads, with no reply. */
+  void cancel(Predicate<Message.Ask> isMeant) {
+    for (LongRead read : List.copyOf(reads)) {
+      if (isMeant.test(read.ask)) {
+        read.cancel();
+        if (!read.isAway) {
+          end(read);
+        }
+      }
+    }
+  }
+
+  /** The shard takes no more turns, so nothing else would give back what its reads hold. */
+  void abandon() {
+    reads.forEach(LongRead::cancel);
+    reads.forEach(LongRead::close);
+  }
+
+  private void scan(LongRead read, boolean isFirst) {
+    try {
+      read.scan();
+      if (isFirst && read.tryToFinish()) {
+        answer(read);
+        return;
+      }
+    } catch (RuntimeException failure) {
+      fail(read, failure);
+      return;
+    }
+    read.isAway = true;
+    MeterHost.current().runInBackground(() -> evaluate(read));
+  }
+
+  /** A read changes no state, so even a bug in one only fails it. */
+  private void evaluate(LongRead read) {
+    try {
+      read.evaluate();
+      turns.submit(() -> evaluated(read));
+    } catch (RuntimeException failure) {
+      turns.submit(() -> fail(read, failure));
+    }
+  }
+
+  private void evaluated(LongRead read) {
+    read.isAway = false;
+    if (read.isCanceled()) {
+      end(read);
+    } else if (read.isScanned()) {
+      answer(read);
+    } else {
+      queueScan();
+    }
+  }
+
+  private void answer(LongRead read) {
+    end(read);
+    reply.accept(read.ask.gateway(), new Message.Answered(read.ask.ticket(), shard, read.answer));
+  }
+
+  private void fail(LongRead read, RuntimeException failure) {
+    end(read);
+    if (!read.isCanceled()) {
+      reply.accept(
+          read.ask.gateway(), new Message.Failed(read.ask.ticket(), SqlException.of(failure)));
+    }
+  }
+
+  private void end(LongRead read) {
+    reads.remove(read);
+    read.close();
+    queueScan();
+  }
+
+  /** All reads together take one slice in each round of the worker. */
+  private void queueScan() {
+    if (!isScanQueued && !reads.isEmpty()) {
+      isScanQueued = true;
+      turns.addSlice(this::scanNext);
+    }
+  }
+
+  /** While memory is crowded, the large reads wait for the oldest one to finish. */
+  private void scanNext() {
+    isScanQueued = false;
+    boolean isCrowded = MeterHost.current().statementMemory().isCrowded();
+    for (int tried = 0; tried < reads.size(); tried++) {
+      nextPlace = (nextPlace + 1) % reads.size();
+      LongRead read = reads.get(nextPlace);
+      if (!read.isAway && (nextPlace == 0 || !isCrowded || read.isSmall())) {
+        scan(read, false);
+        queueScan();
+        return;
+      }
+    }
+  }
+}
