@@ -59,6 +59,7 @@ public final class Gateway implements Database {
   private final Lookout lookout;
   private final Definitions definitions;
   private final Feeds feeds;
+  private final HistoryReads history;
   private final String producer;
   private final AtomicLong sequences = new AtomicLong();
   private final Events events = new Events();
@@ -80,6 +81,7 @@ public final class Gateway implements Database {
     lookout = new Lookout(desk, gathers);
     definitions = new Definitions(desk, gathers);
     feeds = new Feeds(desk);
+    history = new HistoryReads(desk, gathers);
     producer = "node-" + Long.toString(desk.newTicket(), Character.MAX_RADIX);
   }
 
@@ -202,12 +204,10 @@ public final class Gateway implements Database {
   @Override
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
-    Outlet outlet = new Outlet(relation, desk);
-    desk.hub.execute(() ->
-        feeds.subscribe(
-            relation.origin(),
-            new Subscriber(relation, after, snapshot, versionMin, outlet, gathers)));
-    return outlet;
+    Subscriber subscriber =
+        new Subscriber(relation, after, snapshot, versionMin, desk, gathers, history);
+    desk.hub.execute(() -> feeds.subscribe(relation.origin(), subscriber));
+    return subscriber.outlet;
   }
 
   @Override
@@ -317,13 +317,16 @@ public final class Gateway implements Database {
 
     /** The cluster is live, and this node may have finished more of it. */
     public void advanced(Cluster cluster) {
-      if (desk.cluster() == null ? !membership.isInTouch() : finished == cluster.finished()) {
+      if (desk.cluster() != null && !cluster.equals(desk.cluster())) {
+        lost();
+      }
+      if (desk.cluster() == null ? !membership.isInTouch() : finished >= cluster.finished()) {
         return;
       }
       if (reviewTenure().equals(Tenure.OUT)) {
         return;
       }
-      finished = cluster.finished();
+      finished = Math.max(finished, cluster.finished());
       desk.clockMicros = cluster.clockMicros();
       if (desk.cluster() == null) {
         desk.setCluster(cluster);
@@ -332,7 +335,7 @@ public final class Gateway implements Database {
         gathers.resend();
         definitions.resend();
         writes.resend();
-        feeds.resend();
+        feeds.resume(cluster);
       }
       writes.finished(cluster.finished());
       reads.advance();
@@ -347,7 +350,7 @@ public final class Gateway implements Database {
       }
     }
 
-    /** There is a new roster, and whatever was sent under the last may be lost. */
+    /** There is a new roster. */
     public void adopted(Roster roster, Optional<NodeId> self) {
       standing = new NodeStatus(self.orElse(NO_MEMBER.node()), roster, false, 0);
       self.ifPresent(id -> desk.setPlace(new Desk.Place(id, new Ring(roster))));
@@ -359,7 +362,7 @@ public final class Gateway implements Database {
                   ? "This node owns no shard. Use another."
                   : null;
       desk.obstacle = rosterObstacle;
-      lose();
+      lost();
     }
 
     /** What this node has last posted. */
@@ -368,12 +371,15 @@ public final class Gateway implements Database {
       return Batch.inserts(List.of(numbers), numbers.size());
     }
 
-    private void lose() {
+    /**
+     * Any request or reply that is on its way may be lost, and so may feeds' versions. What has no
+     * answer is sent again at the next {@link #advanced}.
+     */
+    public void lost() {
       desk.setCluster(null);
       desk.standstill = null;
       live = false;
       reads.startOver();
-      feeds.stop();
     }
 
     public void reply(Message.Reply reply) {
@@ -398,7 +404,7 @@ public final class Gateway implements Database {
     public void tick() {
       boolean isInTouch = membership.isInTouch();
       if (desk.readable() != null && !isInTouch) {
-        lose();
+        lost();
       }
       // This stays until the next roster is adopted here, so that the two always fit together.
       List<Member> silent = membership.awaited();
@@ -426,6 +432,11 @@ public final class Gateway implements Database {
     @Override
     public void rejected(long ticket, SqlException error) {
       definitions.rejected(ticket, error);
+    }
+
+    @Override
+    public void published(Rules newest) {
+      desk.setRules(newest);
     }
 
     @Override

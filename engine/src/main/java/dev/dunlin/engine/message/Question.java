@@ -16,8 +16,8 @@ public sealed interface Question {
    */
   record Rows(List<Rel> fragments) implements Question {}
 
-  /** A watched relation's changes since {@code after}, tagged with their versions. */
-  record History(RelationId relation, long after) implements Question {}
+  /** The changes in each range, with {@link ChangeRange#tag tags}. */
+  record History(List<ChangeRange> ranges) implements Question {}
 
   /** The net change of any relation since a recent version, tagged with the version asked about. */
   record Difference(RelationId relation, long after) implements Question {}
@@ -43,8 +43,7 @@ public sealed interface Question {
       case Notes _ -> out.writeByte(20);
       case Uses _ -> out.writeByte(21);
       case Withdrawal _ -> out.writeByte(22);
-      case History history ->
-          out.writeByte(2).writeInt(history.relation().number()).writeLong(history.after());
+      case History history -> out.writeByte(2).writeList(history.ranges(), ChangeRange::write);
       case Difference difference ->
           out.writeByte(3).writeInt(difference.relation().number()).writeLong(difference.after());
     }
@@ -54,7 +53,7 @@ public sealed interface Question {
     byte tag = in.readByte();
     return switch (tag) {
       case 1 -> new Rows(in.readList(RelCodec::read));
-      case 2 -> new History(new RelationId(in.readInt()), in.readLong());
+      case 2 -> new History(in.readList(ChangeRange::read));
       case 3 -> new Difference(new RelationId(in.readInt()), in.readLong());
       case 4 -> new Samples();
       case 20 -> new Notes();

@@ -9,6 +9,7 @@ import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SlicedScan;
 import dev.dunlin.engine.message.Allowance;
+import dev.dunlin.engine.message.ChangeRange;
 import dev.dunlin.engine.message.HotKeys;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
@@ -75,7 +76,7 @@ final class Answers {
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The hub has those.
             case Question.Notes _ -> List.of();
-            case Question.History history -> history(history, version, rules, allowance);
+            case Question.History history -> history(history, rules, allowance);
             case Question.Difference difference -> difference(difference, version, rules);
           });
     } catch (RuntimeException failure) {
@@ -97,13 +98,18 @@ final class Answers {
     };
   }
 
-  private List<Tagged> history(
-      Question.History question, long version, Rules rules, Allowance allowance) {
-    List<Tagged> changes =
-        kept.between(question.relation(), question.after(), version, rules.watches())
-            .orElseThrow(() -> Violations.notKept(question.after()));
-    changes.forEach(allowance::take);
-    return changes;
+  private List<Tagged> history(Question.History question, Rules rules, Allowance allowance) {
+    List<Tagged> answer = new ArrayList<>();
+    for (int place = 0; place < question.ranges().size(); place++) {
+      ChangeRange range = question.ranges().get(place);
+      for (Tagged changes :
+          kept.between(range.relation(), range.after(), range.through(), rules.watches())
+              .orElseGet(() -> List.of(Tagged.of(ChangeRange.NOT_KEPT, Batch.empty(List.of()))))) {
+        allowance.take(changes);
+        answer.add(changes.withTag(ChangeRange.tag(place, changes.tag())));
+      }
+    }
+    return answer;
   }
 
   private List<Tagged> difference(Question.Difference question, long version, Rules rules) {
