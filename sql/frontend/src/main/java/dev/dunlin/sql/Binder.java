@@ -31,6 +31,7 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Gives statements their meaning. Any thread may call. Every error is a {@link SqlException}. */
 public final class Binder {
@@ -69,7 +70,10 @@ public final class Binder {
         context.zone(),
         () -> {
           try {
-            return bind(statement.tree(), new Binding(context, parameters));
+            return statement
+                .shortened()
+                .flatMap(shortened -> bindShortened(shortened, new Binding(context, parameters)))
+                .orElseGet(() -> bind(statement.tree(), new Binding(context, parameters)));
           } catch (SqlException error) {
             return statement
                 .query()
@@ -78,6 +82,28 @@ public final class Binder {
                 .orElseThrow(() -> error);
           }
         });
+  }
+
+  /** Empty if anything is amiss. Binding the whole statement then says what, and where. */
+  private static Optional<Statement> bindShortened(
+      ParsedStatement.Shortened insert, Binding binding) {
+    try {
+      WriteContext node = insert.statement().tree().write();
+      Statement.Write first = (Statement.Write) new WriteBinder(node, binding).bind();
+      Relation.Table table = first.table();
+      return insert
+          .rows()
+          .bind(first.mutation().rows(), table.types(), TableColumns.places(table, node.names()))
+          .map(rows ->
+              new Statement.Write(
+                  first.verb(),
+                  table,
+                  first.mutation().withRows(rows),
+                  first.rows(),
+                  first.returning()));
+    } catch (SqlException _) {
+      return Optional.empty();
+    }
   }
 
   private static Statement bind(StatementContext node, Binding binding) {

@@ -40,9 +40,12 @@ public final class InsertTemplate {
 
   /** {@code bound} is what the statement was bound to, with any values. */
   public static Optional<InsertTemplate> of(ParsedStatement statement, Statement.Write bound) {
+    if (bound.mutation().rows().size() != 1) {
+      return Optional.empty();
+    }
     WriteContext node = statement.tree().write();
     Optional<ValuesContext> values = WrittenRows.listOf(node);
-    if (values.isEmpty() || bound.rows().isPresent() || bound.mutation().rows().size() != 1) {
+    if (values.isEmpty() || bound.rows().isPresent()) {
       return Optional.empty();
     }
     List<Integer> places = TableColumns.places(bound.table(), node.names());

@@ -33,9 +33,25 @@ public final class ParsedStatement {
   private final boolean createsMaterializedView;
   private final boolean inserts;
   private final Supplier<StatementContext> tree;
+  private final Optional<Shortened> shortened;
+
+  /** A long INSERT with only its first row, and all its rows. */
+  record Shortened(ParsedStatement statement, LiteralRows rows) {}
+
+  /** A long INSERT, which is parsed in full only if its shortened form does not do. */
+  ParsedStatement(ParsedStatement oneRow, LiteralRows rows) {
+    shortened = Optional.of(new Shortened(oneRow, rows));
+    text = rows.within(oneRow.text);
+    heapBytes = oneRow.heapBytes + 2 * rows.heapBytes();
+    parameterCount = oneRow.parameterCount;
+    createsMaterializedView = false;
+    inserts = true;
+    tree = () -> Sql.parseWhole(rows.text).getFirst().tree();
+  }
 
   /** The last token is the semicolon or EOF. */
   ParsedStatement(List<Token> tokens) {
+    shortened = Optional.empty();
     text = Tokens.text(tokens.getFirst(), tokens.get(tokens.size() - 2));
     heapBytes = heapBytes(tokens.getFirst(), tokens.size());
     createsMaterializedView =
@@ -61,6 +77,7 @@ public final class ParsedStatement {
 
   /** The statement inside a PREPARE. */
   ParsedStatement(StatementContext inner) {
+    shortened = Optional.empty();
     text = Tokens.text(inner.getStart(), inner.getStop());
     heapBytes = heapBytes(inner.getStart(), inner.getSourceInterval().length());
     parameterCount =
@@ -110,8 +127,19 @@ public final class ParsedStatement {
     return inserts;
   }
 
+  boolean insertsOneListedRow() {
+    return tree().write() != null
+        && WrittenRows.listOf(tree().write())
+            .filter(values -> values.row().size() == 1)
+            .isPresent();
+  }
+
+  Optional<Shortened> shortened() {
+    return shortened;
+  }
+
   Optional<QueryContext> query() {
-    return Optional.ofNullable(tree().query());
+    return inserts ? Optional.empty() : Optional.ofNullable(tree().query());
   }
 
   StatementContext tree() {

@@ -4,6 +4,7 @@ import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -30,6 +31,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Updates and deletes whose keys fill several pieces on each shard, and more than one read. */
 @Timeout(120)
@@ -126,6 +129,41 @@ class LargeWritesTest {
       assertThat(rows(db, totals)).containsExactly("60000|90000");
       run(db, "ROLLBACK TO s; DELETE FROM t WHERE id = 7; COMMIT");
       assertThat(rows(other, totals)).containsExactly("59999|59999");
+      assertThat(disk.totalBytes()).isZero();
+    }
+  }
+
+  @Test
+  void aCopyBeyondMemoryIsCheckedWholeAndThenSaved() throws Exception {
+    MemoryScratch disk = new MemoryScratch(() -> false);
+    Memory memory = new Memory(48 << 20, () -> false);
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection db =
+            connect(
+                new ClientServer(
+                    new Monitor(cluster.database(1), 1),
+                    memory,
+                    disk,
+                    Optional.empty(),
+                    List.of()))) {
+      run(db, "CREATE TABLE t (id INT PRIMARY KEY, note TEXT)");
+      String csv =
+          IntStream.range(0, ROWS)
+              .mapToObj(id -> id + "," + "x".repeat(200) + id + "\n")
+              .collect(Collectors.joining());
+      assertThat((long) csv.length()).isGreaterThan(memory.clientBytesMax());
+      CopyManager copies = db.unwrap(PGConnection.class).getCopyAPI();
+      String copy = "COPY t FROM STDIN (FORMAT csv)";
+
+      Map.of("last,row\n", "22P02", "0,another\n", "23505")
+          .forEach((bad, state) ->
+              assertThatThrownBy(() -> copies.copyIn(copy, new StringReader(csv + bad)))
+                  .hasFieldOrPropertyWithValue("SQLState", state));
+      assertThat(rows(db, "SELECT count(*) FROM t")).containsExactly("0");
+
+      assertThat(copies.copyIn(copy, new StringReader(csv))).isEqualTo(ROWS);
+      assertThat(rows(db, "SELECT count(*), max(id) FROM t"))
+          .containsExactly(ROWS + "|" + (ROWS - 1));
       assertThat(disk.totalBytes()).isZero();
     }
   }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
  */
 public final class CopyLoader {
   private static final int CONVERTING_MAX = 3;
+  private static final int OVERFLOW_STEP_CHUNKS = 8;
 
   private final List<Field> columns;
   private final CopyOptions options;
@@ -31,9 +32,21 @@ public final class CopyLoader {
   private final Projection toTableRow;
   private final Deque<CompletableFuture<CopyChunk.Converted>> converting = new ArrayDeque<>();
   private final List<Batch> chunks = new ArrayList<>();
+  private final Overflow overflow;
   private RawRow row = new RawRow();
 
-  public CopyLoader(Statement.CopyIn copy, ZoneId zone) {
+  /** Takes the rows of a COPY that is too large to hold. */
+  public interface Overflow {
+    /** Whether it wants the rows so far, which take this much memory. */
+    default boolean wants(long heldBytes) {
+      return false;
+    }
+
+    void take(Batch rows);
+  }
+
+  public CopyLoader(Statement.CopyIn copy, ZoneId zone, Overflow overflow) {
+    this.overflow = overflow;
     table = copy.table();
     columns = copy.columns().stream().map(table.fields()::get).toList();
     options = CopyOptions.of(copy.options(), columns, true);
@@ -49,10 +62,14 @@ public final class CopyLoader {
     return options.format() == CopyOptions.Format.BINARY;
   }
 
-  /** Reads to the end of the data. An error says on which line, and in which column, it arose. */
+  /**
+   * Reads to the end of the data, and gives the rows that have not overflowed. An error says on
+   * which line, and in which column, it arose.
+   */
   public Batch load(CopyInput input, ClientMemory.Share memory) throws IOException {
     RowReader reader =
         isBinary() ? new TupleReader(input) : new LineReader(input, options, columns.size());
+    boolean isOverflowing = false;
     try {
       if (options.header() != CopyOptions.Header.NONE && reader.next(row)) {
         new CopyHeader(table, columns, options).check(row);
@@ -62,13 +79,29 @@ public final class CopyLoader {
             CompletableFuture.supplyAsync(
                 chunkOf(takeRows())::convert, Thread::startVirtualThread));
         collect(CONVERTING_MAX, memory);
+        if (overflow.wants(memory.heldBytes())) {
+          isOverflowing = true;
+          passOn();
+          memory.close();
+          isOverflowing = false;
+        }
       }
       finish(memory);
       return Batch.concat(chunks);
     } catch (SqlException error) {
-      throw error.context().isEmpty()
+      // A row that its table rejects is not from the line that was read last.
+      throw error.context().isEmpty() && !isOverflowing
           ? error.withContext(CopyChunk.place(table, reader.line()))
           : error;
+    }
+  }
+
+  /** In steps, so that the rows are not all held twice. */
+  private void passOn() {
+    while (!chunks.isEmpty()) {
+      List<Batch> step = chunks.subList(0, Math.min(chunks.size(), OVERFLOW_STEP_CHUNKS));
+      overflow.take(Batch.concat(step));
+      step.clear();
     }
   }
 

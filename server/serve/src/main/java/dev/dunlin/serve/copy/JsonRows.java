@@ -19,6 +19,7 @@ final class JsonRows extends NamedRows {
   private final CopyInput input;
   private final RawRow text = new RawRow();
   private JsonRow object = new JsonRow(List.of());
+  private FlatObject flat = new FlatObject(List.of());
   private long line;
 
   JsonRows(CopyInput input) {
@@ -28,7 +29,9 @@ final class JsonRows extends NamedRows {
   @Override
   void begin(Relation.Table table) throws IOException {
     super.begin(table);
-    object = new JsonRow(Lists.concat(table.fields(), List.of(new Field(OP, Type.TEXT, true))));
+    List<Field> columns = Lists.concat(table.fields(), List.of(new Field(OP, Type.TEXT, true)));
+    object = new JsonRow(columns);
+    flat = new FlatObject(columns);
     input.skipByteOrderMark(Encoding.UTF8);
     if (skipBlanks() == '[') {
       throw badFormat("the data is a JSON array, not JSON Lines")
@@ -50,6 +53,11 @@ final class JsonRows extends NamedRows {
   @Override
   void split() {
     byte[] json = text.bytes(0);
+    row.clear();
+    Arrays.fill(fields, ABSENT);
+    if (flat.read(json, row, fields)) {
+      return;
+    }
     row.clear();
     Arrays.fill(fields, ABSENT);
     JsonRow.parse(json, 0, json.length, parser -> object.read(parser, name -> assign(name, 0)));

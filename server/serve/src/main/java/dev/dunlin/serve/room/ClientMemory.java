@@ -35,6 +35,11 @@ public final class ClientMemory {
     return bytesMax / TRANSACTION_PART;
   }
 
+  /** Past this, the rows of a COPY are treated as a transaction's. */
+  public long copyBytesMax() {
+    return bytesMax / 2;
+  }
+
   public Scratch disk() {
     return disk;
   }
@@ -96,6 +101,10 @@ public final class ClientMemory {
     public synchronized void growAnyway(long bytes) {
       held += bytes;
       heldByAll.addAndGet(bytes);
+    }
+
+    public synchronized long heldBytes() {
+      return held;
     }
 
     public synchronized void shrink(long bytes) {

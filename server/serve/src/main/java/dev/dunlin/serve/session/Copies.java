@@ -3,8 +3,8 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.CopyLoader;
 import dev.dunlin.serve.copy.CopyWriter;
@@ -21,7 +21,9 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
   Result copyIn(Statement.CopyIn copy) throws IOException {
     session.transaction().checkWritable("COPY FROM");
     writes.checkMayInsert(copy.table());
-    CopyLoader loader = new CopyLoader(copy, session.zone());
+    boolean isDeferring = session.deferred().isDeferring();
+    Spill spill = new Spill(this, copy.table());
+    CopyLoader loader = new CopyLoader(copy, session.zone(), spill);
     session.backend().copyInResponse(loader.isBinary(), copy.columns().size());
     session.backend().flush();
     try (ClientMemory.Share share = memory.open("this COPY")) {
@@ -31,8 +33,50 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
               ? versions.request().over(this::nextPiece)
               : this::nextPiece;
       Batch rows = loader.load(new CopyInput(data), share);
-      Database.Saved saved = writes.save(copy.table(), new Mutation.Insert(rows, false), false);
-      return Result.done("COPY " + saved.rowCount());
+      spill.save(rows);
+      if (spill.hasBegun && !isDeferring) {
+        session.deferred().commit();
+      }
+      return Result.done("COPY " + spill.rowCount);
+    }
+  }
+
+  /**
+   * A COPY that outgrows memory goes on as a transaction, whose rows can go to disk. So all of it
+   * is still checked before any is saved. A named one cannot, since its name stands for all its
+   * data.
+   */
+  private static final class Spill implements CopyLoader.Overflow {
+    private final Copies copies;
+    private final Relation.Table table;
+    private boolean hasBegun;
+    private long rowCount;
+
+    Spill(Copies copies, Relation.Table table) {
+      this.copies = copies;
+      this.table = table;
+    }
+
+    @Override
+    public boolean wants(long heldBytes) {
+      ClientMemory memory = copies.memory();
+      Session session = copies.session();
+      return session.versions().nextWriteId().isEmpty()
+          && heldBytes
+              > (session.deferred().isDeferring()
+                  ? memory.transactionBytesMax()
+                  : memory.copyBytesMax());
+    }
+
+    @Override
+    public void take(Batch rows) {
+      hasBegun = true;
+      copies.session().deferred().decide(false);
+      save(rows);
+    }
+
+    void save(Batch rows) {
+      rowCount += copies.writes().save(table, new Mutation.Insert(rows, false), false).rowCount();
     }
   }
 

@@ -175,7 +175,8 @@ class CopyFormatsTest {
   private static Batch load(byte[] data, List<CopyOption> options, long bytesMax)
       throws IOException {
     ByteBuffer rest = ByteBuffer.wrap(data);
-    return new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), options), ZoneOffset.UTC)
+    return new CopyLoader(
+            new Statement.CopyIn(TABLE, List.of(0, 1), options), ZoneOffset.UTC, _ -> {})
         .load(
             new CopyInput(() -> rest.hasRemaining() ? new byte[] {rest.get()} : null),
             new ClientMemory(bytesMax).open("this COPY"));

@@ -6,8 +6,8 @@ import dev.dunlin.plan.Alteration;
 
 /** How large a statement may be. Whatever passes these can be walked by plain recursion. */
 public final class Limits {
-  static final int TEXT_CHARACTERS_MAX = 64 << 20;
-  static final int TOKENS_MAX = 1_000_000;
+  public static final int TEXT_CHARACTERS_MAX = 64 << 20;
+  public static final int TOKENS_MAX = 1_000_000;
   static final int PARENTHESES_DEPTH_MAX = 64;
   static final int RULE_DEPTH_MAX = 500;
   static final int NAME_BYTES_MAX = 63;

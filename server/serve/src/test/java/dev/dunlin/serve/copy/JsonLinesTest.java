@@ -1,0 +1,79 @@
+package dev.dunlin.serve.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.room.ClientMemory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class JsonLinesTest {
+  private static final List<Type> TYPES =
+      List.of(Type.BIGINT, Type.TEXT, Type.JSONB, Type.BOOLEAN, Type.DOUBLE);
+  private static final List<String> VALUES =
+      List.of(
+          "1",
+          "-0",
+          "01",
+          "1.50",
+          "1.",
+          "-",
+          "1e2",
+          "true",
+          "truex",
+          "null",
+          "\"\"",
+          "\"1\"",
+          "\"é 東\"",
+          "\"a\\n\"",
+          "\"a\tb\"",
+          "\"a",
+          "[1]",
+          "1,",
+          "1} x",
+          "1, \"v\": 2",
+          "1, \"w\": 2",
+          "1 ,\t\"_op\" : \"upsert\"");
+
+  /** An escape in a name sends a line to the general parser, and changes nothing else. */
+  @Test
+  void plainLinesAreReadAsTheGeneralParserReadsThem() throws IOException {
+    for (Type type : TYPES) {
+      for (String value : VALUES) {
+        assertThat(load(type, "{\"v\": " + value + "}\r\n"))
+            .as("%s into %s", value, type)
+            .isEqualTo(load(type, "{\"\\u0076\": " + value + "}\r\n"));
+      }
+    }
+  }
+
+  private static List<Object> load(Type type, String line) throws IOException {
+    Relation.Table table =
+        new Relation.Table(
+            new RelationId(1),
+            "t",
+            List.of(new Field("v", type, true)),
+            List.of(),
+            List.of(new Expr.Literal(type, null)));
+    Deque<byte[]> body = new ArrayDeque<>(List.of(line.getBytes(StandardCharsets.UTF_8)));
+    RowLoader.Loaded loaded =
+        new RowLoader(table, ZoneOffset.UTC, Optional.empty(), PartialRule.REPLACE)
+            .load(
+                NamedRows.jsonLines(new CopyInput(body::poll)),
+                new ClientMemory(1 << 20).open("it"));
+    return List.of(
+        BatchCodec.encode(loaded.rows()),
+        loaded.refusals().stream().map(bad -> bad.error().state()).toList());
+  }
+}
