@@ -13,6 +13,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.resident.Headroom;
+import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.log.InputLog;
@@ -22,6 +23,7 @@ import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +37,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node, with no I/O of its own. It is called on the hub, except where it says otherwise.
  *
- * <p>The node acts only while the newest roster that it knows names its process, and hears only the
- * messages of that roster. So adopting a roster fences everything that was begun under earlier
- * ones.
+ * <p>The node acts only while the newest roster that it knows names its process. A roster ends only
+ * the work to which it gives new {@link Terms}, and fences the messages of the old ones.
  */
 public final class Engine {
+  /** What a node logs when it stops acting under a roster that still names it. */
+  public static final String DROPS_ITS_WORK =
+      "this node was cut off from the majority, and waits for a roster that starts its shards again";
+
   static final long TICK_MILLIS = 100;
   private static final int TICKS_PER_SWEEP = 100;
 
@@ -68,6 +73,10 @@ public final class Engine {
   private final Set<String> overflowed = new TreeSet<>();
 
   private long rosterNumber;
+
+  /** The roster under which it last dropped all its work. None of those terms can go on. */
+  private long stoodDownUnder;
+
   private long ticks;
   private int outOfTouchTicks;
   private @Nullable Seat seat;
@@ -123,6 +132,16 @@ public final class Engine {
     return finished;
   }
 
+  public Underway underway() {
+    Map<ShardId, Object> states = new TreeMap<>();
+    for (Resident resident : residents.owned()) {
+      if (run != null && run.epochs().canAnswer(resident.id())) {
+        states.put(resident.id(), resident);
+      }
+    }
+    return new Underway(log.roles(), states, Optional.ofNullable(run));
+  }
+
   public void start() {
     membership.start();
     tick();
@@ -172,9 +191,20 @@ public final class Engine {
     } else if (theirs > rosterNumber) {
       holdBack(from, message);
       membership.heardOf(from, theirs);
-    } else if (theirs == rosterNumber && seat != null) {
+    } else if (seat != null && theirs >= oldestHeard(envelope, seat.roster)) {
       dispatch(from, seat.nodeAt(from), envelope, in, message);
     }
+  }
+
+  /** The first roster whose messages of some kind still count. */
+  private static long oldestHeard(Envelope envelope, Roster roster) {
+    return switch (envelope) {
+      // The log knows each shard's term.
+      case LOG -> 0;
+      case TREE, ROUTED, BROADCAST -> roster.routing();
+      // Replicas only tell each other again what they have, and copies go on where they were.
+      case CHECKPOINT, MEMBERSHIP -> roster.number();
+    };
   }
 
   /** A call to the peer has failed, and nothing is lost yet. Any thread may call. */
@@ -216,17 +246,22 @@ public final class Engine {
   }
 
   private void adopt(Roster roster) {
+    // What has gathered belongs to the last roster.
+    log.flush();
     rosterNumber = roster.number();
-    endRun();
+    if (run != null && run.routing() != roster.routing()) {
+      endRun();
+    }
     Optional<Member> self = roster.memberAt(address);
     gateway.events().adopted(roster, self.map(Member::id));
-    if (self.isPresent() && self.get().process() == process) {
+    Optional<NodeId> named = self.filter(member -> member.process() == process).map(Member::id);
+    if (named.isPresent()
+        && Terms.areRenewed(roster, new Terms.Loss(named.get(), named.get()), stoodDownUnder)) {
       Awaited.explain(roster.awaited()).ifPresent(environment.observer()::log);
-    }
-    if (self.isPresent() && self.get().process() == process) {
-      takeSeat(new Seat(self.get().id(), roster, environment.network()));
+      takeSeat(new Seat(named.get(), roster, environment.network()));
     } else {
       standDown();
+      named.ifPresent(_ -> askForNewTerms());
     }
     List<Early> held = List.copyOf(early);
     List<String> lostFrom = List.copyOf(overflowed);
@@ -240,6 +275,7 @@ public final class Engine {
   private void endRun() {
     if (run != null) {
       run.abandon();
+      gateway.events().lost();
     }
     run = null;
   }
@@ -251,6 +287,7 @@ public final class Engine {
     residents.suspend();
     log.suspend();
     keeper.suspend();
+    stoodDownUnder = rosterNumber;
   }
 
   /**
@@ -261,8 +298,13 @@ public final class Engine {
     outOfTouchTicks = seat == null || membership.isInTouch() ? 0 : outOfTouchTicks + 1;
     if (outOfTouchTicks > OUT_OF_TOUCH_TICKS_MAX) {
       standDown();
-      membership.renew();
+      askForNewTerms();
     }
+  }
+
+  private void askForNewTerms() {
+    environment.observer().log(DROPS_ITS_WORK);
+    membership.renew();
   }
 
   private void takeSeat(Seat next) {
@@ -270,8 +312,12 @@ public final class Engine {
     custody = new Custody(next, log, residents, membership);
     residents.adopt(next.ring, next.self);
     headroom.review();
-    if (next.roster.isReadable() && !next.ring.ownedBy(next.self).isEmpty()) {
+    if (run != null) {
+      run.epochs().adopt(next.roster);
+    } else if (next.roster.isReadable() && !next.ring.ownedBy(next.self).isEmpty()) {
       run = new Run(next, environment, settings, log, residents, headroom, gateway.events());
+    }
+    if (run != null) {
       residents.reportTo(run);
       run.queueTurn();
     }
@@ -294,7 +340,7 @@ public final class Engine {
     if (custody != null) {
       custody.tick();
     }
-    if (seat != null && seat.isActive && run != null && !run.epochs().isLive()) {
+    if (seat != null && seat.isActive && run != null && !run.epochs().hasCaughtUp()) {
       membership.stillRecovering();
     }
     if (run != null) {

@@ -6,6 +6,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -17,39 +18,33 @@ import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.epoch.Pace;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
-import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
-import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
+import dev.dunlin.overlay.Roster;
 import dev.dunlin.tree.Trees;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * An owner's work under one roster in which every shard is active, or can at least be read. It
- * joins the log, the trees and the shards' workers. What it has in flight is dropped with it, and
- * the next run sends that again.
+ * An owner's work in one {@linkplain Roster#routing routing term} in which every shard is active,
+ * or can at least be read. It joins the log, the trees and the shards' workers. What it has in
+ * flight is dropped with it, and the next run sends again what some shard lacks.
  */
 final class Run implements Cluster, Residents.Listener {
   private static final long CONGESTED_WAIT_MILLIS = 5;
 
-  /** A trial judges the age of rows as it will be a little later, when they are applied. */
-  private static final long TRIAL_LEAD_MICROS = 1_000_000;
-
-  /** Far more epochs than any shard can have promised ahead of another. */
-  private static final long RESERVED_LEAD_MAX = 1_000;
-
+  /** That of the roster with which it began. Later ones of the term have the same owners. */
   private final Seat seat;
+
   private final Grid grid;
   private final Loop hub;
   private final Environment.Network network;
@@ -61,6 +56,7 @@ final class Run implements Cluster, Residents.Listener {
   private final Headroom headroom;
   private final Trees trees;
   private final Epochs epochs;
+  private final Requests requests;
   private final Foreman foreman;
   private boolean turnQueued;
   private long wakeAtMillis = Long.MAX_VALUE;
@@ -94,6 +90,7 @@ final class Run implements Cluster, Residents.Listener {
             new Pace(settings, seat.roster, hub),
             environment.calendar(),
             headroom);
+    requests = new Requests(seat.self, grid, environment, residents, epochs, gateway, this);
     boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     foreman =
         new Foreman(
@@ -106,12 +103,17 @@ final class Run implements Cluster, Residents.Listener {
             this::log);
   }
 
+  long routing() {
+    return seat.roster.routing();
+  }
+
   Epochs epochs() {
     return epochs;
   }
 
   void abandon() {
     abandoned = true;
+    requests.abandon();
     foreman.abandon();
   }
 
@@ -121,14 +123,14 @@ final class Run implements Cluster, Residents.Listener {
       case ROUTED -> {
         NodeId to = new NodeId(in.readInt());
         if (to.equals(seat.self)) {
-          handle(vetted(Message.read(in)));
+          requests.handle(requests.vetted(Message.read(in)));
         } else {
           require(grid.contains(to), "it is for a node that is not in the grid");
           forward(to, whole);
         }
       }
       case BROADCAST -> {
-        if (!(vetted(Message.read(in)) instanceof Message.Ask ask)) {
+        if (!(requests.vetted(Message.read(in)) instanceof Message.Ask ask)) {
           throw new MalformedException("only a question is sent to all");
         }
         spread(ask, whole);
@@ -155,7 +157,16 @@ final class Run implements Cluster, Residents.Listener {
   @Override
   public long finished() {
     // With no route, a shard finishes an epoch that others may still have open to writes.
-    return Math.min(residents.finished(), residents.ledger().current() - 1);
+    return Math.min(epochs.finished(), residents.ledger().current() - 1);
+  }
+
+  @Override
+  public long finishedFor(List<RelationId> relations) {
+    long version = residents.ledger().current() - 1;
+    for (ShardWorker worker : residents.ownedWorkers()) {
+      version = Math.min(version, worker.finishedFor(relations, rules().catalog()));
+    }
+    return Math.max(finished(), version);
   }
 
   @Override
@@ -208,54 +219,15 @@ final class Run implements Cluster, Residents.Listener {
 
   @Override
   public void horizonMoved(long oldestWanted) {
-    // A shard may finish an epoch of the last roster now, and the muster travels as an old epoch.
-    if (epochs.isLive()) {
+    // A shard may finish an epoch of the last term now, and the handshake travels as an old epoch.
+    if (epochs.hasCaughtUp()) {
       trees.forgetBefore(oldestWanted);
     }
   }
 
-  /**
-   * A notice that could not be read would stop every node, once logged. Rows are left to the
-   * worker.
-   */
-  private Message vetted(Message message) {
-    switch (message) {
-      case Message.Append append -> {
-        requireOwned(append.shard());
-        byte[] command = append.command().array();
-        if (command.length == 0 || !Command.isOfPiece(command)) {
-          var _ = Command.decode(command);
-        }
-      }
-      case Message.Try trial -> requireOwned(trial.shard());
-      case Message.Reserve reserve -> requireOwned(reserve.shard());
-      case Message.AppendIn append -> {
-        requireOwned(append.release().shard());
-        byte[] command = append.command().array();
-        require(command.length > 0 && Command.isOfPiece(command), "it holds no piece of a write");
-        require(
-            append.epoch() <= residents.ledger().current() + RESERVED_LEAD_MAX,
-            "nobody has reserved its epoch");
-      }
-      case Message.Release release -> requireOwned(release.shard());
-      case Message.Ask ask ->
-          require(grid.contains(ask.gateway()), "its sender is not in the grid");
-      case Message.AskOne one -> {
-        requireOwned(one.shard());
-        vetted(one.ask());
-      }
-      case Message.Reply _ -> {}
-    }
-    return message;
-  }
-
-  private void requireOwned(ShardId id) {
-    require(residents.owns(id), "it is for a shard that this node does not own");
-  }
-
   private void send(NodeId to, Message message) {
     if (to.equals(seat.self)) {
-      handle(message);
+      requests.handle(message);
     } else {
       forward(to, seat.seal(Envelope.ROUTED, out -> message.write(out.writeInt(to.number()))));
     }
@@ -263,7 +235,7 @@ final class Run implements Cluster, Residents.Listener {
 
   private void log(BuildOrder order) {
     ShardId shard = residents.owned().getFirst().id();
-    handle(new Message.Append(shard, new Bytes(new Command.Build(order).encode())));
+    requests.handle(new Message.Append(shard, new Bytes(new Command.Build(order).encode())));
   }
 
   private void forward(NodeId to, byte[] message) {
@@ -274,59 +246,7 @@ final class Run implements Cluster, Residents.Listener {
     for (NodeId child : grid.children(ask.gateway(), seat.self)) {
       seat.send(child, message);
     }
-    handle(ask);
-  }
-
-  private void handle(Message message) {
-    switch (message) {
-      case Message.Append append -> {
-        epochs.append(append.shard(), append.command().array());
-        queueTurn();
-      }
-      case Message.Reserve reserve ->
-          reply(reserve.gateway(), new Message.Reserved(reserve.ticket(), epochs.reserve(reserve)));
-      case Message.AppendIn append -> {
-        epochs.release(append.release());
-        epochs.appendIn(append.release().shard(), append.epoch(), append.command().array());
-        queueTurn();
-      }
-      case Message.Release release -> {
-        epochs.release(release);
-        queueTurn();
-      }
-      case Message.Try trial ->
-          residents
-              .worker(trial.shard())
-              .tryOut(
-                  trial.ticket(),
-                  trial.command().array(),
-                  epochs.clockMicros() + TRIAL_LEAD_MICROS);
-      case Message.Ask ask when ask.question() instanceof Question.Notes ->
-          hub.execute(() -> sendNote(ask));
-      case Message.Ask ask -> {
-        Allowance allowance = newAllowance();
-        residents.ownedWorkers().forEach(worker -> worker.ask(ask, allowance));
-      }
-      case Message.AskOne one -> residents.worker(one.shard()).lookUp(one.ask(), newAllowance());
-      case Message.Reply reply -> gateway.reply(reply);
-    }
-  }
-
-  private void sendNote(Message.Ask ask) {
-    if (abandoned) {
-      return;
-    }
-    List<Tagged> note = List.of(Tagged.of(seat.self.number(), gateway.note()));
-    for (var resident : residents.owned()) {
-      reply(ask.gateway(), new Message.Answered(ask.ticket(), resident.id(), note));
-      note = List.of();
-    }
-  }
-
-  private Allowance newAllowance() {
-    return new Allowance(
-        memory.answerBytesMax(),
-        own -> memory.admitsAnswer(own) && network.waitingBytes() - own < memory.congestedBytes());
+    requests.handle(ask);
   }
 
   private void sendOnRoute(ShardId shard, int route, long epoch, List<Section> sections) {
@@ -352,8 +272,11 @@ final class Run implements Cluster, Residents.Listener {
       return;
     }
     long due = epochs.advance();
+    requests.advance();
     if (epochs.isLive()) {
       gateway.advanced(this);
+    }
+    if (epochs.hasCaughtUp()) {
       foreman.advance();
     }
     epochs.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));
@@ -395,7 +318,7 @@ final class Run implements Cluster, Residents.Listener {
 
     @Override
     public void heard(int route, long epoch) {
-      if (route == Routes.WORD) {
+      if (route == Routes.BARRIER) {
         epochs.heardOf(epoch);
         queueTurn();
       }
@@ -408,11 +331,11 @@ final class Run implements Cluster, Residents.Listener {
         for (ShardWorker worker : residents.ownedWorkers()) {
           worker.deliver(route, epoch, delivery.byShard().get(index++));
         }
-      } else if (route == Routes.WORD) {
+      } else if (route == Routes.BARRIER) {
         epochs.allClosed(epoch, delivery.forNode());
         queueTurn();
-      } else if (route == Routes.MUSTER) {
-        for (ShardId shard : epochs.mustered(delivery.forNode())) {
+      } else if (route == Routes.HANDSHAKE) {
+        for (ShardId shard : epochs.resume(delivery.forNode())) {
           observer.log(
               "shard %d cannot go on: all its copies are older than those of the other shards. Put back a current copy of one replica's folder"
                   .formatted(shard.number()));

@@ -4,16 +4,27 @@ import static dev.dunlin.core.Invariants.check;
 
 import org.jspecify.annotations.Nullable;
 
-/** Gives a shard's entries in order. A record stays in memory until the cursor has passed it. */
+/**
+ * Gives a shard's entries in order. A record stays in memory until a cursor that releases has
+ * passed it.
+ */
 final class Cursor {
   private final Storage storage;
   private final int shard;
   private final History history;
+  private final boolean releases;
   private long passed;
   private @Nullable Entry next;
 
   /** Starts after an epoch's close, and some inputs more. All of those must be committed. */
-  Cursor(Storage storage, int shard, long afterEpoch, int inputsSkipped, long committed) {
+  Cursor(
+      Storage storage,
+      int shard,
+      long afterEpoch,
+      int inputsSkipped,
+      long committed,
+      boolean releases) {
+    this.releases = releases;
     this.storage = storage;
     this.shard = shard;
     history = storage.history(shard);
@@ -32,7 +43,7 @@ final class Cursor {
           afterEpoch);
       passed++;
     }
-    history.release(passed);
+    release();
   }
 
   /** The index of the last record that it no longer needs. */
@@ -55,7 +66,8 @@ final class Cursor {
   void pop(long committed) {
     check(peek(committed) != null, "the cursor has nothing to pop");
     next = null;
-    history.release(++passed);
+    passed++;
+    release();
   }
 
   private boolean hasEntry(long committed) {
@@ -63,5 +75,11 @@ final class Cursor {
       passed++;
     }
     return passed < committed;
+  }
+
+  private void release() {
+    if (releases) {
+      history.release(passed);
+    }
   }
 }

@@ -42,8 +42,13 @@ final class Custodian implements Role, Reading {
   }
 
   @Override
+  public long readable() {
+    return history.last();
+  }
+
+  @Override
   public void seek(long afterEpoch, int inputsSkipped) {
-    cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, history.last());
+    cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, history.last(), true);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.dunlin.log;
 
 import static dev.dunlin.core.Invariants.check;
 
-import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * A node's part in the input log. Each shard's records are numbered by its owner, and are committed
  * once all three members of its group have synced them. Payloads are opaque.
  *
- * <p>Within one roster, messages may be late, reordered or repeated. A lost message or a restart
- * must lead to a new roster, and no two processes of a node may adopt the same one. A message must
- * be held back until its roster has been adopted here. One thread makes all calls.
+ * <p>Within a shard's {@linkplain Shard#term term}, messages may be late, reordered or repeated. A
+ * lost message or a restart must lead to a new term. A message must be held back until its roster
+ * has been adopted here. One thread makes all calls.
  */
 public final class InputLog {
   /** What the log asks of its node. */
@@ -45,6 +45,7 @@ public final class InputLog {
   private final List<Owner> owners = new ArrayList<>();
   private @Nullable Post post;
   private long lastAdopted;
+  private long routing;
   private boolean hasAdvanced;
 
   /**
@@ -63,8 +64,8 @@ public final class InputLog {
   }
 
   /**
-   * Drops all that is in flight, and recovers the active shards that this node owns. Its mates may
-   * adopt the roster earlier or later.
+   * Starts again on each shard that has a new term, and recovers it if this node owns it. All other
+   * shards go on. Its mates may adopt the roster earlier or later.
    */
   public void adopt(Roster roster, NodeId self) {
 
@@ -73,31 +74,57 @@ public final class InputLog {
         "roster %d does not come after %d",
         roster.number(),
         lastAdopted);
-    lastAdopted = roster.number();
-    suspend();
+    if (post == null) {
+      post = new Post(out, limits.pieceBytes());
+    }
+    post.adopt(roster.number());
     List<Shard> held =
         roster.shards().stream().filter(shard -> shard.holders().contains(self)).toList();
-    storage.adopt(roster.number(), held.stream().map(shard -> shard.id().number()).toList());
-    held.forEach(
-        shard -> storage.discardIfBefore(shard.id().number(), roster.histories().firstRoster()));
-    Post fresh = new Post(out, limits.pieceBytes(), roster.number());
-    post = fresh;
-    Runnable advanced = () -> hasAdvanced = true;
+    Map<Integer, Long> terms = new TreeMap<>();
+    held.forEach(shard -> terms.put(shard.id().number(), shard.term()));
+    List<Shard> renewed =
+        held.stream().filter(shard -> shard.term() != storage.term(shard.id().number())).toList();
+    storage.adopt(terms);
+    roles.keySet().retainAll(terms.keySet());
+    for (Shard shard : renewed) {
+      beginTerm(shard, roster, self, post);
+    }
+    owners.clear();
     for (Shard shard : held) {
-      if (shard.active() && shard.owner().equals(self)) {
-        owners.add(new Owner(shard, roster, storage, fresh, advanced));
-        roles.put(shard.id().number(), owners.getLast());
-      } else if (shard.active()) {
-        roles.put(shard.id().number(), new Replica(shard, storage, fresh, advanced));
-      } else if (shard.owner().equals(self) && shard.complete().contains(self)) {
-        roles.put(shard.id().number(), new Custodian(shard.id().number(), storage));
+      if (roles.get(shard.id().number()) instanceof Owner owner) {
+        owner.keepOnly(shard.holders());
+        owners.add(owner);
       }
     }
+    lastAdopted = roster.number();
+    routing = roster.routing();
     flush();
     out.advanced();
   }
 
-  /** Drops all that is in flight, and does nothing until it adopts a later roster. */
+  private void beginTerm(Shard shard, Roster roster, NodeId self, Post current) {
+    int number = shard.id().number();
+    check(shard.term() > lastAdopted, "shard %d has been in term %d before", number, shard.term());
+    Role last = roles.remove(number);
+    storage.discardIfBefore(number, roster.histories().firstRoster());
+    Runnable advanced = () -> hasAdvanced = true;
+    if (shard.active() && shard.owner().equals(self)) {
+      Owner owner = new Owner(shard, roster, storage, current, advanced);
+      if (last instanceof Owner incumbent && roster.routing() == routing) {
+        owner.continueFrom(incumbent);
+      }
+      roles.put(number, owner);
+    } else if (shard.active()) {
+      roles.put(number, new Replica(shard, storage, current, advanced));
+    } else if (shard.owner().equals(self) && shard.complete().contains(self)) {
+      roles.put(number, new Custodian(number, storage));
+    }
+  }
+
+  /**
+   * Drops all that is in flight. The next roster that it adopts must have new terms for all it
+   * holds.
+   */
   public void suspend() {
     storage.suspend();
     post = null;
@@ -111,7 +138,7 @@ public final class InputLog {
     return post != null && owners.stream().allMatch(Owner::isLevel);
   }
 
-  /** Whether, as owner or follower, it holds every committed record under this roster. */
+  /** Whether, as owner or follower, it holds every committed record in this term. */
   public boolean isLevel(ShardId shard) {
     Role role = roles.get(shard.number());
     return role != null && role.isLevel();
@@ -137,8 +164,8 @@ public final class InputLog {
   }
 
   /**
-   * Puts the cursor after an epoch's close, and some inputs more. Each roster needs this before
-   * {@link #peek}. The epoch is no earlier than {@link #trimmedThrough}.
+   * Puts the cursor after an epoch's close, and some inputs more. Each routing term needs this
+   * before {@link #peek}. The epoch is no earlier than {@link #trimmedThrough}.
    */
   public void seek(ShardId shard, long afterEpoch, int inputsSkipped) {
     reading(shard).seek(afterEpoch, inputsSkipped);
@@ -154,6 +181,13 @@ public final class InputLog {
     return reading(shard).peek();
   }
 
+  /** A second reader, from after an epoch's close. It lasts as long as the routing term. */
+  public Lookahead lookAhead(ShardId shard, long afterEpoch) {
+    return new Lookahead(
+        new Cursor(storage, shard.number(), afterEpoch, 0, reading(shard).readable(), false),
+        () -> reading(shard).readable());
+  }
+
   public void pop(ShardId shard) {
     reading(shard).pop();
   }
@@ -164,6 +198,13 @@ public final class InputLog {
    */
   public void trim(ShardId shard, long throughEpoch) {
     owner(shard).trim(throughEpoch);
+  }
+
+  /** Names what it does for each shard. A name stays equal for as long as that goes on. */
+  public Map<ShardId, Object> roles() {
+    Map<ShardId, Object> names = new TreeMap<>();
+    roles.forEach((shard, role) -> names.put(new ShardId(shard), role));
+    return names;
   }
 
   /** The shards of which it has a copy, however old. */
@@ -188,12 +229,13 @@ public final class InputLog {
     if (post == null) {
       return;
     }
-    for (Note note : post.open(message)) {
+    Post.Opened opened = Post.open(message);
+    for (Note note : opened.notes()) {
       Role role = roles.get(note.shard());
-      if (role == null) {
-        throw new MalformedException("a note for a shard that is not held here");
+      // This is the fence, which keeps the owner of an old term from finishing another write.
+      if (role != null && opened.roster() >= storage.term(note.shard())) {
+        role.receive(from, note);
       }
-      role.receive(from, note);
     }
     announce();
   }
@@ -226,7 +268,7 @@ public final class InputLog {
   }
 
   private Owner owner(ShardId shard) {
-    if (roles.get(shard.number()) instanceof Owner owner && owner.isLevel()) {
+    if (roles.get(shard.number()) instanceof Owner owner && owner.readable() > 0) {
       return owner;
     }
     throw new IllegalStateException("shard " + shard.number() + " is not open on this node");

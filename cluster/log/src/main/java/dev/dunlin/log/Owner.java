@@ -1,5 +1,6 @@
 package dev.dunlin.log;
 
+import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -18,8 +19,12 @@ import org.jspecify.annotations.Nullable;
  * open         the opening record is committed, and so is all before it. It takes appends
  * </pre>
  *
- * <p>The opening record gives the recovered tail this roster's stamp. Without it, a tail that had
+ * <p>The opening record gives the recovered tail this term's stamp. Without it, a tail that had
  * lost could come back, outrank what a cursor has given since, and replace it.
+ *
+ * <p>An owner whose shard gets a new follower goes through these phases again, as the
+ * <em>incumbent</em>. Nobody else has written, so its own tail wins and nothing is taken back. Its
+ * user notices only a wait: appends are kept until it is open, and the cursor goes on.
  */
 final class Owner implements Role, Reading {
   /** Another member of the group, as the owner sees it. */
@@ -32,6 +37,9 @@ final class Owner implements Role, Reading {
       this.node = node;
     }
   }
+
+  @SuppressWarnings("ArrayRecordComponent") // Payloads are large, and are never compared.
+  private record Append(Kind kind, byte[] payload) {}
 
   private final int shard;
   private final Storage storage;
@@ -47,6 +55,16 @@ final class Owner implements Role, Reading {
   private long synced;
   private long committed;
 
+  /** The other holders that are up. */
+  private final List<NodeId> mates = new ArrayList<>();
+
+  /** What was committed in its earlier terms, if it is the incumbent. Otherwise 0. */
+  private long committedBefore;
+
+  private final List<Append> deferred = new ArrayList<>();
+  private long deferredCloses;
+  private long trimWanted;
+
   Owner(Shard shard, Roster roster, Storage storage, Post post, Runnable advanced) {
 
     this.shard = shard.id().number();
@@ -57,6 +75,29 @@ final class Owner implements Role, Reading {
     survey = new Survey(shard, roster);
     recovery = new Recovery(shard, survey, storage, post, this::open);
     shard.group().stream().skip(1).map(Follower::new).forEach(followers::add);
+    mates.addAll(survey.up().subList(1, survey.up().size()));
+  }
+
+  /** Goes on from this node's last term as the owner. Nobody else has owned the shard since. */
+  void continueFrom(Owner last) {
+    committedBefore = last.readable();
+    cursor = last.cursor;
+    deferred.addAll(last.deferred);
+    deferredCloses = last.deferredCloses;
+    trimWanted = last.trimWanted;
+    if (committedBefore > 0) {
+      recovery.keepBase();
+    }
+  }
+
+  /** Formers may be let go within a term. */
+  void keepOnly(List<NodeId> holders) {
+    mates.retainAll(holders);
+  }
+
+  @Override
+  public long readable() {
+    return Math.max(committed, committedBefore);
   }
 
   @Override
@@ -66,7 +107,7 @@ final class Owner implements Role, Reading {
 
   @Override
   public long openEpoch() {
-    return history.openEpoch();
+    return history.openEpoch() + deferredCloses;
   }
 
   @Override
@@ -75,25 +116,35 @@ final class Owner implements Role, Reading {
   }
 
   void append(Kind kind, byte[] payload) {
-    unsent.add(add(kind, payload));
+    if (isLevel()) {
+      unsent.add(add(kind, payload));
+    } else {
+      deferred.add(new Append(kind, payload));
+      deferredCloses += kind == Kind.CLOSE ? 1 : 0;
+    }
   }
 
   @Override
   public void seek(long afterEpoch, int inputsSkipped) {
-    cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, committed);
+    cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, readable(), true);
   }
 
   @Override
   public @Nullable Entry peek() {
-    return cursor().peek(committed);
+    return cursor().peek(readable());
   }
 
   @Override
   public void pop() {
-    cursor().pop(committed);
+    cursor().pop(readable());
   }
 
   void trim(long throughEpoch) {
+    if (!isLevel()) {
+      // A follower may be about to be sent those records.
+      trimWanted = Math.max(trimWanted, throughEpoch);
+      return;
+    }
     Base base = history.closeUpTo(throughEpoch, cursor == null ? committed : cursor.passed());
     if (base.epoch() > trimmedThrough()) {
       storage.moveBase(shard, base);
@@ -129,18 +180,23 @@ final class Owner implements Role, Reading {
   }
 
   private void open() {
+    check(
+        committedBefore == 0 || !mates.contains(survey.source()),
+        "node %d has written to shard %d, which this one never ceased to own",
+        survey.source().number(),
+        shard);
     opening = add(Kind.OPEN, LogRecord.NO_PAYLOAD).index();
     awaitSync();
     announceBase();
     for (Follower follower : followers) {
-      follower.sent = survey.sharedBy(follower.node);
+      follower.sent = survey.sharedBy(follower.node, history.base());
       refill(follower);
     }
   }
 
   /** Formers are told too, so that their stale records go as soon as the group's do. */
   private void announceBase() {
-    for (NodeId holder : survey.up().subList(1, survey.up().size())) {
+    for (NodeId holder : mates) {
       post.send(holder, new Note.Trim(shard, history.base()));
     }
   }
@@ -170,10 +226,10 @@ final class Owner implements Role, Reading {
         new Header(
             kind,
             shard,
-            storage.roster(),
+            storage.term(shard),
             history.stampAt(last),
             last + 1,
-            openEpoch(),
+            history.openEpoch(),
             committed,
             payload.length,
             Header.checksumOf(payload));
@@ -184,10 +240,12 @@ final class Owner implements Role, Reading {
 
   private void awaitSync() {
     long index = history.last();
-    storage.whenSynced(() -> {
-      synced = index;
-      commit();
-    });
+    storage.whenSynced(
+        shard,
+        () -> {
+          synced = index;
+          commit();
+        });
   }
 
   private void commit() {
@@ -197,8 +255,19 @@ final class Owner implements Role, Reading {
     }
     if (everywhere > committed && everywhere >= opening) {
       committed = everywhere;
-      history.noteCommitted(new Mark(storage.roster(), committed));
+      history.noteCommitted(new Mark(storage.term(shard), committed));
+      doDeferred();
       advanced.run();
+    }
+  }
+
+  private void doDeferred() {
+    deferred.forEach(append -> append(append.kind(), append.payload()));
+    deferred.clear();
+    deferredCloses = 0;
+    if (trimWanted > 0) {
+      trim(trimWanted);
+      trimWanted = 0;
     }
   }
 }

@@ -14,26 +14,30 @@ import java.util.function.ToLongFunction;
 final class Post {
   private final InputLog.Outbox out;
   private final int pieceBytes;
-  private final long roster;
   private final Map<NodeId, List<Note>> gathered = new TreeMap<>();
 
-  /** A post for one roster. */
-  Post(InputLog.Outbox out, int pieceBytes, long roster) {
+  private long roster;
+
+  Post(InputLog.Outbox out, int pieceBytes) {
     this.out = out;
     this.pieceBytes = pieceBytes;
-    this.roster = roster;
   }
 
-  /**
-   * The notes of a message. There are none if it is of another roster: that is the fence, which
-   * keeps an owner under an old roster from finishing another write.
-   */
-  List<Note> open(WireReader message) {
+  /** A message's notes, and the roster under which they were sent. */
+  record Opened(long roster, List<Note> notes) {}
+
+  /** Notes from now on are sent under this roster. Earlier ones must not pass for its. */
+  void adopt(long number) {
+    flush();
+    roster = number;
+  }
+
+  static Opened open(WireReader message) {
     int version = message.readByte();
     if (version != Header.FORMAT_VERSION) {
       throw new MalformedException("a peer's log messages have format version " + version);
     }
-    return message.readLong() == roster ? message.readList(Note::read) : List.of();
+    return new Opened(message.readLong(), message.readList(Note::read));
   }
 
   void send(NodeId to, Note note) {

@@ -8,6 +8,9 @@ sealed interface Reading permits Owner, Custodian {
 
   long trimmedThrough();
 
+  /** The index of the last record that may be read. */
+  long readable();
+
   void seek(long afterEpoch, int inputsSkipped);
 
   @Nullable Entry peek();

@@ -21,6 +21,7 @@ final class Recovery {
   private final Runnable done;
   private final Intake intake;
   private boolean isFetching;
+  private boolean keepsBase;
 
   Recovery(Shard shard, Survey survey, Storage storage, Post post, Runnable done) {
     self = shard.owner();
@@ -33,6 +34,11 @@ final class Recovery {
     survey.hear(self, storage.history(this.shard).summary());
   }
 
+  /** A holder that returns may have trimmed records which a cursor here has yet to give. */
+  void keepBase() {
+    keepsBase = true;
+  }
+
   void hear(NodeId from, Summary summary) {
     if (!survey.hear(from, summary)) {
       return;
@@ -42,9 +48,11 @@ final class Recovery {
       post.log("the log of shard " + shard + " waits for another roster: " + objection.get());
       return;
     }
-    storage.moveBase(shard, survey.base());
+    if (!keepsBase) {
+      storage.moveBase(shard, survey.base());
+    }
     isFetching = true;
-    fetchAfter(survey.sharedBy(self));
+    fetchAfter(survey.sharedBy(self, storage.history(shard).base()));
   }
 
   void take(List<LogRecord> fetched) {
@@ -56,12 +64,14 @@ final class Recovery {
       fetchAfter(matched);
     } else {
       // Waiting for the sync bounds the memory.
-      storage.whenSynced(() -> {
-        storage.history(shard).release(matched);
-        if (matched == intake.matched()) {
-          fetchAfter(matched);
-        }
-      });
+      storage.whenSynced(
+          shard,
+          () -> {
+            storage.history(shard).release(matched);
+            if (matched == intake.matched()) {
+              fetchAfter(matched);
+            }
+          });
     }
   }
 

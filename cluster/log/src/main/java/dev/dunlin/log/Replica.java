@@ -63,14 +63,16 @@ final class Replica implements Role {
       return;
     }
     long matched = intake.matched();
-    boolean hasOpening = history.stampAt(history.last()) == storage.roster();
-    storage.whenSynced(() -> {
-      post.send(owner, new Note.Synced(shard, matched));
-      history.release(matched);
-      if (hasOpening && !isLevel) {
-        isLevel = true;
-        advanced.run();
-      }
-    });
+    boolean hasOpening = history.stampAt(history.last()) == storage.term(shard);
+    storage.whenSynced(
+        shard,
+        () -> {
+          post.send(owner, new Note.Synced(shard, matched));
+          history.release(matched);
+          if (hasOpening && !isLevel) {
+            isLevel = true;
+            advanced.run();
+          }
+        });
   }
 }

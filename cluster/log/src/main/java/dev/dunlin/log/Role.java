@@ -2,7 +2,7 @@ package dev.dunlin.log;
 
 import dev.dunlin.core.NodeId;
 
-/** What a node does for one shard under one roster. */
+/** What a node does for one shard in one term. */
 sealed interface Role permits Owner, Custodian, Replica {
   void receive(NodeId from, Note note);
 

@@ -3,6 +3,7 @@ package dev.dunlin.log;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.Disk;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +18,7 @@ final class Storage {
   private final Map<Integer, History> histories;
   private final SegmentWriter writer;
   private final Optional<String> blindDamage;
-  private long roster;
+  private final Map<Integer, Long> terms = new HashMap<>();
   private boolean hasAdopted;
   private boolean isManifestDue;
 
@@ -32,19 +33,21 @@ final class Storage {
     writer = new SegmentWriter(disk, limits.segmentBytes(), end, this::writeManifest, afterSync);
   }
 
-  /** The roster in force, or 0 if there is none. */
-  long roster() {
-    return roster;
+  /** The term in which this node holds a shard, or 0 if it does not. */
+  long term(int shard) {
+    return terms.getOrDefault(shard, 0L);
   }
 
   /** Nothing that waited for a sync will run. What was added is still written. */
   void suspend() {
-    roster = 0;
+    terms.clear();
   }
 
-  /** {@code shards} are those of which the roster calls this node a holder. */
-  void adopt(long number, List<Integer> shards) {
-    roster = number;
+  /** Takes the term of each shard of which the roster calls this node a holder. */
+  void adopt(Map<Integer, Long> held) {
+    terms.clear();
+    terms.putAll(held);
+    Set<Integer> shards = held.keySet();
     fork(shards.stream().map(ShardId::new).toList());
     if (!hasAdopted) {
       hasAdopted = true;
@@ -112,9 +115,9 @@ final class Storage {
     History history = history(header.shard());
     history.add(header, writer.add(record), record);
     // An owner opens only on the whole log. A copy of an older opening is part of a refill.
-    if (header.kind() == Kind.OPEN && header.stamp() == roster) {
+    if (header.kind() == Kind.OPEN && header.stamp() == term(header.shard())) {
       writer.add(LogRecord.joinOf(header));
-      history.noteJoined(roster);
+      history.noteJoined(header.stamp());
       // Only a manifest can tell start-up that earlier damage has been made good.
       isManifestDue |= history.forgetDamage();
     }
@@ -132,11 +135,14 @@ final class Storage {
     }
   }
 
-  /** Runs {@code waiter} once all that has been done is synced, if the roster is still the same. */
-  void whenSynced(Runnable waiter) {
-    long askedUnder = roster;
+  /**
+   * Runs {@code waiter} once all that has been done is synced, if the shard's term is still the
+   * same.
+   */
+  void whenSynced(int shard, Runnable waiter) {
+    long askedIn = term(shard);
     writer.whenSynced(() -> {
-      if (roster == askedUnder) {
+      if (term(shard) == askedIn) {
         waiter.run();
       }
     });

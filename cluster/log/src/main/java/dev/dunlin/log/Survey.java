@@ -15,7 +15,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /**
- * What the holders of a shard that are up have reported under one roster, and what follows from it.
+ * What the holders of a shard that are up have reported in one term, and what follows from it.
  *
  * <p>The roster promises that one of them took part in every commit, so the most recent tail has
  * every committed record. But the roster cannot see a disk that was damaged, emptied or rolled
@@ -24,14 +24,12 @@ import java.util.TreeMap;
  */
 final class Survey {
   private final Shard shard;
-  private final long roster;
   private final List<NodeId> up = new ArrayList<>();
   private final Map<NodeId, Summary> heard = new TreeMap<>();
   private int downCount;
 
   Survey(Shard shard, Roster roster) {
     this.shard = shard;
-    this.roster = roster.number();
     for (NodeId holder : shard.holders()) {
       Optional<Member> member = roster.member(holder);
       if (member.filter(Member::isUp).isPresent()) {
@@ -77,15 +75,16 @@ final class Survey {
         .orElseThrow();
   }
 
-  /** The index up to which a holder has the source's log, once it has moved to the base. */
-  long sharedBy(NodeId holder) {
-    return Math.max(base().index(), lineageOf(holder).sharedWith(lineageOf(source())));
+  /** The index up to which a holder has the source's log, once it has moved to this base. */
+  long sharedBy(NodeId holder, Base base) {
+    Lineage own = lineageOf(holder);
+    return Math.max(Math.max(base.index(), own.baseIndex()), own.sharedWith(lineageOf(source())));
   }
 
   /** Why going on might drop an acknowledged record in silence, if it might. */
   Optional<String> objection() {
     String most = "node " + source().number() + " has the most recent copy, and it ";
-    if (tail().stamp() >= roster) {
+    if (tail().stamp() >= shard.term()) {
       return Optional.of(most + "is from the future: it ends at " + tail());
     }
     if (up.stream().allMatch(holder -> faultOf(holder).isPresent())) {

@@ -33,7 +33,9 @@ final class RandomRosters {
   Roster next(Set<NodeId> down, double moveChance) {
     last =
         group.roster(
-            last.shards().stream().map(shard -> next(shard, down, moveChance)).toList(), down);
+            last.shards().stream().map(shard -> next(shard, down, moveChance)).toList(),
+            down,
+            List.of());
     return last;
   }
 

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** Uses one shard's log as the engine would, through any owner, and checks all that it gives. */
 final class ShardModel {
-  /** The shard as one owner has it under one roster. */
+  /** The shard as one owner has it under one routing term. */
   private static final class Tenure {
     final List<String> appended = new ArrayList<>();
     int position;
@@ -29,6 +29,7 @@ final class ShardModel {
 
   private final Map<Long, Integer> givenBeforeRoster = new HashMap<>();
   private final Map<Long, Tenure> tenures = new HashMap<>();
+  private final Map<Long, List<List<NodeId>>> groupsByRouting = new HashMap<>();
   private long trimAsked;
   private int payloads;
 
@@ -43,11 +44,16 @@ final class ShardModel {
 
   void decided(Roster roster) {
     givenBeforeRoster.put(roster.number(), given.size());
+    groupsByRouting
+        .computeIfAbsent(roster.routing(), _ -> new ArrayList<>())
+        .add(shardIn(roster).group());
   }
 
   /** Does something, if this node thinks that it owns the shard and has opened it. */
   void use(TestGroup.Node node) {
-    if (!node.isSeated() || !shardAt(node).owner().equals(node.id) || !node.log.isLevel(id)) {
+    if (!node.isSeated()
+        || !shardAt(node).owner().equals(node.id)
+        || !(node.log.isLevel(id) || isIncumbent(node))) {
       return;
     }
     Tenure tenure = tenure(node);
@@ -96,7 +102,7 @@ final class ShardModel {
 
   private Tenure tenure(TestGroup.Node node) {
     return tenures.computeIfAbsent(
-        node.roster.number(),
+        node.roster.routing(),
         number -> {
           long trimmed = node.log.trimmedThrough(id);
           assertThat(trimmed).isLessThanOrEqualTo(trimAsked);
@@ -115,13 +121,13 @@ final class ShardModel {
     Tenure tenure = tenure(node);
     for (String entry : TestGroup.drain(node.log, id, countMax)) {
       if (tenure.position == given.size()) {
-        giveFirst(entry, shardAt(node));
+        giveFirst(entry, groupsByRouting.get(node.roster.routing()));
       }
       assertThat(entry).isEqualTo(given.get(tenure.position++));
     }
   }
 
-  private void giveFirst(String entry, Shard shard) {
+  private void giveFirst(String entry, List<List<NodeId>> groups) {
     given.add(entry);
     if (entry.equals(closes.size() + " closed")) {
       closes.add(given.size());
@@ -129,14 +135,25 @@ final class ShardModel {
     }
     assertThat(entry).startsWith(closes.size() + ":");
     String tag = WatchedDisk.tagsIn(entry.getBytes(StandardCharsets.UTF_8)).getFirst();
-    for (NodeId member : shard.group()) {
-      assertThat(group.node(member).syncedTags.contains(tag))
-          .as("%s has synced %s", member, tag)
-          .isTrue();
-    }
+    // An incumbent may give what it committed with an earlier group.
+    assertThat(groups)
+        .as("one of the owner's groups has synced %s", tag)
+        .anyMatch(members ->
+            members.stream().allMatch(member -> group.node(member).syncedTags.contains(tag)));
   }
 
   private Shard shardAt(TestGroup.Node node) {
-    return node.roster.shards().get(id.number() - RandomRosters.FIRST_SHARD);
+    return shardIn(node.roster);
+  }
+
+  private Shard shardIn(Roster roster) {
+    return roster.shards().get(id.number() - RandomRosters.FIRST_SHARD);
+  }
+
+  /**
+   * It has used the log under this routing term, so it may go on while a new follower is filled.
+   */
+  private boolean isIncumbent(TestGroup.Node node) {
+    return tenures.containsKey(node.roster.routing());
   }
 }

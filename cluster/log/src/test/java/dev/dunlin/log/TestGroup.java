@@ -8,6 +8,7 @@ import dev.dunlin.core.disk.MemoryDisk;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.overlay.Terms;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -134,7 +135,7 @@ final class TestGroup {
   int advances;
 
   private final Limits limits;
-  private long rosterNumber;
+  private Roster newest;
 
   TestGroup(long seed, int nodeCount, Limits limits) {
     random = new Random(seed);
@@ -149,14 +150,23 @@ final class TestGroup {
     return nodes.get(id.number());
   }
 
-  /** The next roster, which nobody has learned yet. */
+  /** The next roster, with new terms for all. Nobody has learned it yet. */
   Roster roster(List<Shard> shards, Set<NodeId> down) {
+    return roster(
+        shards, down, nodes.stream().map(node -> new Terms.Loss(node.id, node.id)).toList());
+  }
+
+  /** The same, with new terms only where it changes something or a message was lost. */
+  Roster roster(List<Shard> shards, Set<NodeId> down, List<Terms.Loss> losses) {
     List<Member> members = new ArrayList<>();
     for (Node node : nodes) {
       long process = down.contains(node.id) ? Member.DOWN : node.process;
       members.add(new Member(node.id, node.id + ":1", "machine", "zone", process, false, false));
     }
-    return new Roster(1, ++rosterNumber, members, shards, 32, false, nodes.size());
+    Roster before = newest == null ? new Roster(1, 0, members, List.of(), 32, false, 0) : newest;
+    Roster next = new Roster(1, before.number() + 1, members, shards, 32, false, nodes.size());
+    newest = Terms.assign(before, next, losses);
+    return newest;
   }
 
   static Shard shard(

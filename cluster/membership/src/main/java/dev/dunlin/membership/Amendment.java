@@ -79,7 +79,8 @@ record Amendment(Roster changed, List<NodeId> left) {
         roster.nextNodeNumber(),
         places,
         roster.shardsPerNode(),
-        roster.histories());
+        roster.histories(),
+        roster.routing());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

@@ -6,6 +6,7 @@ import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.overlay.Terms;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,11 @@ final class Drafter {
    * @param absent members that did not answer, though the proposer waited for them
    */
   Optional<Roster> draft(Roster roster, Evidence evidence, List<NodeId> absent) {
+    return place(roster, evidence, absent)
+        .map(next -> Terms.assign(roster, next, evidence.losses()));
+  }
+
+  private Optional<Roster> place(Roster roster, Evidence evidence, List<NodeId> absent) {
     Optional<Roster> next = next(roster, evidence.facts(absent));
     List<NodeId> spare = Lists.concat(evidence.ailing(), Handover.relieved(next.orElse(roster)));
     if (!spare.isEmpty()) {

@@ -4,6 +4,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ final class Evidence {
   private final Set<NodeId> drain = new TreeSet<>();
   private final Set<NodeId> stop = new TreeSet<>();
   private final Set<NodeId> remove = new TreeSet<>();
+  private final List<Terms.Loss> losses = new ArrayList<>();
   private boolean renew;
 
   /**
@@ -52,6 +54,7 @@ final class Evidence {
     Optional<Member> member = view.memberAt(address);
     if (view.names(address, petition.process())) {
       seated.put(member.orElseThrow().id(), petition);
+      petition.lost().forEach(peer -> losses.add(new Terms.Loss(member.get().id(), peer)));
       if (petition.stopping()) {
         stop.add(member.get().id());
       }
@@ -75,6 +78,10 @@ final class Evidence {
     return !verdict.down().isEmpty()
         || !restarted.isEmpty()
         || (!started.isEmpty() && !view.isActive);
+  }
+
+  List<Terms.Loss> losses() {
+    return losses;
   }
 
   boolean needsRenewal() {

@@ -165,9 +165,13 @@ public final class Membership {
     }
   }
 
-  /** This node has stopped acting under the newest roster, so there must be another. */
+  /**
+   * This node has stopped acting under the newest roster, so it needs new terms for all its work.
+   */
   public void renew() {
-    watch.lostAll();
+    if (sitting != null) {
+      watch.lostAll(sitting.view);
+    }
   }
 
   /** That node knows this roster. */

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
  * @param seat present if it asks to be named
  * @param stopping whether the process has been told to end
  * @param renew whether it needs a new roster, even one with no change
+ * @param lost the peers to or from which a message may be lost, or itself if all may be
  * @param commonEpoch as in {@link dev.dunlin.overlay.Facts}
  */
 record Petition(
@@ -24,6 +25,7 @@ record Petition(
     boolean unhealthy,
     boolean stopping,
     boolean renew,
+    List<NodeId> lost,
     List<Complaint> complaints,
     List<ShardId> complete,
     List<ShardId> warm,
@@ -74,6 +76,7 @@ record Petition(
         unhealthy,
         stopping,
         renew,
+        lost,
         complaints,
         complete,
         warm,
@@ -91,6 +94,7 @@ record Petition(
         .writeBoolean(unhealthy)
         .writeBoolean(stopping)
         .writeBoolean(renew)
+        .writeList(lost, (node, list) -> list.writeInt(node.number()))
         .writeList(
             complaints, (it, list) -> list.writeInt(it.about().number()).writeEnum(it.trouble()))
         .writeList(complete, (shard, list) -> list.writeInt(shard.number()))
@@ -108,6 +112,7 @@ record Petition(
         in.readBoolean(),
         in.readBoolean(),
         in.readBoolean(),
+        in.readList(list -> new NodeId(list.readInt())),
         in.readList(
             list -> new Complaint(new NodeId(list.readInt()), list.readEnum(Trouble.class))),
         in.readList(list -> new ShardId(list.readInt())),

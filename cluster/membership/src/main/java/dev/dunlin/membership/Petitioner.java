@@ -134,6 +134,7 @@ final class Petitioner {
             && !stopping
             && (healthy || isNeeded)
             && comeback.isDue(self.now(), watch.reachesAll(), isNeeded);
+    List<NodeId> lost = watch.lost();
     return new Petition(
         self.process(),
         0,
@@ -142,7 +143,8 @@ final class Petitioner {
             : Optional.empty(),
         !healthy,
         stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
-        needsSuccessor || watch.needsRenewal(),
+        needsSuccessor || !lost.isEmpty(),
+        lost,
         watch.complaints(),
         complete,
         warm,

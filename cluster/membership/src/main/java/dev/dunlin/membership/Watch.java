@@ -2,6 +2,7 @@ package dev.dunlin.membership;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,8 @@ final class Watch {
   private final Map<String, Link> links = new TreeMap<>();
   private final Set<NodeId> acquaintances = new TreeSet<>();
 
-  /** The peers to or from which a message of this roster may have been lost. */
-  private final Set<String> lossy = new TreeSet<>();
+  /** The peers to or from which a message may be lost, each with the roster of its last loss. */
+  private final Map<NodeId, Long> lossy = new TreeMap<>();
 
   private long awake;
   private long tickedMillis;
@@ -35,7 +36,14 @@ final class Watch {
   }
 
   void adopt(View view) {
-    lossy.clear();
+    lossy
+        .entrySet()
+        .removeIf(loss ->
+            view.seat
+                .map(me ->
+                    Terms.areRenewed(
+                        view.roster, new Terms.Loss(me.id(), loss.getKey()), loss.getValue()))
+                .orElse(true));
     if (isSeated != view.seat.isPresent()) {
       links.clear();
     }
@@ -87,25 +95,26 @@ final class Watch {
     Optional<Member> peer = view.memberAt(address).filter(Member::isUp);
     if (isSeated && peer.isPresent() && !address.equals(self.address())) {
       if (lostMessages) {
-        lossy.add(address);
+        lossy.put(peer.get().id(), view.roster.number());
       }
       links.computeIfAbsent(address, _ -> new Link(peer.get())).broke(awake, self.now());
     }
   }
 
-  void lostAll() {
-    lossy.add(self.address());
+  void lostAll(View view) {
+    view.seat.ifPresent(me -> lossy.put(me.id(), view.roster.number()));
   }
 
-  /** It waits for the probes: if the peer has died, one roster should deal with both. */
-  boolean needsRenewal() {
-    for (String address : lossy) {
-      Link link = links.get(address);
-      if (link == null || !link.isProbing(awake)) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * The peers with which it needs new terms. It waits for the probes: if a peer has died, one
+   * roster should deal with both.
+   */
+  List<NodeId> lost() {
+    Set<NodeId> probed = new TreeSet<>();
+    links.values().stream()
+        .filter(link -> link.isProbing(awake))
+        .forEach(link -> probed.add(link.peer.id()));
+    return lossy.keySet().stream().filter(peer -> !probed.contains(peer)).toList();
   }
 
   List<Petition.Complaint> complaints() {

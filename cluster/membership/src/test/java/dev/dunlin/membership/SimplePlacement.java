@@ -72,7 +72,9 @@ final class SimplePlacement {
               complete,
               List.of(),
               Optional.empty(),
-              active));
+              active,
+              false,
+              shard.term()));
     }
     List<Member> listed = List.copyOf(members.values());
     if (listed.equals(roster.members()) && shards.equals(roster.shards()) && !facts.renew()) {

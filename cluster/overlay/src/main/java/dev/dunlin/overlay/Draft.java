@@ -82,7 +82,8 @@ final class Draft {
           List.copyOf(formers),
           Optional.ofNullable(successor),
           active,
-          splitting);
+          splitting,
+          before.term());
     }
   }
 
@@ -220,7 +221,8 @@ final class Draft {
         nextNodeNumber,
         before.places().fitTo(all, before.gridWidth()),
         before.shardsPerNode(),
-        histories);
+        histories,
+        before.routing());
   }
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {

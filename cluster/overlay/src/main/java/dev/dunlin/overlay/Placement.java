@@ -19,7 +19,10 @@ public final class Placement {
 
   private Placement() {}
 
-  /** The next roster. Empty if nothing would change and no renewal is asked for. */
+  /**
+   * The next roster, still with the old {@link Terms}. Empty if nothing would change and no renewal
+   * is asked for.
+   */
   public static Optional<Roster> next(Roster roster, Facts facts) {
     Draft draft = new Draft(roster);
     if (draft.histories.isPending()) {
@@ -67,7 +70,7 @@ public final class Placement {
     }
     long number = roster.number() + SALVAGE_JUMP;
     draft.histories = draft.histories.beginIn(number);
-    return draft.build(number);
+    return Terms.assign(roster, draft.build(number), List.of());
   }
 
   /** Returns the members whose process has ended, whether or not another has taken its place. */

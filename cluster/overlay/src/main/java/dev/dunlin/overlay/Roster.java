@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param standby whether every shard has a successor, not only one that is about to move
  * @param nextNodeNumber no id is used twice
  * @param shardsPerNode about how many shards each member is to own, as the cluster grows
+ * @param routing the roster since which the shards have had the same owners. See {@link Terms}
  */
 public record Roster(
     long cluster,
@@ -27,7 +28,8 @@ public record Roster(
     int nextNodeNumber,
     Places places,
     int shardsPerNode,
-    Histories histories) {
+    Histories histories,
+    long routing) {
   /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
@@ -47,7 +49,23 @@ public record Roster(
         nextNodeNumber,
         Places.of(members, gridWidth),
         shards.size() / Math.max(1, members.size()),
-        Histories.FIRST);
+        Histories.FIRST,
+        0);
+  }
+
+  Roster with(List<Shard> termed, long routingTerm) {
+    return new Roster(
+        cluster,
+        number,
+        members,
+        termed,
+        gridWidth,
+        standby,
+        nextNodeNumber,
+        places,
+        shardsPerNode,
+        histories,
+        routingTerm);
   }
 
   public Optional<Member> member(NodeId id) {

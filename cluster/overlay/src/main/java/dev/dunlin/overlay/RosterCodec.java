@@ -10,8 +10,10 @@ import java.util.OptionalLong;
 
 /** The binary form of a roster. Equal rosters give equal bytes. */
 public final class RosterCodec {
-  private static final int FORMAT_VERSION = 2;
-  private static final int VERSION_WITHOUT_HISTORIES = 1;
+  private static final int FORMAT_VERSION = 3;
+
+  /** It has no histories and no terms. */
+  private static final int RELEASED_VERSION = 1;
 
   private RosterCodec() {}
 
@@ -30,25 +32,28 @@ public final class RosterCodec {
         .writeList(
             roster.histories().forks(),
             (fork, to) -> to.writeLong(fork.roster()).writeLong(fork.commonEpoch()))
-        .writeLong(roster.histories().pendingSince().orElse(0));
+        .writeLong(roster.histories().pendingSince().orElse(0))
+        .writeLong(roster.routing());
   }
 
   public static Roster read(WireReader in) {
     int version = in.readInt();
-    if (version != FORMAT_VERSION && version != VERSION_WITHOUT_HISTORIES) {
+    if (version != FORMAT_VERSION && version != RELEASED_VERSION) {
       throw new MalformedException("a roster has the unknown format version " + version);
     }
+    boolean isReleased = version == RELEASED_VERSION;
     return new Roster(
         in.readLong(),
         in.readLong(),
         in.readList(RosterCodec::readMember),
-        in.readList(RosterCodec::readShard),
+        in.readList(each -> readShard(each, isReleased)),
         in.readInt(),
         in.readBoolean(),
         in.readInt(),
         new Places(in.readInts(), readNodes(in)),
         in.readInt(),
-        version == VERSION_WITHOUT_HISTORIES ? Histories.FIRST : readHistories(in));
+        isReleased ? Histories.FIRST : readHistories(in),
+        isReleased ? 0 : in.readLong());
   }
 
   private static Histories readHistories(WireReader in) {
@@ -89,14 +94,15 @@ public final class RosterCodec {
         .writeList(shard.formers(), RosterCodec::writeNode)
         .writeList(shard.successor().stream().toList(), RosterCodec::writeNode)
         .writeBoolean(shard.active())
-        .writeBoolean(shard.splitting());
+        .writeBoolean(shard.splitting())
+        .writeLong(shard.term());
   }
 
   private static void writeNode(NodeId node, WireWriter out) {
     out.writeInt(node.number());
   }
 
-  private static Shard readShard(WireReader in) {
+  private static Shard readShard(WireReader in, boolean isReleased) {
     return new Shard(
         new ShardId(in.readInt()),
         in.readLong(),
@@ -106,7 +112,8 @@ public final class RosterCodec {
         readNodes(in),
         readNodes(in).stream().findFirst(),
         in.readBoolean(),
-        in.readBoolean());
+        in.readBoolean(),
+        isReleased ? 0 : in.readLong());
   }
 
   private static List<NodeId> readNodes(WireReader in) {

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param successor a replica that keeps the shard's state in memory, ready to own it
  * @param active whether it is safe for the owner to recover and run it
  * @param splitting whether the owner is loading its halves, which will then take its place
+ * @param term the roster since which its log has had the same holders. See {@link Terms}
  */
 public record Shard(
     ShardId id,
@@ -28,8 +29,9 @@ public record Shard(
     List<NodeId> formers,
     Optional<NodeId> successor,
     boolean active,
-    boolean splitting) {
-  /** A shard that is not splitting. */
+    boolean splitting,
+    long term) {
+  /** A shard that is not splitting, and has had no term yet. */
   public Shard(
       ShardId id,
       long first,
@@ -39,7 +41,7 @@ public record Shard(
       List<NodeId> formers,
       Optional<NodeId> successor,
       boolean active) {
-    this(id, first, last, group, complete, formers, successor, active, false);
+    this(id, first, last, group, complete, formers, successor, active, false, 0);
   }
 
   public NodeId owner() {
@@ -65,6 +67,10 @@ public record Shard(
   /** The group, then the formers. */
   public List<NodeId> holders() {
     return Stream.concat(group.stream(), formers.stream()).toList();
+  }
+
+  Shard inTerm(long next) {
+    return new Shard(id, first, last, group, complete, formers, successor, active, splitting, next);
   }
 
   private Shard half(ShardId half, long from, long to) {

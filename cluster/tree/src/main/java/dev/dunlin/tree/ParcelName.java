@@ -5,16 +5,17 @@ import dev.dunlin.core.WireWriter;
 
 /**
  * What a parcel covers. It holds all that the shards of some places sent, on one route and in one
- * epoch, for the shards of some other places. The roster turns places into ranges of the ring.
+ * epoch, for the shards of some other places. Any roster of the routing term turns places into
+ * ranges of the ring.
  *
  * @param hop how many hops its rows have made before this one
  * @param source the places {@code p} with {@code p / stride(hop) == source}: a contiguous range
  * @param target the places {@code p} with {@code p % stride(hop + 1) == target}: a residue class
  */
-record ParcelName(int route, long epoch, long roster, int hop, int source, int target) {
+record ParcelName(int route, long epoch, long routing, int hop, int source, int target) {
 
   void write(WireWriter out) {
-    out.writeInt(route).writeLong(epoch).writeLong(roster);
+    out.writeInt(route).writeLong(epoch).writeLong(routing);
     out.writeInt(hop).writeInt(source).writeInt(target);
   }
 

@@ -126,14 +126,14 @@ public final class Trees {
   }
 
   /**
-   * Takes a parcel. One that is repeated, late, or of another roster changes nothing.
+   * Takes a parcel. One that is repeated, late, or of another routing term changes nothing.
    *
    * @throws MalformedException if it cannot be read, or is not for this node
    */
   public void receive(WireReader message) {
     ParcelName name = ParcelName.read(message);
     List<Section> sections = SectionCodec.readAll(message);
-    if (name.roster() != ring.roster().number()) {
+    if (name.routing() != ring.roster().routing()) {
       return;
     }
     require(name.hop() >= 0 && name.hop() < grid.hops(), "a parcel has made too many hops");
@@ -195,7 +195,7 @@ public final class Trees {
           new ParcelName(
               round.route(),
               round.epoch(),
-              ring.roster().number(),
+              ring.roster().routing(),
               hop,
               place / grid.stride(hop),
               next % grid.stride(hop + 1));

@@ -12,6 +12,7 @@ import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -52,7 +53,7 @@ final class Forest {
     Collections.shuffle(shuffled, new Random(nodes));
     List<Member> owners = shuffled.subList(0, nodes);
     Roster first = Founding.roster(owners, shardsPerNode, width, false);
-    roster =
+    Roster untermed =
         new Roster(
             first.cluster(),
             rosterNumber,
@@ -61,6 +62,7 @@ final class Forest {
             width,
             false,
             first.nextNodeNumber());
+    roster = Terms.assign(first, untermed, List.of());
     ring = new Ring(roster);
     Grid grid = new Grid(roster);
     for (Member member : owners) {

@@ -107,7 +107,7 @@ class TreesTest {
   }
 
   @Test
-  void parcelsOfAnotherRosterOrAForgottenEpochAreIgnored() {
+  void parcelsOfAnotherTermOrAForgottenEpochAreIgnored() {
     Forest old = new Forest(5, 1, 32, 1);
     old.roster.shards().forEach(shard -> old.send(shard, 0, 70, List.of()));
     Forest nextRoster = new Forest(5, 1, 32, 2);

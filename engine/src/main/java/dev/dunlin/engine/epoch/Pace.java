@@ -36,7 +36,7 @@ public final class Pace {
 
   private final long idleMillis;
   private final long cutMillis;
-  private final boolean isRearranging;
+  private boolean isRearranging;
   private final Loop clock;
   private long closedAtMillis;
   private long lastClosed;
@@ -47,19 +47,14 @@ public final class Pace {
   private long wanted;
   private long wantedAtOnce;
 
-  /**
-   * While shards move or split, cuts come sooner, even with no input: a new owner replays from the
-   * last safe one, and each step waits for the next.
-   */
   public Pace(Settings settings, Roster roster, Loop clock) {
-    isRearranging = roster.isRearranging();
     epochMillis =
         settings.epochMillis() == Settings.BY_SIZE
             ? Sizing.epochMillis(roster)
             : settings.epochMillis();
     idleMillis = IDLE_EPOCH_MILLIS + IDLE_SLACK_FACTOR * Sizing.slackMillis(roster);
     hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
-    cutMillis = settings.checkpointMillis() / (isRearranging ? HURRY_FACTOR : 1);
+    cutMillis = settings.checkpointMillis();
     this.clock = clock;
     closedAtMillis = clock.nowMillis();
     // Rosters can follow each other faster than cuts, so a new one does not start the wait again.
@@ -105,6 +100,14 @@ public final class Pace {
     return clock.nowMillis();
   }
 
+  /**
+   * While shards move or split, cuts come sooner, even with no input: a new owner replays from the
+   * last safe one, and each step waits for the next.
+   */
+  void setRearranging(boolean rearranging) {
+    isRearranging = rearranging;
+  }
+
   void setHurried(boolean hurried) {
     isHurried = hurried;
   }
@@ -119,9 +122,9 @@ public final class Pace {
    */
   boolean isCutDue(double turn) {
     long waitMillis =
-        isHurried
+        isHurried || isRearranging
             ? cutMillis / HURRY_FACTOR
-            : hasInputSinceCut || isRearranging ? cutMillis : IDLE_CUT_MILLIS;
+            : hasInputSinceCut ? cutMillis : IDLE_CUT_MILLIS;
     return clock.nowMillis() - cutAtMillis >= waitMillis * (1 + turn);
   }
 

@@ -362,7 +362,6 @@ public final class Gateway implements Database {
                   ? "This node owns no shard. Use another."
                   : null;
       desk.obstacle = rosterObstacle;
-      lost();
     }
 
     /** What this node has last posted. */

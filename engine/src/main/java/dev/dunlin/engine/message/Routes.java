@@ -2,11 +2,11 @@ package dev.dunlin.engine.message;
 
 /** The engine's own routes. They are negative, since the shared plan's count from 0. */
 public final class Routes {
-  /** Carries the word that an epoch has closed, with that epoch's notices. */
-  public static final int WORD = -1;
+  /** Carries the barrier that ends an epoch, with that epoch's notices. */
+  public static final int BARRIER = -1;
 
-  /** Carries what each shard has, once at the start of a roster. */
-  public static final int MUSTER = -2;
+  /** Carries what each shard has, once at the start of a routing term. */
+  public static final int HANDSHAKE = -2;
 
   /** The rows of replaced views go between the shards in this many rounds at most. */
   public static final int SWITCH_ROUNDS_MAX = 32;

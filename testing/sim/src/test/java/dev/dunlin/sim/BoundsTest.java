@@ -167,7 +167,9 @@ class BoundsTest {
     console.cluster.stop(console.cluster.machines().getLast(), Cluster.Ending.KILL);
     console.scheduler.runFor(8 * SECOND);
     assertThat(console.cluster.rosters().newest().isActive()).isTrue();
-    assertThat(console.cluster.isServing()).isFalse();
+    CompletableFuture<Database.Answer> read = console.startRead(database, "SELECT * FROM c", 0);
+    console.scheduler.runFor(8 * SECOND);
+    assertThat(read).isNotDone();
     setLinkBacklogs(0);
     assertThat(console.countRows(database, "SELECT * FROM c WHERE count = 400")).isEqualTo(7);
   }

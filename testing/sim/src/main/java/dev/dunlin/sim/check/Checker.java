@@ -55,6 +55,7 @@ public final class Checker {
     this.cluster = cluster;
     cluster.watchMachines(machine -> disks.put(machine, new DiskAudit(machine.log())));
     cluster.rosters().watch(this::adopted);
+    cluster.rosters().watch(new Continuity(cluster, this::tally)::adopted);
   }
 
   /** The partition, if any, in which this node has had time to see that it is in the minority. */

@@ -68,6 +68,11 @@ public enum Invariant {
   ONE_FAILURE_IS_RIDDEN_OUT,
   /** In that failover, no shard that keeps its owner goes back to an earlier epoch. */
   ONLY_LOST_SHARDS_REPLAY,
+  /**
+   * A roster causes no recovery, fencing or reload on a shard whose holders it leaves alone. One
+   * that keeps all owners does not interrupt the epochs.
+   */
+  ROSTERS_LEAVE_THE_REST_ALONE,
   /** Some minutes after the last write, no log has writes in more than one of its files. */
   LOGS_ARE_TRIMMED,
   /** Once faults stop, the roster stops changing. */

@@ -3,6 +3,7 @@ package dev.dunlin.sim.world;
 import static dev.dunlin.core.Invariants.check;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ public final class Machine {
   private final Drive log = new Drive();
   private final Drive checkpoints = new Drive();
 
+  private final Map<Machine, Long> lossesUnder = new HashMap<>();
   private @Nullable NodeProcess process;
 
   private long heapBytes = 2L << 30;
@@ -97,6 +99,15 @@ public final class Machine {
     for (Drive drive : some) {
       drive.restore(backup.drives().get(drives().indexOf(drive)));
     }
+  }
+
+  /** The newest roster when it last lost a message to a peer, or all its work if that is itself. */
+  public long lostUnder(Machine peer) {
+    return lossesUnder.getOrDefault(peer, Long.MIN_VALUE);
+  }
+
+  void noteLoss(Machine peer, long roster) {
+    lossesUnder.put(peer, roster);
   }
 
   String zone() {

@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.engine.Engine;
+import dev.dunlin.engine.Underway;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.log.UnusableLogException;
@@ -143,6 +144,10 @@ public final class NodeProcess {
     return engine.progress();
   }
 
+  public Underway underway() {
+    return engine.underway();
+  }
+
   public boolean isReady() {
     return isAlive && threads.isOpen() && database().status().ready();
   }
@@ -245,7 +250,14 @@ public final class NodeProcess {
   }
 
   void linkBroken(Machine peer) {
-    sentry.execute(() -> engine.linkBroken(peer.address()));
+    sentry.execute(() -> {
+      noteLoss(peer);
+      engine.linkBroken(peer.address());
+    });
+  }
+
+  private void noteLoss(Machine peer) {
+    machine.noteLoss(peer, cluster.rosters().newest().number());
   }
 
   void die() {
@@ -312,6 +324,9 @@ public final class NodeProcess {
     @Override
     public void log(String line) {
       scheduler.note(() -> "  " + machine + ": " + line);
+      if (line.equals(Engine.DROPS_ITS_WORK)) {
+        noteLoss(machine);
+      }
     }
 
     @Override

@@ -17,14 +17,14 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * The word that every shard has closed an epoch.
+ * What all shards say when they have closed an epoch.
  *
  * @param notices those logged in the epoch, by their shards' places on the ring and then in order
  * @param storedCut the last cut that every shard has on three nodes
  * @param shortages the bits of all that any owner is short of
  * @param nodesByClock how many owners' clocks showed each time of day
  */
-record Word(
+record Barrier(
     List<Bytes> notices, long storedCut, long shortages, NavigableMap<Long, Long> nodesByClock) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
@@ -61,7 +61,7 @@ record Word(
         new BatchBuilder(List.of(Type.BIGINT), 1).add(1, micros).build());
   }
 
-  static Word of(List<Section> sections) {
+  static Barrier of(List<Section> sections) {
     NavigableMap<Long, Long> nodesByClock = new TreeMap<>();
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
@@ -92,6 +92,6 @@ record Word(
         }
       }
     }
-    return new Word(notices, storedCut, shortages, nodesByClock);
+    return new Barrier(notices, storedCut, shortages, nodesByClock);
   }
 }

@@ -11,30 +11,32 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What all owners have at the start of a roster, and so what must be done again. Every owner works
- * it out from the same reports.
+ * What all owners have at the start of a routing term, and so what must be done again. Every owner
+ * works it out from the same reports.
  *
  * @param safeCut the highest cut that anybody has evidence was safe. Every shard has it on disk,
  *     and nobody has thrown away a log record or a parcel that comes after it
  * @param neededAfter for each shard of the ring, the last epoch whose parcels it has no need of
- * @param wordsAfter the last epoch whose word no node needs
+ * @param newestFinished the last epoch that any shard has finished
+ * @param barriersAfter the last epoch whose barrier no node needs
  * @param firstLive the first epoch that no shard had closed
  * @param lastClosed the last epoch that every shard is known to have closed
  * @param commonEpoch the last epoch that every shard's log, as it is now, has closed
  * @param outdated the ring indexes of shards whose logs have lost epochs that they once closed. No
  *     two shards are ever more than one epoch apart, so this shows disks that were rolled back
  */
-record Muster(
+record ResumePoint(
     long safeCut,
     LongColumn neededAfter,
-    long wordsAfter,
+    long newestFinished,
+    long barriersAfter,
     long firstLive,
     long lastClosed,
     long commonEpoch,
     List<Integer> outdated) {
   private static final List<Type> TYPES = Collections.nCopies(5, Type.BIGINT);
 
-  /** One shard's report. {@code current} is the epoch whose word its node waits for. */
+  /** One shard's report. {@code current} is the epoch whose barrier its node waits for. */
   static List<Section> report(
       int ringIndex, long safeCut, long finished, long current, long openEpoch) {
     return List.of(
@@ -47,7 +49,7 @@ record Muster(
                 .build()));
   }
 
-  static Muster of(List<Section> sections) {
+  static ResumePoint of(List<Section> sections) {
     Batch rows = sections.getFirst().rows();
     long[] ringIndexes = longs(rows, 0);
     long[] finished = longs(rows, 2);
@@ -56,7 +58,7 @@ record Muster(
     for (int row = 0; row < rows.size(); row++) {
       neededAfter[(int) ringIndexes[row]] = Math.max(safeCut, finished[row]);
     }
-    long wordsAfter = Math.max(safeCut, Arrays.stream(longs(rows, 3)).min().orElseThrow() - 1);
+    long barriersAfter = Math.max(safeCut, Arrays.stream(longs(rows, 3)).min().orElseThrow() - 1);
     long[] open = longs(rows, 4);
     long firstLive = Arrays.stream(open).max().orElseThrow();
     // A shard closes an epoch only once it has heard that all closed the one before.
@@ -71,10 +73,11 @@ record Muster(
             .sorted()
             .toList();
     long commonEpoch = Arrays.stream(open).min().orElseThrow() - 1;
-    return new Muster(
+    return new ResumePoint(
         safeCut,
         new LongColumn(neededAfter),
-        wordsAfter,
+        Arrays.stream(finished).max().orElseThrow(),
+        barriersAfter,
         firstLive,
         lastClosed,
         commonEpoch,

@@ -1,0 +1,189 @@
+package dev.dunlin.engine;
+
+import static dev.dunlin.core.MalformedException.require;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.epoch.Closer;
+import dev.dunlin.engine.epoch.Epochs;
+import dev.dunlin.engine.gateway.Gateway;
+import dev.dunlin.engine.message.Allowance;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.resident.Resident;
+import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.overlay.Grid;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Hands gateways' requests to this node's shards, in one routing term. A shard that is still
+ * catching up logs writes at once, and keeps trials and questions until it can answer them.
+ */
+final class Requests {
+  /** A trial judges the age of rows as it will be a little later, when they are applied. */
+  private static final long TRIAL_LEAD_MICROS = 1_000_000;
+
+  /** Far more epochs than any shard can have promised ahead of another. */
+  private static final long RESERVED_LEAD_MAX = 1_000;
+
+  private record Held(BooleanSupplier isDue, Runnable task) {}
+
+  private final NodeId self;
+  private final Grid grid;
+  private final Loop hub;
+  private final Memory memory;
+  private final Environment.Network network;
+  private final Residents residents;
+  private final Epochs epochs;
+  private final Gateway.Events gateway;
+  private final Residents.Listener run;
+
+  /** Gateways bound what they have under way, and so this. */
+  private final List<Held> held = new ArrayList<>();
+
+  private boolean abandoned;
+
+  Requests(
+      NodeId self,
+      Grid grid,
+      Environment environment,
+      Residents residents,
+      Epochs epochs,
+      Gateway.Events gateway,
+      Residents.Listener run) {
+    this.self = self;
+    this.grid = grid;
+    this.residents = residents;
+    this.epochs = epochs;
+    this.gateway = gateway;
+    this.run = run;
+    hub = environment.hub();
+    memory = environment.memory();
+    network = environment.network();
+  }
+
+  void abandon() {
+    abandoned = true;
+  }
+
+  /**
+   * A notice that could not be read would stop every node, once logged. Rows are left to the
+   * worker.
+   */
+  Message vetted(Message message) {
+    switch (message) {
+      case Message.Append append -> {
+        requireOwned(append.shard());
+        byte[] command = append.command().array();
+        if (command.length == 0 || !Command.isOfPiece(command)) {
+          var _ = Command.decode(command);
+        }
+      }
+      case Message.Try trial -> requireOwned(trial.shard());
+      case Message.Reserve reserve -> requireOwned(reserve.shard());
+      case Message.AppendIn append -> {
+        requireOwned(append.release().shard());
+        byte[] command = append.command().array();
+        require(command.length > 0 && Command.isOfPiece(command), "it holds no piece of a write");
+        require(
+            append.epoch() <= residents.ledger().current() + RESERVED_LEAD_MAX,
+            "nobody has reserved its epoch");
+      }
+      case Message.Release release -> requireOwned(release.shard());
+      case Message.Ask ask ->
+          require(grid.contains(ask.gateway()), "its sender is not in the grid");
+      case Message.AskOne one -> {
+        requireOwned(one.shard());
+        vetted(one.ask());
+      }
+      case Message.Reply _ -> {}
+    }
+    return message;
+  }
+
+  private void requireOwned(ShardId id) {
+    require(residents.owns(id), "it is for a shard that this node does not own");
+  }
+
+  void handle(Message message) {
+    Closer closer = epochs.closer();
+    switch (message) {
+      case Message.Append append -> {
+        closer.append(append.shard(), append.command().array());
+        run.queueTurn();
+      }
+      case Message.Reserve reserve ->
+          run.reply(
+              reserve.gateway(), new Message.Reserved(reserve.ticket(), closer.reserve(reserve)));
+      case Message.AppendIn append -> {
+        closer.release(append.release());
+        closer.appendIn(append.release().shard(), append.epoch(), append.command().array());
+        run.queueTurn();
+      }
+      case Message.Release release -> {
+        closer.release(release);
+        run.queueTurn();
+      }
+      case Message.Try trial -> when(() -> epochs.canJudge(trial.shard()), () -> tryOut(trial));
+      case Message.Ask ask when ask.question() instanceof Question.Notes ->
+          hub.execute(() -> sendNote(ask));
+      case Message.Ask ask -> {
+        Allowance allowance = newAllowance();
+        for (Resident resident : residents.owned()) {
+          ShardId shard = resident.id();
+          when(() -> epochs.canAnswer(shard), () -> residents.worker(shard).ask(ask, allowance));
+        }
+      }
+      case Message.AskOne one ->
+          when(
+              () -> epochs.canAnswer(one.shard()),
+              () -> residents.worker(one.shard()).lookUp(one.ask(), newAllowance()));
+      case Message.Reply reply -> gateway.reply(reply);
+    }
+  }
+
+  /** Hands on what has been kept for shards that can take it now. */
+  void advance() {
+    List<Held> waiting = List.copyOf(held);
+    held.clear();
+    waiting.forEach(each -> when(each.isDue(), each.task()));
+  }
+
+  private void when(BooleanSupplier isDue, Runnable task) {
+    if (isDue.getAsBoolean()) {
+      task.run();
+    } else {
+      held.add(new Held(isDue, task));
+    }
+  }
+
+  private void tryOut(Message.Try trial) {
+    residents
+        .worker(trial.shard())
+        .tryOut(trial.ticket(), trial.command().array(), epochs.clockMicros() + TRIAL_LEAD_MICROS);
+  }
+
+  private void sendNote(Message.Ask ask) {
+    if (abandoned) {
+      return;
+    }
+    List<Tagged> note = List.of(Tagged.of(self.number(), gateway.note()));
+    for (var resident : residents.owned()) {
+      run.reply(ask.gateway(), new Message.Answered(ask.ticket(), resident.id(), note));
+      note = List.of();
+    }
+  }
+
+  private Allowance newAllowance() {
+    return new Allowance(
+        memory.answerBytesMax(),
+        own -> memory.admitsAnswer(own) && network.waitingBytes() - own < memory.congestedBytes());
+  }
+}

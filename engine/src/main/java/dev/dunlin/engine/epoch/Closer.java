@@ -1,0 +1,135 @@
+package dev.dunlin.engine.epoch;
+
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.resident.Headroom;
+import dev.dunlin.engine.resident.Resident;
+import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.log.InputLog;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Writes a node's logs: puts each input in an epoch, and closes the epochs as they fall due. */
+public final class Closer {
+  /** While a storm or a replay holds up some routes, this many epochs close at a falling pace. */
+  static final int OVERLAPPING_MAX = 32;
+
+  /** Epochs that may be closed and unfinished at once. Past it, the open epoch grows. */
+  private static final int UNFINISHED_MAX = 3;
+
+  private final Ring ring;
+  private final Residents residents;
+  private final Ledger ledger;
+  private final InputLog log;
+  private final Pace pace;
+  private final Headroom headroom;
+  private final Expiry expiry;
+  private final Reservations reservations = new Reservations();
+  private final Map<ShardId, Long> forgottenThrough = new HashMap<>();
+
+  Closer(
+      Ring ring, Residents residents, InputLog log, Pace pace, Headroom headroom, Expiry expiry) {
+    this.ring = ring;
+    this.residents = residents;
+    this.log = log;
+    this.pace = pace;
+    this.headroom = headroom;
+    this.expiry = expiry;
+    ledger = residents.ledger();
+  }
+
+  public void append(ShardId shard, byte[] command) {
+    if (Command.isOfPiece(command)) {
+      appendIn(shard, reservations.firstFor(shard, log.openEpoch(shard)), command);
+    } else {
+      log.append(shard, Notices.toLog(ring.shard(shard), command));
+      pace.wantAtOnce(log.openEpoch(shard));
+    }
+  }
+
+  /** Logs a piece of a write in this epoch, or at once if that has closed. */
+  public void appendIn(ShardId shard, long epoch, byte[] piece) {
+    if (epoch > log.openEpoch(shard)) {
+      reservations.keepUntil(shard, epoch, piece);
+      pace.wantAtOnce(epoch - 1);
+      pace.want(epoch);
+    } else {
+      expiry.append(shard, piece);
+      pace.want(log.openEpoch(shard));
+    }
+  }
+
+  /** Gives an epoch from which on none closes here, until the ticket is released. */
+  public long reserve(Message.Reserve request) {
+    long first = reservations.firstToPromise(request.shard(), log.openEpoch(request.shard()));
+    long epoch = expiry.isForExpiry(first) ? first + 1 : first;
+    reservations.promise(request, epoch, pace.nowMillis());
+    return epoch;
+  }
+
+  public void release(Message.Release release) {
+    reservations.release(release);
+  }
+
+  void callForCutIfDue() {
+    Shard first = ring.shard(residents.owned().getFirst().id());
+    double turn = (double) ring.indexOf(first.first()) / ring.roster().shards().size();
+    if (!ledger.hasUnsafeCut() && pace.isCutDue(turn)) {
+      pace.cutCalled();
+      if (ledger.isDueForRecap()) {
+        log.append(first.id(), Notices.toLog(first, new Command.Recap().encode()));
+      }
+      log.append(first.id(), Notices.toLog(first, new Command.Cut().encode()));
+    }
+  }
+
+  void forgetIfDue(Resident resident) {
+    resident
+        .worker()
+        .excessOutcomes()
+        .filter(forget -> forget.through() > forgottenThrough.getOrDefault(resident.id(), 0L))
+        .ifPresent(forget -> {
+          forgottenThrough.put(resident.id(), forget.through());
+          log.append(resident.id(), forget.encode());
+        });
+  }
+
+  /** Closes the current epoch if it is due, and says when to call again if nothing else happens. */
+  long closeIfDue(long finished) {
+    long current = ledger.current();
+    long unfinished = current - finished;
+    if (unfinished > (headroom.isTight() ? UNFINISHED_MAX : OVERLAPPING_MAX)) {
+      return Long.MAX_VALUE;
+    }
+    if (expiry.isForExpiry(current)) {
+      pace.wantAtOnce(current);
+    } else if (expiry.isDue()) {
+      pace.want(current);
+    }
+    boolean isBehind = unfinished > UNFINISHED_MAX;
+    boolean due = pace.isDue(current, isBehind);
+    for (Resident resident : residents.owned()) {
+      ShardId id = resident.id();
+      if (log.openEpoch(id) == current) {
+        if (!due) {
+          return pace.dueAtMillis(current, isBehind);
+        }
+        long nowMillis = pace.nowMillis();
+        long closableAtMillis = reservations.closableAtMillis(current, nowMillis);
+        if (closableAtMillis > nowMillis) {
+          return closableAtMillis;
+        }
+        if (expiry.closeEpoch(id)) {
+          pace.want(current + 1);
+        }
+        reservations.opened(id, current + 1, piece -> expiry.append(id, piece));
+        pace.closed(current);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+}

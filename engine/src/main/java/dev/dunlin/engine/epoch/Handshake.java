@@ -1,0 +1,75 @@
+package dev.dunlin.engine.epoch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.resident.Resident;
+import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.log.InputLog;
+import dev.dunlin.overlay.Ring;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Begins a routing term: tells all owners what this node's shards have, once their logs are open.
+ * The reports of all shards together give the {@link ResumePoint}.
+ */
+final class Handshake {
+  /** The reports travel on the trees, as this epoch of a route of their own. */
+  private static final long EPOCH = 1;
+
+  private final Ring ring;
+  private final Residents residents;
+  private final InputLog log;
+  private final ShardWorker.Trunk trunk;
+  private final Map<ShardId, Long> surveyedCuts = new HashMap<>();
+  private final Map<ShardId, Long> openEpochs = new HashMap<>();
+
+  Handshake(Ring ring, Residents residents, InputLog log, ShardWorker.Trunk trunk) {
+    this.ring = ring;
+    this.residents = residents;
+    this.log = log;
+    this.trunk = trunk;
+  }
+
+  /** The shard's holders know of no safe cut past this one. */
+  void surveyed(ShardId shard, long safeCut) {
+    surveyedCuts.merge(shard, safeCut, Math::max);
+  }
+
+  /** The epoch that was open in a shard's log when it reported. */
+  long openEpoch(ShardId shard) {
+    return requireNonNull(openEpochs.get(shard));
+  }
+
+  /** Reports, unless it has, or some shard is not ready to. */
+  void advance() {
+    if (!openEpochs.isEmpty()
+        || !log.isOpen()
+        || (ring.roster().isActive() && surveyedCuts.size() < residents.owned().size())) {
+      return;
+    }
+    Ledger ledger = residents.ledger();
+    for (Resident resident : residents.owned()) {
+      ShardId id = resident.id();
+      openEpochs.put(id, log.openEpoch(id));
+      long safeCut =
+          Math.max(
+              Math.max(ledger.safeCut(), resident.loadTarget()),
+              Math.max(surveyedCuts.getOrDefault(id, 0L), log.trimmedThrough(id)));
+      trunk.send(
+          id,
+          Routes.HANDSHAKE,
+          EPOCH,
+          ResumePoint.report(
+              ring.indexOf(ring.shard(id).first()),
+              safeCut,
+              resident.finished(),
+              ledger.current(),
+              openEpoch(id)));
+    }
+  }
+}
