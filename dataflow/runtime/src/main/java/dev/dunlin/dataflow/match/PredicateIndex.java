@@ -35,6 +35,12 @@ final class PredicateIndex {
 
   private record Evaluated(int condition, Term term, int users) implements Check {}
 
+  /**
+   * An index computes its value for all rows. With fewer conditions on it than this, each does
+   * better to compute it for the rows that its filter's other conditions have left.
+   */
+  private static final int COMPUTED_USERS_MIN = 6;
+
   private final List<EqualityIndex> equalities = new ArrayList<>();
   private final List<RangeIndex> ranges = new ArrayList<>();
   private final Check[][] checksByFilter;
@@ -92,7 +98,11 @@ final class PredicateIndex {
       }
     }
     // An index on a value that only one condition reads would be slower than that condition.
-    oneOfs.values().removeIf(group -> group.size() == 1);
+    oneOfs
+        .entrySet()
+        .removeIf(group ->
+            group.getValue().size()
+                < (group.getKey() instanceof Expr.Input ? 2 : COMPUTED_USERS_MIN));
     bounds.values().removeIf(group -> group.size() == 1);
     oneOfs.forEach((value, group) -> {
       EqualityIndex index = new EqualityIndex(value);

@@ -32,7 +32,7 @@ public final class Term {
    */
   static boolean isCheaperOnSome(int rowCount, int users, Batch batch) {
     int gatherFixedRows = 16;
-    return (long) (rowCount + gatherFixedRows) * users * 4 < batch.size();
+    return (long) (rowCount + gatherFixedRows) * users * 2 < batch.size();
   }
 
   public Expr expression() {
