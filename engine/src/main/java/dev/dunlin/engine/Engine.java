@@ -399,6 +399,12 @@ public final class Engine {
 
   private final class FromKeeper implements Keeper.Listener {
     @Override
+    public void damaged() {
+      standDown();
+      membership.renew();
+    }
+
+    @Override
     public void malformed(String from, MalformedException why) {
       hangUp(from, why);
     }

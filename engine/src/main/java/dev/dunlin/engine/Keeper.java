@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.checkpoint.Checkpoints;
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.checkpoint.Sieve;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -14,9 +14,13 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.resident.Archive;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +36,9 @@ final class Keeper implements Archive {
     void holds(long roster, ShardId shard, long safeCut);
 
     void malformed(String from, MalformedException why);
+
+    /** An owned shard has lost its state in memory. */
+    void damaged();
   }
 
   /** A node that returns within this time finds its files still there. */
@@ -96,8 +103,14 @@ final class Keeper implements Archive {
   }
 
   @Override
-  public void save(ShardId shard, long after, long through, List<Chunk> chunks) {
-    onKeeper(files -> files.save(shard, after, through, chunks));
+  public SegmentSettings segmentSettings() {
+    return settings.segments();
+  }
+
+  @Override
+  public void save(ShardId shard, StateTree.Checkpoint checkpoint) {
+    onKeeper(
+        files -> files.save(shard, checkpoint.after(), checkpoint.through(), checkpoint.runs()));
   }
 
   @Override
@@ -106,9 +119,27 @@ final class Keeper implements Archive {
   }
 
   @Override
+  public void open(ShardId shard, long cut, Sieve sieve, Checkpoints.Reader<Manifest> reader) {
+    onKeeper(files -> files.open(shard, cut, sieve, reader));
+  }
+
+  @Override
   public void read(
-      ShardId shard, long after, long through, LongPredicate stores, Checkpoints.Reader reader) {
-    onKeeper(files -> files.read(shard, after, through, stores, reader));
+      ShardId shard,
+      long cut,
+      LongPredicate stores,
+      Checkpoints.Reader<SortedMap<Long, List<Batch>>> reader) {
+    onKeeper(files -> files.read(shard, cut, stores, reader));
+  }
+
+  @Override
+  public void damaged(ShardId shard, String why) {
+    environment
+        .observer()
+        .log(
+            "shard %d is opened again from a repaired copy, because %s"
+                .formatted(shard.number(), why));
+    listener.damaged();
   }
 
   private void onKeeper(Consumer<Checkpoints> task) {

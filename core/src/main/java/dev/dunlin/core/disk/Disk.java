@@ -7,6 +7,18 @@ import java.util.List;
  * One thread makes all calls, and callbacks run on it.
  */
 public interface Disk {
+  /** An open file, which any thread may read, also after the file has been deleted. */
+  interface Reader {
+    /** Reads synced bytes. Throws {@link java.io.UncheckedIOException} if the disk cannot. */
+    byte[] read(long offset, int length);
+
+    /** To be called on the disk's thread, after the last read. */
+    void close();
+  }
+
+  /** Opens a file that was there at start-up, or has been synced since. */
+  Reader open(String file);
+
   /** The names of all files, sorted. */
   List<String> list();
 

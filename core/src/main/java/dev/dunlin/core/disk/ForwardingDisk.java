@@ -1,5 +1,6 @@
 package dev.dunlin.core.disk;
 
+import java.io.Reader;
 import java.util.List;
 
 /** Passes every call on to another disk, for those that watch only some of them. */
@@ -23,6 +24,11 @@ public abstract class ForwardingDisk implements Disk {
   @Override
   public byte[] read(String file, long offset, int length) {
     return disk.read(file, offset, length);
+  }
+
+  @Override
+  public Reader open(String file) {
+    return disk.open(file);
   }
 
   @Override

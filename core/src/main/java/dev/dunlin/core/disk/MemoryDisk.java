@@ -3,6 +3,7 @@ package dev.dunlin.core.disk;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import java.io.Reader;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +28,15 @@ public final class MemoryDisk implements Disk {
 
     /** The synced contents from before a truncation, until that is synced too. */
     byte @Nullable [] beforeCut;
+
+    byte[] read(long offset, int length) {
+      check(
+          offset + length <= readableSize,
+          "read to %d, but only %d is synced",
+          offset + length,
+          readableSize);
+      return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
+    }
 
     void set(byte[] contents) {
       bytes = contents;
@@ -70,13 +80,26 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public byte[] read(String file, long offset, int length) {
-    long readable = file(file).readableSize;
-    check(
-        offset + length <= readable,
-        "read to %d, but only %d is synced",
-        offset + length,
-        readable);
-    return Arrays.copyOfRange(file(file).bytes, (int) offset, (int) offset + length);
+    return file(file).read(offset, length);
+  }
+
+  @Override
+  public Reader open(String name) {
+    File file = file(name);
+    return new Reader() {
+      private boolean isClosed;
+
+      @Override
+      public byte[] read(long offset, int length) {
+        check(!isClosed, "a closed file was read");
+        return file.read(offset, length);
+      }
+
+      @Override
+      public void close() {
+        isClosed = true;
+      }
+    };
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.segment.Layout;
 import java.util.Collection;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 
 /** One version of the shared plan. Immutable, so all of a node's threads read it. */
 public interface Plan {
@@ -61,8 +59,8 @@ public interface Plan {
   /** How a live store's rows are kept. The rows that are given to it say how many are sums. */
   Layout layoutOf(long store);
 
-  /** Those of a live store's rows that belong to a shard which holds these hashes. */
-  Batch within(long store, Batch rows, LongPredicate holds);
+  /** Whether a shard that is opened has to give all of a live store to {@link ShardFlow#load}. */
+  boolean isLoaded(long store);
 
   /** The operators of one shard, with no state and no epoch yet. */
   ShardFlow newFlow(ShardFlow.Shard shard);

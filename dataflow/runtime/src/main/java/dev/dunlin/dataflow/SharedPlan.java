@@ -1,7 +1,6 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.segment.Layout;
@@ -17,7 +16,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 
 /** One version of the plan. It shares all that did not change with the version before. */
 record SharedPlan(
@@ -143,8 +141,8 @@ record SharedPlan(
   }
 
   @Override
-  public Batch within(long store, Batch rows, LongPredicate holds) {
-    return placementOf(store).select(rows, holds);
+  public boolean isLoaded(long store) {
+    return true;
   }
 
   @Override

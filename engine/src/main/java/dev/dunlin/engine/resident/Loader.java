@@ -1,25 +1,20 @@
 package dev.dunlin.engine.resident;
 
 import dev.dunlin.checkpoint.Checkpoints;
-import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
+import dev.dunlin.segment.Manifest;
 import java.util.function.Consumer;
 
-/** Reads checkpoints into residents, and into the ledger, whose rules say what the rows mean. */
+/** Opens residents from their checkpoints, and first the ledger, whose rules say what rows mean. */
 final class Loader {
   /** Hears how a load ended, on the hub. */
   interface Listener {
     void loaded(Resident resident);
 
-    /** The deltas that it needed have been compacted, so what it has is of no use. */
+    /** A later cut is needed than the one it has, or than the checkpoints can still give. */
     void overtaken(Resident resident);
   }
 
@@ -27,7 +22,6 @@ final class Loader {
   private final Archive archive;
   private final Loop hub;
   private final Listener listener;
-  private final Map<Executor, Sideline> sidelines = new LinkedHashMap<>();
 
   Loader(Ledger ledger, Archive archive, Loop hub, Listener listener) {
     this.ledger = ledger;
@@ -36,7 +30,10 @@ final class Loader {
     this.listener = listener;
   }
 
-  /** Brings the ledger past a safe cut, and the resident up to it unless it is there already. */
+  /**
+   * Brings the ledger past a safe cut, and an owned resident up to it unless it is there already. A
+   * successor needs only the ledger, since opening a shard takes next to no time.
+   */
   void loadTo(Resident resident, long cut) {
     resident.loadTarget = Math.max(resident.loadTarget, cut);
     if (resident.loading) {
@@ -45,116 +42,104 @@ final class Loader {
     long target = resident.loadTarget;
     if (ledger.current() <= target) {
       loadNotices(resident, target);
-    } else if (resident.finished() < target) {
-      // If the rules are forgotten, a later cut is safe, and will be asked for.
-      ledger.rulesAt(target).ifPresent(rules -> loadState(resident, target, rules));
-    } else {
+    } else if (!resident.isOwned || resident.finished() >= target) {
       resident.hasCaughtUp = true;
       listener.loaded(resident);
+    } else if (resident.hasRun()) {
+      listener.overtaken(resident);
+    } else {
+      // If the rules are forgotten, a later cut is safe, and will be asked for.
+      ledger.rulesAt(target).ifPresent(rules -> open(resident, target, rules));
     }
+  }
+
+  /** Lets a running shard read from the files of a safe cut, in place of its memtables. */
+  void refresh(Resident resident, long cut, Sieve sieve) {
+    archive.open(
+        resident.id(),
+        cut,
+        sieve,
+        new Reading<>(resident, resident.worker()::offer, Loader::release, () -> {}));
   }
 
   private void loadNotices(Resident resident, long cut) {
-    List<Chunk> notices = new ArrayList<>();
     resident.loading = true;
     archive.read(
         resident.id(),
-        0,
         cut,
         Ledger::isOfNotices,
-        new Reading(
+        new Reading<>(
             resident,
-            (some, more) -> {
-              notices.addAll(some);
-              more.run();
+            notices -> {
+              ledger.catchUp(notices, cut);
+              goOn(resident);
             },
-            () -> ledger.catchUp(notices, cut)));
+            _ -> {},
+            () -> listener.overtaken(resident)));
   }
 
-  private void loadState(Resident resident, long cut, Rules rules) {
-    boolean wasLoadedBefore = resident.finished() > 0;
+  private void open(Resident resident, long cut, Rules rules) {
     resident.loading = true;
-    archive.read(
+    archive.open(
         resident.id(),
-        resident.finished(),
         cut,
-        store -> !Ledger.isOfNotices(store),
-        new Reading(
+        resident.sieve(rules, 0),
+        new Reading<>(
             resident,
-            (some, more) ->
-                hub.execute(() ->
-                    pace(resident, done -> resident.worker().load(cut, rules, some, done), more)),
-            () -> {
-              resident.worker().loaded(cut, rules);
-              resident.loaded(cut);
-              // A long first load leaves it several cuts behind.
-              resident.hasCaughtUp |= wasLoadedBefore;
-            }));
+            manifest ->
+                resident
+                    .worker()
+                    .open(
+                        manifest,
+                        rules,
+                        () -> {
+                          resident.loaded(cut);
+                          goOn(resident);
+                        }),
+            Loader::release,
+            () -> listener.overtaken(resident)));
   }
 
-  /** The cluster waits for an owner's load, but not for a successor's. */
-  private void pace(Resident resident, Consumer<Runnable> load, Runnable more) {
-    if (resident.isOwned) {
-      load.accept(more);
-    } else {
-      sidelines
-          .computeIfAbsent(resident.thread, _ -> new Sideline(hub))
-          .add(
-              resident,
-              ended ->
-                  load.accept(() -> {
-                    ended.run();
-                    more.run();
-                  }));
-    }
+  private void goOn(Resident resident) {
+    resident.loading = false;
+    loadTo(resident, resident.loadTarget);
   }
 
-  /** Lets other loads go on in place of those of abandoned residents. */
-  void skipAbandoned() {
-    sidelines.values().forEach(Sideline::advance);
+  private static void release(Manifest manifest) {
+    manifest.release().run();
   }
 
-  private final class Reading implements Checkpoints.Reader {
+  /** Hands an outcome to the hub, which discards it if the resident has been abandoned. */
+  private final class Reading<T> implements Checkpoints.Reader<T> {
     private final Resident resident;
-    private final BiConsumer<List<Chunk>, Runnable> take;
-    private final Runnable finish;
+    private final Consumer<T> take;
+    private final Consumer<T> discard;
+    private final Runnable ifGone;
 
-    Reading(Resident resident, BiConsumer<List<Chunk>, Runnable> take, Runnable finish) {
+    Reading(Resident resident, Consumer<T> take, Consumer<T> discard, Runnable ifGone) {
       this.resident = resident;
       this.take = take;
-      this.finish = finish;
+      this.discard = discard;
+      this.ifGone = ifGone;
     }
 
     @Override
-    public void chunks(List<Chunk> some, Runnable more) {
-      take.accept(some, more);
-    }
-
-    @Override
-    public void done() {
-      onHub(() -> {
-        finish.run();
-        resident.loading = false;
-        loadTo(resident, resident.loadTarget);
-      });
+    public void done(T outcome) {
+      hub.execute(() -> (resident.abandoned ? discard : take).accept(outcome));
     }
 
     @Override
     public void gone() {
-      onHub(() -> listener.overtaken(resident));
+      hub.execute(() -> {
+        if (!resident.abandoned) {
+          ifGone.run();
+        }
+      });
     }
 
     @Override
     public boolean isCancelled() {
       return resident.abandoned;
-    }
-
-    private void onHub(Runnable task) {
-      hub.execute(() -> {
-        if (!resident.abandoned) {
-          task.run();
-        }
-      });
     }
   }
 }

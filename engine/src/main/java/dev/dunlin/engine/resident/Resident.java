@@ -1,8 +1,8 @@
 package dev.dunlin.engine.resident;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.Ledger;
@@ -10,35 +10,30 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardSieve;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.EncodedRun;
+import dev.dunlin.segment.StateTree;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 
 /**
- * A shard in this node's memory, as the hub sees it. It first <em>loads</em> checkpoints, to one
- * safe cut after another, and may then <em>run</em> from its log. One that has run never loads
- * again.
+ * A shard in this node's memory, as the hub sees it. It is <em>opened</em> at most once, at a safe
+ * cut, and then <em>runs</em> from its log.
  */
 public final class Resident {
-  private record Delta(long after, long through, List<Chunk> chunks) {}
 
   final Shard range;
   final Executor thread;
   private final ShardWorker worker;
   private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
 
-  /** How far outcomes are forgotten, by the epoch whose record said so. */
-  private final NavigableMap<Long, Long> forgottenByEpoch = new TreeMap<>();
-
-  private final Deque<Delta> unsaved = new ArrayDeque<>();
+  private final Deque<StateTree.Checkpoint> unsaved = new ArrayDeque<>();
   volatile boolean abandoned;
   boolean isOwned;
   boolean loading;
@@ -114,7 +109,7 @@ public final class Resident {
       worker.tick(command, rules);
     } else if (Command.isForget(command)) {
       Command.Forget forget = (Command.Forget) Command.decode(command);
-      forgottenByEpoch.merge(closed + 1, forget.through(), Math::max);
+
       worker.forgetOutcomes(forget);
     } else if (range.holds(ByteBuffer.wrap(command).getLong(command.length - Long.BYTES))) {
       Bytes notice = new Bytes(Arrays.copyOf(command, command.length - Long.BYTES));
@@ -133,6 +128,7 @@ public final class Resident {
   }
 
   void loaded(long cut) {
+    hasRun = true;
     closed = cut;
     finished = cut;
     savedThrough = cut;
@@ -142,35 +138,28 @@ public final class Resident {
     finished = epoch;
   }
 
-  void cut(long after, long through, List<Chunk> chunks) {
-    unsaved.add(new Delta(after, through, chunks));
+  void cut(StateTree.Checkpoint checkpoint) {
+    unsaved.add(checkpoint);
   }
 
   /** A delta holds all nodes' notices of its epochs, so it waits for its last epoch's word. */
   void saveDeltas(Ledger ledger, Archive archive) {
     while (!unsaved.isEmpty() && unsaved.getFirst().through() < ledger.current()) {
-      Delta delta = unsaved.removeFirst();
+      StateTree.Checkpoint delta = unsaved.removeFirst();
       savedThrough = delta.through();
       // A safe delta is on three nodes already, and its notices may be forgotten here.
       if (delta.through() > ledger.safeCut()) {
+        List<EncodedRun> notices = ledger.save(delta.after(), delta.through());
         archive.save(
             id(),
-            delta.after(),
-            delta.through(),
-            Stream.concat(
-                    ledger.save(delta.after(), delta.through()).stream(), delta.chunks().stream())
-                .toList());
+            new StateTree.Checkpoint(
+                delta.after(), delta.through(), Lists.concat(notices, delta.runs())));
       }
     }
   }
 
-  Sieve sieve(long cut, Rules rules, long resumable) {
-    Map.Entry<Long, Long> forgotten = forgottenByEpoch.floorEntry(cut);
-    if (forgotten == null) {
-      return new ShardSieve(range, rules, resumable, 0);
-    }
-    forgottenByEpoch.headMap(forgotten.getKey()).clear();
-    return new ShardSieve(range, rules, resumable, forgotten.getValue());
+  Sieve sieve(Rules rules, long resumable) {
+    return new ShardSieve(range, rules, resumable);
   }
 
   void safe(long cut) {

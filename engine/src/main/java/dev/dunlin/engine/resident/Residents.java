@@ -3,7 +3,6 @@ package dev.dunlin.engine.resident;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
@@ -18,6 +17,7 @@ import dev.dunlin.engine.shard.WorkerThread;
 import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.StateBudget;
 import java.util.Collections;
 import java.util.Comparator;
@@ -178,7 +178,7 @@ public final class Residents {
     listener = runner;
   }
 
-  /** Keeps a successor's state, or that of a half, at the newest safe cut. */
+  /** Keeps the ledger at the newest safe cut, for a successor or a half. */
   public void follow(ShardId shard, long safeCut) {
     loader.loadTo(resident(shard), safeCut);
   }
@@ -231,9 +231,9 @@ public final class Residents {
         .rulesAt(cut)
         .ifPresent(rules -> {
           Map<ShardId, Sieve> sieves = new TreeMap<>();
-          owned.forEach(
-              resident -> sieves.put(resident.id(), resident.sieve(cut, rules, resumable)));
+          owned.forEach(resident -> sieves.put(resident.id(), resident.sieve(rules, resumable)));
           archive.safe(cut, sieves);
+          sieves.forEach((shard, sieve) -> loader.refresh(resident(shard), cut, sieve));
         });
   }
 
@@ -253,7 +253,7 @@ public final class Residents {
         .forEach(resident ->
             resident.worker().limitHistory(memory.historyBytesMax() / residents.size()));
     stateBudget.shareAmong(residents.size());
-    loader.skipAbandoned();
+
     ownedWorkers = owned.stream().map(Resident::worker).toList();
     ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax(), owned.size()));
     ownedWorkers.forEach(worker -> worker.limitOutcomes(memory.outcomeBytesMax() / owned.size()));
@@ -276,6 +276,7 @@ public final class Residents {
                 shard,
                 thread,
                 stateBudget,
+                archive.segmentSettings(),
                 task -> hub.execute(() -> events.unlessAbandoned(task)),
                 events));
     events.resident = resident;
@@ -358,8 +359,15 @@ public final class Residents {
     }
 
     @Override
-    public void cut(ShardId shard, long after, long through, List<Chunk> chunks) {
-      resident(shard).cut(after, through, chunks);
+    public void damaged(ShardId shard, String why) {
+      archive.damaged(shard, why);
+      renew(shard);
+      listOwned();
+    }
+
+    @Override
+    public void cut(ShardId shard, StateTree.Checkpoint checkpoint) {
+      resident(shard).cut(checkpoint);
       if (listener != null) {
         listener.queueTurn();
       }

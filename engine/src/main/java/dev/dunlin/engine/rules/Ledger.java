@@ -3,14 +3,17 @@ package dev.dunlin.engine.rules;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.segment.EncodedRun;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Placement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -22,6 +25,12 @@ import java.util.stream.Stream;
 public final class Ledger {
   /** The rules from some epoch on, and what a checkpoint keeps of the passing notices in them. */
   private record Era(Rules rules, List<Rulebook.Dated> standing) {}
+
+  /** How every store of notices is kept. */
+  public static final Layout LAYOUT = Layout.unkeyed(Placement.everywhere());
+
+  /** The store of the notices that hold only for one cut. */
+  private static final long PASSING_STORE = 0;
 
   /** Other stores have their kind in the top byte. */
   private static final long NOTICE_STORES = 1L << 56;
@@ -52,7 +61,7 @@ public final class Ledger {
 
   /** Whether a store of notices is still needed at a cut that these rules govern. */
   public static boolean isLive(long store, Rules rules) {
-    return store == Chunk.NOTICES || store >= lastingStore(rules);
+    return store == PASSING_STORE || store >= lastingStore(rules);
   }
 
   /** Whether a recap would now save more than it costs. */
@@ -118,7 +127,7 @@ public final class Ledger {
   }
 
   /** What a checkpoint's notices gain and lose from one cut to the next. */
-  public List<Chunk> save(long after, long through) {
+  public List<EncodedRun> save(long after, long through) {
     Rules rules = rulesAt(through).orElseThrow();
     Minutes lasting = new Minutes();
     if (rules.recapped() > after) {
@@ -141,18 +150,19 @@ public final class Ledger {
       addStanding(1, through, minutes);
     }
     return Stream.concat(
-            minutes.chunk(Chunk.NOTICES).stream(), lasting.chunk(lastingStore(rules)).stream())
+            minutes.run(PASSING_STORE).stream(), lasting.run(lastingStore(rules)).stream())
         .toList();
   }
 
-  /** Takes all the chunks of notices up to a safe cut, and applies what is news. */
-  public void catchUp(List<Chunk> chunks, long cut) {
+  /** Takes the rows of all stores of notices at a safe cut, and applies what is news. */
+  public void catchUp(SortedMap<Long, List<Batch>> stores, long cut) {
     if (current <= cut) {
-      long newest = chunks.stream().mapToLong(Chunk::store).max().orElse(Chunk.NOTICES);
       Batch sum =
           Minutes.sum(
-              chunks.stream()
-                  .filter(chunk -> chunk.store() == Chunk.NOTICES || chunk.store() == newest)
+              stores.entrySet().stream()
+                  .filter(store ->
+                      store.getKey() == PASSING_STORE || store.getKey().equals(stores.lastKey()))
+                  .flatMap(store -> store.getValue().stream())
                   .toList());
       Minutes.read(sum, Minutes.Part.RECAP)
           .tailMap(current)
@@ -192,7 +202,7 @@ public final class Ledger {
   }
 
   private static long lastingStore(Rules rules) {
-    return Chunk.NOTICES + 1 + rules.recapped();
+    return PASSING_STORE + 1 + rules.recapped();
   }
 
   private void noteRecap(long epoch, Bytes recap) {

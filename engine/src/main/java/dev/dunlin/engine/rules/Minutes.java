@@ -3,13 +3,14 @@ package dev.dunlin.engine.rules;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
+import dev.dunlin.segment.EncodedRun;
+import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -58,16 +59,16 @@ final class Minutes {
     }
   }
 
-  Optional<Chunk> chunk(long store) {
+  Optional<EncodedRun> run(long store) {
     return Optional.of(Folding.consolidate(rows.build()))
         .filter(left -> !left.isEmpty())
-        .map(left -> Chunk.of(store, 0, left));
+        .map(left -> EncodedRun.of(store, Ledger.LAYOUT, left, SegmentSettings.DEFAULT));
   }
 
-  /** What all the chunks up to a cut add up to. */
-  static Batch sum(List<Chunk> chunks) {
+  /** What the rows of all deltas up to a cut add up to. */
+  static Batch sum(List<Batch> parts) {
     List<Batch> all = new ArrayList<>(List.of(Batch.empty(TYPES)));
-    chunks.forEach(chunk -> all.add(chunk.rows()));
+    all.addAll(parts);
     return Folding.consolidate(Batch.concat(all));
   }
 

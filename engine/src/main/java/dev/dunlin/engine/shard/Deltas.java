@@ -1,20 +1,33 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The deltas that are under way. Tables and early stages run ahead, so there may be several. */
+/**
+ * Turns what enters one shard's state into checkpoints. Tables and early stages run ahead, so
+ * several may be under way.
+ */
 final class Deltas {
-  /** Oldest first. The last has no cut yet. */
-  private final List<Delta> deltas = new ArrayList<>(List.of(new Delta(0)));
+  private final StateTree state;
 
-  /** Begins again after a cut that was loaded. */
-  void startAfter(long cut) {
-    deltas.set(0, new Delta(cut));
+  /** Oldest first. The last has no cut yet. */
+  private final List<Delta> deltas = new ArrayList<>();
+
+  private long finished;
+
+  Deltas(StateTree state) {
+    this.state = state;
+    deltas.add(new Delta(0, state));
   }
 
-  /** The delta of an epoch that has been closed, or is about to be. */
+  /** Begins again after the cut that the shard was opened at. */
+  void startAfter(long cut) {
+    deltas.set(0, new Delta(cut, state));
+  }
+
+  /** The delta of an epoch that has been closed. */
   Delta of(long epoch) {
     int place = 0;
     while (deltas.get(place).through < epoch) {
@@ -23,31 +36,42 @@ final class Deltas {
     return deltas.get(place);
   }
 
-  void cutAt(long epoch) {
-    deltas.getLast().through = epoch;
-    deltas.add(new Delta(epoch));
+  void close(long epoch, Rules rules, boolean isCut) {
+    deltas.getLast().rules = rules;
+    if (isCut) {
+      state.cutAt(epoch);
+      deltas.getLast().through = epoch;
+      deltas.add(new Delta(epoch, state));
+    }
   }
 
-  /** The oldest delta that has work to do, if any has. */
-  @Nullable Delta busy() {
-    for (Delta delta : deltas) {
-      if (delta.hasWork()) {
-        return delta;
-      }
+  void finish(long epoch) {
+    finished = epoch;
+    if (of(epoch).through == epoch) {
+      of(epoch).end();
     }
-    return null;
+  }
+
+  boolean hasWork() {
+    return state.hasWork()
+        || deltas.getFirst().through <= finished
+        || deltas.stream().anyMatch(Delta::hasWork);
+  }
+
+  /** Does about a millisecond of work, and gives the checkpoints that have become complete. */
+  List<StateTree.Checkpoint> advance() {
+    if (state.hasWork()) {
+      state.advance();
+    } else {
+      deltas.stream().filter(Delta::hasWork).findFirst().ifPresent(Delta::advance);
+    }
+    while (deltas.getFirst().through <= finished && !deltas.getFirst().hasWork()) {
+      state.seal(deltas.removeFirst().through);
+    }
+    return state.takeCheckpoints();
   }
 
   long bytes() {
-    return deltas.stream().mapToLong(Delta::bytes).sum();
-  }
-
-  /** Takes, in order, those that have ended by a finished epoch and have no work left. */
-  List<Delta> removeEncoded(long finished) {
-    List<Delta> encoded = new ArrayList<>();
-    while (deltas.getFirst().through <= finished && !deltas.getFirst().hasWork()) {
-      encoded.add(deltas.removeFirst());
-    }
-    return encoded;
+    return state.memtableBytes() + deltas.stream().mapToLong(Delta::bytes).sum();
   }
 }

@@ -1,23 +1,25 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Watches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The recent changes of one shard's watched relations, kept for subscribers who resume. Changes
@@ -36,7 +38,7 @@ final class History {
 
   private final ShardId shard;
   private final Deque<Entry> kept = new ArrayDeque<>();
-  private final NavigableMap<Long, List<Chunk>> loadingByCut = new TreeMap<>();
+  private final NavigableMap<Long, List<Batch>> loadingByCut = new TreeMap<>();
   private volatile long keptBytesMax = Long.MAX_VALUE;
   private long keptBytes;
   private long loadingBytes;
@@ -113,25 +115,24 @@ final class History {
     }
   }
 
-  /** Compaction may reorder stores, so the chunks wait until all are here. */
-  void load(Chunk chunk) {
-    long cut = Store.idOf(chunk.store());
+  /** Rows come in no order, so they wait until all are here. */
+  void load(long cut, Batch rows) {
     if (cut > skippedCut) {
-      loadingByCut.computeIfAbsent(cut, _ -> new ArrayList<>()).add(chunk);
-      loadingBytes += chunk.encodedRows().array().length;
+      loadingByCut.computeIfAbsent(cut, _ -> new ArrayList<>()).add(rows);
+      loadingBytes += RowBytes.of(rows);
     }
     while (loadingBytes > keptBytesMax) {
-      Map.Entry<Long, List<Chunk>> oldest = loadingByCut.pollFirstEntry();
+      Map.Entry<Long, List<Batch>> oldest = loadingByCut.pollFirstEntry();
       skippedCut = oldest.getKey();
-      oldest.getValue().forEach(skipped -> loadingBytes -= skipped.encodedRows().array().length);
+      oldest.getValue().forEach(skipped -> loadingBytes -= RowBytes.of(skipped));
     }
   }
 
   /** Ends a load. Any delta's history may have expired, which loses all before it too. */
   void loaded(long cut) {
     while (!loadingByCut.isEmpty()) {
-      Map.Entry<Long, List<Chunk>> oldest = loadingByCut.pollFirstEntry();
-      oldest.getValue().forEach(chunk -> keepAll(chunk.rows()));
+      Map.Entry<Long, List<Batch>> oldest = loadingByCut.pollFirstEntry();
+      keepAll(Batch.concat(oldest.getValue()));
       loadedThrough = oldest.getKey();
     }
     loadingBytes = 0;
@@ -142,7 +143,11 @@ final class History {
     long[] relations = ((LongColumn) rows.column(0)).values();
     long[] epochs = ((LongColumn) rows.column(1)).values();
     long[] makers = ((LongColumn) rows.column(3)).values();
-    for (int row = 0; row < rows.size(); row++) {
+    for (int row :
+        IntStream.range(0, rows.size())
+            .boxed()
+            .sorted(Comparator.comparingLong(each -> epochs[each]))
+            .toList()) {
       if (rows.column(2).cell(row) instanceof Bytes changes) {
         Optional<ShardId> maker = Optional.of(new ShardId((int) makers[row]));
         keep(

@@ -3,7 +3,6 @@ package dev.dunlin.engine.shard;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.MalformedException;
@@ -28,6 +27,7 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Spiller;
@@ -36,6 +36,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -45,8 +47,8 @@ import org.jspecify.annotations.Nullable;
  * One shard on its worker thread. The hub calls the public methods, which only queue work, and
  * hears of the results through a {@link Hub} and a {@link Trunk}, on its own thread.
  *
- * <p>A shard starts at epoch 0 with nothing. It may <em>load</em> checkpoints, to one cut after
- * another, and then <em>runs</em> from its log. It lives across rosters, and connects under each.
+ * <p>A shard starts at epoch 0 with nothing. It may be <em>opened</em> at a cut, and then
+ * <em>runs</em> from its log. It lives across rosters, and connects under each.
  */
 public final class ShardWorker {
   /** What a shard tells the hub. */
@@ -55,11 +57,11 @@ public final class ShardWorker {
 
     void finished(ShardId shard, long epoch);
 
-    /**
-     * What entered the shard's state in the epochs after {@code after}, up to a cut. No epoch waits
-     * for it.
-     */
-    void cut(ShardId shard, long after, long through, List<Chunk> chunks);
+    /** What entered the shard's state between two cuts. No epoch waits for it. */
+    void cut(ShardId shard, StateTree.Checkpoint checkpoint);
+
+    /** It has met a damaged block, and does nothing more. */
+    void damaged(ShardId shard, String why);
   }
 
   /** The reducer trees of one roster. A shard sends each route and epoch to it once at most. */
@@ -77,7 +79,11 @@ public final class ShardWorker {
   private final Tables tables;
   private final History history;
 
-  private final Deltas deltas = new Deltas();
+  private final Deltas deltas;
+
+  /** From the hub. Those that no turn takes are released when the shard is abandoned. */
+  private final Queue<Manifest> manifests = new ConcurrentLinkedQueue<>();
+
   private final Sent sent = new Sent();
   private final Sender sender;
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
@@ -108,12 +114,18 @@ public final class ShardWorker {
   private volatile Optional<Command.Forget> excessOutcomes = Optional.empty();
 
   public ShardWorker(
-      Shard shard, WorkerThread worker, StateBudget budget, Executor hubThread, Hub hub) {
+      Shard shard,
+      WorkerThread worker,
+      StateBudget budget,
+      SegmentSettings settings,
+      Executor hubThread,
+      Hub hub) {
     this.shard = shard;
     this.hub = hub;
-    turns = new Turns(worker, hubThread);
+    turns = new Turns(worker, hubThread, why -> hub.damaged(shard.id(), why));
     sender = new Sender(shard.id(), sent, turns);
-    state = new StateTree(shard::holds, SegmentSettings.DEFAULT);
+    state = new StateTree(shard::holds, settings);
+    deltas = new Deltas(state);
     tables = new Tables(shard);
     spiller =
         new Spiller(
@@ -131,35 +143,52 @@ public final class ShardWorker {
   }
 
   /**
-   * Loads some of the chunks up to a cut, which {@code rules} govern. Nothing more may be loaded
-   * until {@code done} has run, on the worker.
+   * Starts from a cut, which {@code rules} govern, in place of epoch 0. Nothing else may be asked
+   * of it until {@code done} has run, on the hub.
    */
-  public void load(long through, Rules rules, List<Chunk> chunks, Runnable done) {
-    turns.submit(() -> check(through > finished, "cut %d is loaded after %d", through, finished));
-    turns.submit(() ->
-        queueLoad(
-            new Restorer(tables, flow, history, new ShardSieve(shard, rules, 0, 0), chunks), done));
+  public void open(Manifest manifest, Rules rules, Runnable done) {
+    manifests.add(manifest);
+    turns.submit(() -> {
+      state.startFrom(manifests.remove());
+      queueLoad(
+          new Restorer(state, manifest, rules, (store, rows) -> load(store, rows, rules)),
+          () -> {
+            loaded(manifest.cut(), rules);
+            turns.tellHub(done);
+          });
+    });
   }
 
-  /**
-   * All chunks up to a cut are loaded, so the shard is as if it had finished that epoch. More loads
-   * may follow, until the first {@link #apply} or {@link #close}.
-   */
-  public void loaded(long through, Rules rules) {
-    turns.submit(() -> {
-      tables.loaded(rules.catalog());
-      flow.loaded(rules.plan(), through);
-      history.loaded(through);
-      questions.forgetBefore(through);
-      deltas.startAfter(through);
-      sent.forgetThrough(through);
-      flowed = through;
-      flowedRules = rules;
-      finished = through;
-      finishedRules = rules;
-      questions.finished(through, rules);
-      footprint.weighState();
-    });
+  /** Gives it the files of a safe cut, to read in place of the rows that it holds. */
+  public void offer(Manifest manifest) {
+    manifests.add(manifest);
+    turns.submit(() -> state.offer(manifests.remove()));
+  }
+
+  private void load(long store, Batch rows, Rules rules) {
+    switch (Store.of(store)) {
+      case OUTCOMES -> tables.producers.loadOutcomes(rows);
+      case FORGOTTEN -> tables.producers.loadForgotten(rows);
+      case TABLE, TOMBSTONES, CLOCK, SOURCE_PLACES -> tables.load(store, rows, rules.catalog());
+      case OPERATOR -> flow.load(rules.plan(), Store.idOf(store), rows);
+      case HISTORY -> history.load(Store.idOf(store), rows);
+    }
+    countLoaded(RowBytes.onHeap(rows));
+  }
+
+  private void loaded(long through, Rules rules) {
+    tables.loaded(rules.catalog());
+    flow.loaded(rules.plan(), through);
+    history.loaded(through);
+    questions.forgetBefore(through);
+    deltas.startAfter(through);
+    sent.forgetThrough(through);
+    flowed = through;
+    flowedRules = rules;
+    finished = through;
+    finishedRules = rules;
+    questions.finished(through, rules);
+    footprint.weighState();
   }
 
   /**
@@ -236,9 +265,7 @@ public final class ShardWorker {
     turns.submit(() -> {
       rulesOfOpenEpochs.put(epoch, rules);
       enterNextEpoch(epoch);
-      if (isCut) {
-        deltas.cutAt(epoch);
-      }
+      deltas.close(epoch, rules, isCut);
       Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog(), deltas.of(epoch));
       changes.forEach((table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), rules));
       changes.values().forEach(rows -> footprint.addChanges(epoch, rows));
@@ -292,7 +319,9 @@ public final class ShardWorker {
     turns.submit(() -> {
       history.forgetThrough(resumable);
       footprint.flowed(flowed, flow.recentBytes());
-      footprint.forgetBefore(questions.forgetBefore(readable));
+      long oldest = questions.forgetBefore(readable);
+      state.forgetBefore(Math.min(oldest, finished));
+      footprint.forgetBefore(oldest);
     });
   }
 
@@ -337,6 +366,8 @@ public final class ShardWorker {
     turns.abandon(() -> {
       questions.abandon();
       spiller.close();
+      state.close();
+      manifests.forEach(manifest -> manifest.release().run());
     });
   }
 
@@ -352,7 +383,7 @@ public final class ShardWorker {
   private void queueLoad(Restorer restorer, Runnable done) {
     turns.addSlice(() -> {
       // What has come must find room before more does.
-      if (spiller.advance() || restorer.advance(this::countLoaded)) {
+      if (spiller.advance() || restorer.advance()) {
         queueLoad(restorer, done);
       } else {
         done.run();
@@ -411,7 +442,7 @@ public final class ShardWorker {
 
   /** Encodes what is kept for recovery, after the rows themselves have gone on. */
   private void queueTidy() {
-    if (!tidyQueued && (sent.hasWork() || deltas.busy() != null)) {
+    if (!tidyQueued && (sent.hasWork() || deltas.hasWork())) {
       tidyQueued = true;
       turns.addChore(this::tidy);
     }
@@ -420,10 +451,8 @@ public final class ShardWorker {
   private void tidy() {
     tidyQueued = false;
     sent.advance();
-    Delta busy = deltas.busy();
-    if (busy != null) {
-      busy.advance();
-      reportCuts();
+    for (StateTree.Checkpoint checkpoint : deltas.advance()) {
+      turns.tellHub(() -> hub.cut(shard.id(), checkpoint));
     }
     queueTidy();
   }
@@ -435,13 +464,6 @@ public final class ShardWorker {
 
   private void countInFlow(long epoch, Batch rows) {
     footprint.addInFlow(epoch, RowBytes.onHeap(rows));
-  }
-
-  private void reportCuts() {
-    for (Delta delta : deltas.removeEncoded(finished)) {
-      List<Chunk> chunks = delta.chunks();
-      turns.tellHub(() -> hub.cut(shard.id(), delta.after, delta.through, chunks));
-    }
   }
 
   private void feed(int stage, long epoch) {
@@ -491,11 +513,8 @@ public final class ShardWorker {
       finishedRules = rules;
       questions.finished(finished, rules);
       tables.removeDropped(rules.catalog());
-      Delta delta = deltas.of(finished);
-      if (delta.through == finished) {
-        delta.end(rules);
-        reportCuts();
-      }
+      deltas.finish(finished);
+      queueTidy();
       long epoch = finished;
       turns.tellHub(() -> hub.finished(shard.id(), epoch));
     }

@@ -4,7 +4,12 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Placement;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The kinds of a shard's stores. A store's number has its kind in the top byte, and an id below.
@@ -72,6 +77,33 @@ enum Store {
           case SOURCE_PLACES -> !rules.catalog().connectors().isDropped(idOf(number));
           case HISTORY -> idOf(number) > resumable;
         };
+  }
+
+  /** Whether a shard that is opened under these rules has to read the whole store into memory. */
+  static boolean isLoaded(long number, Rules rules) {
+    return !Ledger.isOfNotices(number)
+        && isLive(number, rules, 0)
+        && (of(number) != OPERATOR || rules.plan().isLoaded(idOf(number)));
+  }
+
+  /** How a live store is kept, but for the number of its sums. */
+  static Layout layoutOf(long number, Rules rules) {
+    if (Ledger.isOfNotices(number)) {
+      return Ledger.LAYOUT;
+    }
+    return switch (of(number)) {
+      case TABLE -> Layout.keyed(keyOf(number, rules));
+      case TOMBSTONES ->
+          Layout.keyed(IntStream.range(0, keyOf(number, rules).size()).boxed().toList());
+      case OPERATOR -> rules.plan().layoutOf(idOf(number));
+      // Both halves keep all of these. A gateway takes from them only what is the half's own.
+      case OUTCOMES, FORGOTTEN, CLOCK, SOURCE_PLACES, HISTORY ->
+          Layout.unkeyed(Placement.everywhere());
+    };
+  }
+
+  private static List<Integer> keyOf(long number, Rules rules) {
+    return RowIds.stored((Relation.Table) rules.catalog().require(tableOf(number))).primaryKey();
   }
 
   long number(long id) {

@@ -1,8 +1,10 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.segment.DamagedSegmentError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * One shard's turns on its {@link WorkerThread}. What a turn has for the hub goes there in one task
@@ -11,10 +13,13 @@ import java.util.concurrent.Executor;
 final class Turns {
   private final WorkerThread worker;
   private final Executor hubThread;
+  private final Consumer<String> damaged;
   private List<Runnable> forHub = new ArrayList<>();
   private volatile boolean abandoned;
 
-  Turns(WorkerThread worker, Executor hubThread) {
+  /** {@code damaged} hears, on the hub, of a damaged block. No turn runs after that. */
+  Turns(WorkerThread worker, Executor hubThread, Consumer<String> damaged) {
+    this.damaged = damaged;
     this.worker = worker;
     this.hubThread = hubThread;
   }
@@ -53,7 +58,13 @@ final class Turns {
     if (abandoned) {
       return;
     }
-    task.run();
+    try {
+      task.run();
+    } catch (DamagedSegmentError damage) {
+      abandoned = true;
+      forHub = new ArrayList<>();
+      tellHub(() -> damaged.accept(String.valueOf(damage.getMessage())));
+    }
     if (!forHub.isEmpty()) {
       List<Runnable> results = forHub;
       forHub = new ArrayList<>();

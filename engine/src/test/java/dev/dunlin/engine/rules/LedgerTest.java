@@ -2,7 +2,7 @@ package dev.dunlin.engine.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.NodeId;
@@ -15,11 +15,17 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.EncodedRun;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentSettings;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -28,7 +34,7 @@ class LedgerTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Ledger ledger = newLedger();
-  private final List<Chunk> saved = new ArrayList<>();
+  private final SortedMap<Long, List<Batch>> saved = new TreeMap<>();
   private long cut;
   private int definitions;
   private boolean recaps;
@@ -66,8 +72,8 @@ class LedgerTest {
       runToCut(cuts < 20);
     }
     ledger.close(List.of());
-    saved.addAll(ledger.save(cut, cut + 1));
-    assertThat(Minutes.sum(saved).size()).isBetween(definitions, definitions + NODES * TABLES);
+    keep(ledger.save(cut, cut + 1));
+    assertThat(sum().size()).isBetween(definitions, definitions + NODES * TABLES);
   }
 
   @Test
@@ -79,8 +85,8 @@ class LedgerTest {
     ledger.close(List.of(new Bytes(new Command.Recap().encode())));
     runToCut(false);
     assertThat(ledger.isDueForRecap()).isFalse();
-    saved.removeIf(chunk -> !Ledger.isLive(chunk.store(), ledger.rulesAt(cut).orElseThrow()));
-    assertThat(Minutes.read(Minutes.sum(saved), Minutes.Part.LASTING)).isEmpty();
+    saved.keySet().removeIf(store -> !Ledger.isLive(store, ledger.rulesAt(cut).orElseThrow()));
+    assertThat(Minutes.read(sum(), Minutes.Part.LASTING)).isEmpty();
     Ledger follower = newLedger();
     follower.catchUp(saved, cut);
     assertThat(follower.rules().catalog().relations())
@@ -122,6 +128,20 @@ class LedgerTest {
     assertThat(catalog.find("v0").orElseThrow().queryVersion()).isEqualTo(111);
   }
 
+  private void keep(List<EncodedRun> runs) {
+    Manifest manifest = new Manifest(0, List.of(Segment.inMemory(runs)), () -> {});
+    for (long store : manifest.stores()) {
+      manifest.scan(
+          store,
+          SegmentSettings.DEFAULT,
+          saved.computeIfAbsent(store, _ -> new ArrayList<>())::add);
+    }
+  }
+
+  private Batch sum() {
+    return Minutes.sum(saved.values().stream().flatMap(List::stream).toList());
+  }
+
   /** Returns the notices of each epoch. */
   private List<List<Bytes>> runToCut(boolean mayDefine) {
     List<List<Bytes>> words = new ArrayList<>();
@@ -133,7 +153,7 @@ class LedgerTest {
       words.add(word);
       ledger.close(word);
     } while (!ledger.isCut(ledger.current() - 1));
-    saved.addAll(ledger.save(cut, ledger.current() - 1));
+    keep(ledger.save(cut, ledger.current() - 1));
     cut = ledger.current() - 1;
     ledger.markSafe(cut);
     return words;

@@ -1,69 +1,70 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Folding;
-import dev.dunlin.core.Section;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.Merge;
+import dev.dunlin.segment.MergePolicy;
+import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 
-/** Gives a range of a shard's deltas in the forms that reading a checkpoint may give them. */
+/** Gives a shard's deltas in the forms that opening a checkpoint may give them. */
 final class Chains {
   private Chains() {}
 
-  /** As saved, or with each store's rows shuffled and cut up anew, and perhaps folded first. */
-  static List<Chunk> disturb(List<Chunk> chunks, Random random) {
-    int form = random.nextInt(3);
-    if (form == 0) {
-      return chunks;
+  /** As saved, or with some neighbours merged. */
+  static Manifest open(Collection<Segment> chain, long cut, LongPredicate isLive, Random random) {
+    List<Segment> segments = new ArrayList<>(chain);
+    for (int left = segments.isEmpty() ? 0 : random.nextInt(3); left > 0; left--) {
+      int from = random.nextInt(segments.size());
+      int to = random.nextInt(from, segments.size()) + 1;
+      Merge merge =
+          new Merge(
+              new Manifest(cut, List.copyOf(segments), () -> {}),
+              new MergePolicy.Choice(from, to),
+              isLive,
+              _ -> true,
+              SegmentSettings.TINY);
+      segments.subList(from, to).clear();
+      segments.add(from, Segment.inMemory(merge));
     }
-    List<List<Chunk>> stores = new ArrayList<>(byStore(chunks).values());
-    Collections.shuffle(stores, random);
-    List<Chunk> disturbed = new ArrayList<>();
-    for (List<Chunk> same : stores) {
-      Chunk first = same.getFirst();
-      if (first.sumCount() == Section.NO_FOLD) {
-        disturbed.addAll(same);
-        continue;
-      }
-      Batch all = Batch.concat(same.stream().map(Chunk::rows).toList());
-      Batch rows = form == 1 ? all : Folding.fold(all, first.sumCount());
-      List<Integer> order = new ArrayList<>(IntStream.range(0, rows.size()).boxed().toList());
-      Collections.shuffle(order, random);
-      int[] places = order.stream().mapToInt(place -> place).toArray();
-      for (int from = 0; from < places.length; ) {
-        int to = random.nextInt(from, places.length) + 1;
-        disturbed.add(Chunk.of(first.store(), first.sumCount(), rows.gather(places, from, to)));
-        from = to;
-      }
-    }
-    return disturbed;
+    return new Manifest(cut, segments, () -> {});
   }
 
-  /** What each store but the history adds up to, unless that is nothing. */
-  static Map<Long, Object> sum(List<Chunk> chunks) {
+  /** What each live store but the history adds up to, unless that is nothing. */
+  static Map<Long, Object> sum(Segment segment, LongPredicate isLive) {
     Map<Long, Object> sums = new TreeMap<>();
-    byStore(chunks)
-        .forEach((store, same) -> {
-          if (Store.of(store) != Store.HISTORY) {
-            sums.put(
-                store,
-                Observations.sum(
-                    same.stream().map(Chunk::rows).toList(), same.getFirst().sumCount()));
+    forEachStore(
+        segment,
+        (store, layout, rows) -> {
+          if (Store.of(store) != Store.HISTORY && isLive.test(store)) {
+            sums.put(store, Observations.sum(List.of(rows), layout.sumCount()));
           }
         });
     sums.values().removeIf(Map.of()::equals);
     return sums;
   }
 
-  private static Map<Long, List<Chunk>> byStore(List<Chunk> chunks) {
-    return chunks.stream()
-        .collect(Collectors.groupingBy(Chunk::store, TreeMap::new, Collectors.toList()));
+  /** Takes all rows of one store. */
+  interface Visitor {
+    void accept(long store, Layout layout, Batch rows);
+  }
+
+  static void forEachStore(Segment segment, Visitor visitor) {
+    Manifest manifest = new Manifest(0, List.of(segment), () -> {});
+    for (long store : manifest.stores()) {
+      List<Batch> rows = new ArrayList<>();
+      manifest.scan(store, SegmentSettings.DEFAULT, rows::add);
+      if (!rows.isEmpty()) {
+        visitor.accept(store, manifest.layoutOf(store).orElseThrow(), Batch.concat(rows));
+      }
+    }
   }
 }

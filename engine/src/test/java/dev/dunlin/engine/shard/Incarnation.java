@@ -1,11 +1,8 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.engine.message.ChangeRange;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
@@ -15,6 +12,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.engine.message.Allowance;
+import dev.dunlin.engine.message.ChangeRange;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
@@ -25,6 +23,10 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.StateBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -50,7 +52,7 @@ final class Incarnation implements ShardWorker.Hub {
   private final int index;
   private final Random random;
   private final Observations observations;
-  private final NavigableMap<Long, List<Chunk>> chain;
+  private final NavigableMap<Long, Segment> chain;
   private final Ledger ledger;
   private final Deque<Runnable> workerTasks = new ArrayDeque<>();
   private final Deque<Runnable> hubTasks = new ArrayDeque<>();
@@ -68,7 +70,7 @@ final class Incarnation implements ShardWorker.Hub {
       int index,
       Random random,
       Observations observations,
-      NavigableMap<Long, List<Chunk>> chain) {
+      NavigableMap<Long, Segment> chain) {
     this.script = script;
     this.index = index;
     this.random = random;
@@ -81,17 +83,9 @@ final class Incarnation implements ShardWorker.Hub {
             new WorkerThread(workerTasks::add),
             new StateBudget(
                 index % 2 == 0 ? 1 : Long.MAX_VALUE / 2, new MemoryScratch(() -> false)),
+            SegmentSettings.TINY,
             hubTasks::add,
             this);
-  }
-
-  /** Loads up to a cut, at once or in steps as a successor does. Some history may have expired. */
-  void restore(long safeCut) {
-    for (long cut : chain.headMap(safeCut, true).keySet()) {
-      if (cut == safeCut || random.nextInt(3) == 0) {
-        loadTo(cut);
-      }
-    }
   }
 
   /** Gives the worker the log's next record, if it may have it. */
@@ -166,18 +160,34 @@ final class Incarnation implements ShardWorker.Hub {
   }
 
   @Override
-  public void cut(ShardId shard, long after, long through, List<Chunk> chunks) {
+  public void damaged(ShardId shard, String why) {
+    throw new AssertionError(why);
+  }
+
+  @Override
+  public void cut(ShardId shard, StateTree.Checkpoint checkpoint) {
+    long through = checkpoint.through();
     assertThat(ledger.isCut(through)).isTrue();
-    assertThat(after).isEqualTo(saved());
+    assertThat(checkpoint.after()).isEqualTo(saved());
     assertThat(through).isLessThanOrEqualTo(finished + 1);
     savedThrough = through;
-    observations.see(List.of(after, Chains.sum(chunks)), "delta", index, through);
-    chain.put(through, chunks);
-    for (Chunk chunk : chunks) {
-      if (List.of(Store.TABLE, Store.TOMBSTONES, Store.OPERATOR)
-          .contains(Store.of(chunk.store()))) {
-        requireOneHome(chunk, rules(through));
-      }
+    Segment segment = Segment.inMemory(checkpoint.runs());
+    LongPredicate isLive = store -> Store.isLive(store, rules(through), 0);
+    observations.see(
+        List.of(checkpoint.after(), Chains.sum(segment, isLive)), "delta", index, through);
+    chain.put(through, segment);
+    Chains.forEachStore(
+        segment,
+        (store, layout, rows) -> {
+          if (List.of(Store.TABLE, Store.TOMBSTONES, Store.OPERATOR).contains(Store.of(store))
+              && isLive.test(store)) {
+            assertThat(layout.placement())
+                .isEqualTo(Store.layoutOf(store, rules(through)).placement());
+            requireOneHome(store, layout, rows, rules(through));
+          }
+        });
+    if (random.nextBoolean()) {
+      worker.offer(Chains.open(chain.headMap(through, true).values(), through, isLive, random));
     }
   }
 
@@ -185,40 +195,30 @@ final class Incarnation implements ShardWorker.Hub {
    * A split could not place a row that another shard would take too, or that its own would not. A
    * halt is for all, and so is a join's copied side.
    */
-  private void requireOneHome(Chunk chunk, Rules rules) {
-    Batch rows = chunk.rows();
+  private void requireOneHome(long store, Layout layout, Batch rows, Rules rules) {
     boolean isForAll =
-        Store.of(chunk.store()) == Store.OPERATOR
-            && rules.plan().isOnEveryShard(Store.idOf(chunk.store()));
+        Store.of(store) == Store.OPERATOR && rules.plan().isOnEveryShard(Store.idOf(store));
     for (Shard shard : script.ring.roster().shards()) {
-      assertThat(new ShardSieve(shard, rules, 0, 0).keep(chunk.store(), rows).size())
+      assertThat(layout.placement().select(rows, shard::holds).size())
           .isEqualTo(isForAll || script.ring.indexOf(shard.first()) == index ? rows.size() : 0);
     }
   }
 
-  private void loadTo(long cut) {
+  /** Opens at a cut. Some history may have expired. */
+  void restore(long cut) {
+    if (cut == 0) {
+      return;
+    }
     long resumable = random.nextInt(3) == 0 ? random.nextLong(cut + 1) : 0;
     expiredThrough = Math.max(expiredThrough, resumable);
-    LongPredicate isLive =
-        random.nextBoolean() ? store -> Store.isLive(store, rules(cut), resumable) : _ -> true;
-    List<Chunk> chunks =
-        Chains.disturb(
-            chain.subMap(loaded, false, cut, true).values().stream()
-                .flatMap(List::stream)
-                .filter(chunk -> isLive.test(chunk.store()))
-                .toList(),
-            random);
-    int half = random.nextInt(chunks.size() + 1);
-    worker.load(
-        cut,
+    worker.open(
+        Chains.open(
+            chain.headMap(cut, true).values(),
+            cut,
+            store -> Store.isLive(store, rules(cut), resumable),
+            random),
         rules(cut),
-        chunks.subList(0, half),
-        () ->
-            worker.load(
-                cut,
-                rules(cut),
-                chunks.subList(half, chunks.size()),
-                () -> worker.loaded(cut, rules(cut))));
+        () -> {});
     loaded = cut;
     closed = cut;
     finished = cut;
@@ -254,12 +254,16 @@ final class Incarnation implements ShardWorker.Hub {
     }
     ask(
         version,
-        new Question.History(List.of(new ChangeRange(relation, after, version))), reply -> {
- if (reply instanceof Message.Answered answer && answer.rows().stream().noneMatch(rows -> rows.tag() == ChangeRange.NOT_KEPT)) {
+        new Question.History(List.of(new ChangeRange(relation, after, version))),
+        reply -> {
+          if (reply instanceof Message.Answered answer
+              && answer.rows().stream().noneMatch(rows -> rows.tag() == ChangeRange.NOT_KEPT)) {
             LongStream.rangeClosed(after + 1, version)
                 .forEach(epoch ->
                     observations.see(
-                        sum(answer.rows().stream().filter(changes -> changes.tag() == ChangeRange.tag(0, epoch))),
+                        sum(
+                            answer.rows().stream()
+                                .filter(changes -> changes.tag() == ChangeRange.tag(0, epoch))),
                         "history",
                         index,
                         relation,

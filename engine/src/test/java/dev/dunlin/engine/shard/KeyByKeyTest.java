@@ -3,6 +3,7 @@ package dev.dunlin.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -14,6 +15,8 @@ import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -46,7 +49,7 @@ class KeyByKeyTest {
     if (shard.holds(Hashing.combine(0, TAKEN_KEY))) {
       assertThat(((Outcome.Rejected) outcome).error().state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
     }
-    tables.close(2, catalog, new Delta(0));
+    tables.close(2, catalog, newDelta());
     List<Long> keys = new ArrayList<>();
     tables.scan(
         TABLE,
@@ -79,5 +82,12 @@ class KeyByKeyTest {
         TABLE,
         Command.Report.COUNT,
         new Mutation.Insert(rows.build(), false));
+  }
+
+  private static Delta newDelta() {
+    return new Delta(0, new StateTree(_ -> true, SegmentSettings.DEFAULT)) {
+      @Override
+      void add(long store, Batch rows) {}
+    };
   }
 }

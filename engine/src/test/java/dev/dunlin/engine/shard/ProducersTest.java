@@ -2,15 +2,18 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.checkpoint.Chunk;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.Folding;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.segment.EncodedRun;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,9 +26,11 @@ import org.junit.jupiter.api.Test;
 class ProducersTest {
   private static final long BYTES_MAX = 64_000;
 
-  private final List<Chunk> chain = new ArrayList<>();
+  private final List<Segment> chain = new ArrayList<>();
+  private final Rules rules = new Script(3).newLedger().rules();
+  private final Deltas deltas = new Deltas(new StateTree(_ -> true, SegmentSettings.DEFAULT));
   private Producers producers = new Producers();
-  private Delta delta = new Delta(0);
+
   private long epoch = 1;
   private long forgottenThrough;
 
@@ -77,8 +82,7 @@ class ProducersTest {
     }
     assertThat(seen).containsKeys("repeat", "too old");
     assertTooOld(producers.earlier(new WriteId("never seen, and not dated", 1), 0));
-    assertThat(chain.stream().mapToLong(chunk -> chunk.encodedRows().array().length).sum())
-        .isLessThan(8 * BYTES_MAX);
+    assertThat(chain.stream().mapToLong(Segment::length).sum()).isLessThan(8 * BYTES_MAX);
   }
 
   @Test
@@ -116,39 +120,39 @@ class ProducersTest {
           producers.forget(forget);
           forgottenThrough = forget.through();
         });
-    producers.moveChangesTo(delta);
+    deltas.close(epoch, rules, false);
+    producers.moveChangesTo(deltas.of(epoch));
     epoch++;
   }
 
   /** Compacts the chain, and starts again from it. */
   private void restore(Random random) {
-    Rules rules = new Script(3).newLedger().rules();
-    delta.end(rules);
-    while (delta.hasWork()) {
-      delta.advance();
+    deltas.close(epoch, rules, true);
+    deltas.finish(epoch++);
+    while (deltas.hasWork()) {
+      deltas.advance().forEach(checkpoint -> chain.add(Segment.inMemory(checkpoint.runs())));
     }
-    chain.addAll(delta.chunks());
-    delta = new Delta(epoch);
-    List<Chunk> chunks = Chains.disturb(List.copyOf(chain), random);
+    Manifest manifest = Chains.open(chain, epoch, _ -> true, random);
     chain.clear();
     producers = new Producers();
     for (Store store :
         random.nextBoolean()
             ? List.of(Store.OUTCOMES, Store.FORGOTTEN)
             : List.of(Store.FORGOTTEN, Store.OUTCOMES)) {
-      List<Batch> parts =
-          chunks.stream()
-              .filter(chunk -> chunk.store() == store.number(0))
-              .map(Chunk::rows)
-              .toList();
+      List<Batch> parts = new ArrayList<>();
+      manifest.scan(store.number(0), SegmentSettings.DEFAULT, parts::add);
       parts.forEach(store == Store.OUTCOMES ? producers::loadOutcomes : producers::loadForgotten);
       if (!parts.isEmpty()) {
-        Batch rows = Folding.consolidate(Batch.concat(parts));
+        Batch rows = Batch.concat(parts);
+        Batch kept = store == Store.OUTCOMES ? Producers.after(forgottenThrough, rows) : rows;
         chain.add(
-            Chunk.of(
-                store.number(0),
-                0,
-                store == Store.OUTCOMES ? Producers.after(forgottenThrough, rows) : rows));
+            Segment.inMemory(
+                List.of(
+                    EncodedRun.of(
+                        store.number(0),
+                        Store.layoutOf(store.number(0), rules),
+                        kept,
+                        SegmentSettings.DEFAULT))));
       }
     }
   }

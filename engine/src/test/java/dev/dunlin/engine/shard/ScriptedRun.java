@@ -2,7 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.checkpoint.Chunk;
+import dev.dunlin.segment.Segment;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +17,7 @@ final class ScriptedRun {
   private final Random random;
   private final Observations observations;
   private final List<Incarnation> shards = new ArrayList<>();
-  private final List<NavigableMap<Long, List<Chunk>>> chains = new ArrayList<>();
+  private final List<NavigableMap<Long, Segment>> chains = new ArrayList<>();
   private final Set<Incarnation> connected = new HashSet<>();
   private Exchange exchange;
   private long safeCut;

@@ -23,7 +23,10 @@ import java.util.zip.CRC32C;
  */
 public final class DataFolder implements Closeable {
   /** Covers the layout of the folder and of the identity file. The logs carry their own. */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
+
+  /** Its identity is the same, and its other files are converted as they are used. */
+  private static final int OLDEST_FORMAT_VERSION = 4;
 
   private static final String MAGIC = "dunlin node";
   private static final String IDENTITY = "identity";
@@ -132,13 +135,18 @@ public final class DataFolder implements Closeable {
       if (in.readLong() != checksum(version, body)) {
         throw damaged(file, "its checksum is wrong");
       }
-      if (version != FORMAT_VERSION) {
+      if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
         throw new NodeException(
-            "%s has format %d, but this version of Dunlin reads format %d: run the version that wrote it"
-                .formatted(path, version, FORMAT_VERSION));
+            "%s has format %d, but this version of Dunlin reads formats %d to %d: run the version that wrote it"
+                .formatted(path, version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
       }
 
-      return Optional.of(Identity.read(new WireReader(body)));
+      Identity identity = Identity.read(new WireReader(body));
+      if (version < FORMAT_VERSION) {
+        // Before any other file changes, so that the older release never opens a mixed folder.
+        writeIdentity(identity);
+      }
+      return Optional.of(identity);
     } catch (MalformedException e) {
       throw damaged(file, String.valueOf(e.getMessage()));
     }

@@ -3,6 +3,8 @@ package dev.dunlin.node;
 import dev.dunlin.core.disk.Disk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -58,6 +60,7 @@ final class FileDisk implements Disk, AutoCloseable {
 
   // The caller's. Sizes count the changes that are still queued.
   private final NavigableMap<String, Long> sizes = new TreeMap<>();
+  private final Set<FileChannel> readers = new HashSet<>();
   private @Nullable String readFile;
   private @Nullable FileChannel readChannel;
 
@@ -106,20 +109,52 @@ final class FileDisk implements Disk, AutoCloseable {
         readChannel = channel;
         readFile = file;
       }
-      byte[] bytes = new byte[length];
-      int at = 0;
-      while (at < length) {
-        ByteBuffer part = ByteBuffer.wrap(bytes, at, Math.min(CALL_BYTES_MAX, length - at));
-        int count = channel.read(part, offset + at);
-        if (count < 0) {
-          throw new IOException(file + " ends at " + (offset + at) + ", before its known size");
-        }
-        at += count;
-      }
-      return bytes;
+      return read(channel, file, offset, length);
     } catch (IOException e) {
       throw failure("read", e);
     }
+  }
+
+  @Override
+  public Reader open(String file) {
+    FileChannel channel;
+    try {
+      channel = FileChannel.open(folder.resolve(file), StandardOpenOption.READ);
+    } catch (IOException e) {
+      throw failure("read", e);
+    }
+    readers.add(channel);
+    return new Reader() {
+      @Override
+      public byte[] read(long offset, int length) {
+        try {
+          return FileDisk.read(channel, file, offset, length);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+
+      @Override
+      public void close() {
+        readers.remove(channel);
+        closer.execute(() -> guard.run(() -> closeDeleted(channel)));
+      }
+    };
+  }
+
+  private static byte[] read(FileChannel channel, String file, long offset, int length)
+      throws IOException {
+    byte[] bytes = new byte[length];
+    int at = 0;
+    while (at < length) {
+      ByteBuffer part = ByteBuffer.wrap(bytes, at, Math.min(CALL_BYTES_MAX, length - at));
+      int count = channel.read(part, offset + at);
+      if (count < 0) {
+        throw new IOException(file + " ends at " + (offset + at) + ", before its known size");
+      }
+      at += count;
+    }
+    return bytes;
   }
 
   @Override
@@ -159,7 +194,8 @@ final class FileDisk implements Disk, AutoCloseable {
     }
     closer.close();
     closeReader();
-    for (FileChannel channel : open.values()) {
+    readers.addAll(open.values());
+    for (FileChannel channel : readers) {
       channel.close();
     }
   }

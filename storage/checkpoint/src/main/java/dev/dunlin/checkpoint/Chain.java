@@ -1,37 +1,30 @@
 package dev.dunlin.checkpoint;
 
-import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The synced deltas that a node has of one shard: at most one base, and later ones, with any gaps.
- */
+/** The synced deltas that a node has of one shard. They may overlap and leave gaps. */
 final class Chain {
-  /** How much of the chain up to a cut is still needed. */
-  record Judged(long cut, long liveBytes) {}
-
   final ShardFiles files;
   private final Runnable changed;
-  private @Nullable Delta base;
-  private final NavigableMap<Long, Delta> byAfter = new TreeMap<>();
-  private final NavigableMap<Long, Long> runs = new TreeMap<>();
-  private long laterBytes;
-  private Judged spared = new Judged(0, 0);
+  private final NavigableMap<Span, Delta> deltas = new TreeMap<>();
+  private @Nullable Inventory inventory;
 
   /** Files with bad bytes. One may be the last copy of something, so they stay for a while. */
   private final List<String> suspects = new ArrayList<>();
 
   /**
-   * Sound files from start-up or a split. None goes before the base that replaces it is surely
+   * Sound files from start-up or a split. None goes before the merge that replaces it is surely
    * synced.
    */
   private final List<String> inherited = new ArrayList<>();
@@ -47,10 +40,9 @@ final class Chain {
   void load(String file, FileScan found) {
     files.retain(file);
     for (Delta delta : found.deltas()) {
-      Delta same = delta.label().isBase() ? base : byAfter.get(delta.after());
-      if (same != null && same.through() == delta.through() && isKept(delta.label())) {
-        forget(same);
-        files.release(same.file());
+      Delta same = deltas.get(delta.span());
+      if (same != null && isKept(delta.label())) {
+        remove(same);
       }
       add(delta);
     }
@@ -62,8 +54,7 @@ final class Chain {
   /** Takes what it lacks of the chain that it was split from. No byte is copied. */
   void fork(Chain whole) {
     // All files are held first, so that none goes before what replaces it is surely synced.
-    List<Delta> deltas = whole.pin(0, Long.MAX_VALUE);
-    for (Delta delta : deltas) {
+    for (Delta delta : whole.deltas.values()) {
       files.retain(delta.file());
       inherited.add(delta.file());
     }
@@ -71,19 +62,9 @@ final class Chain {
     inherited.addAll(whole.inherited);
     whole.suspects.forEach(files::retain);
     suspects.addAll(whole.suspects);
-    deltas.forEach(this::add);
-    whole.unpin(deltas);
+    whole.deltas.values().forEach(this::add);
     unsettledCount++;
     files.sync(this::settle);
-  }
-
-  /** The last cut whose delta was made before a split, and so has other shards' rows too, or 0. */
-  long mixedThrough() {
-    return Stream.concat(base().stream(), byAfter.values().stream())
-        .filter(delta -> !delta.label().maker().equals(files.shard))
-        .mapToLong(Delta::through)
-        .max()
-        .orElse(0);
   }
 
   /** Whether all that start-up found is known to be synced. Until then, nobody may rely on it. */
@@ -92,120 +73,67 @@ final class Chain {
   }
 
   Inventory inventory() {
-    List<Inventory.Run> list = new ArrayList<>(runs.size());
-    runs.forEach((after, through) -> list.add(new Inventory.Run(after, through)));
-    return new Inventory(baseCut(), list);
-  }
-
-  long baseCut() {
-    return base == null ? 0 : base.through();
-  }
-
-  long baseBytes() {
-    return base == null ? 0 : base.label().length();
-  }
-
-  /** A compaction up to this cut would have kept so much that it was not made. */
-  void spare(long cut, long liveBytes) {
-    spared = new Judged(cut, liveBytes);
-  }
-
-  /** The last compaction, whether it was made or spared. */
-  Judged judged() {
-    return spared.cut() > baseCut() ? spared : new Judged(baseCut(), baseBytes());
-  }
-
-  /** The length of the deltas between the base and a cut, with a charge for each. */
-  long weightThrough(long cut, long chargeBytes) {
-    long weight = laterBytes + chargeBytes * byAfter.size();
-    for (Delta delta : byAfter.tailMap(cut).values()) {
-      weight -= delta.label().length() + chargeBytes;
+    if (inventory == null) {
+      SortedMap<Span, Long> lengths = new TreeMap<>();
+      deltas.forEach((span, delta) -> lengths.put(span, delta.label().length()));
+      inventory = new Inventory(lengths);
     }
-    return weight;
+    return inventory;
   }
 
-  boolean covers(long after, long through) {
-    long from = Math.max(after, baseCut());
-    Map.Entry<Long, Long> run = runs.floorEntry(from);
-    return from >= through || (run != null && run.getValue() >= through);
+  /** The best deltas that add up to the state at a cut, oldest first, if it has such. */
+  Optional<List<Delta>> tiling(long cut) {
+    return inventory()
+        .bestTiling(cut)
+        .map(spans -> spans.stream().map(span -> requireNonNull(deltas.get(span))).toList());
   }
 
   boolean lacks(Label label) {
-    return isKept(label)
-        && (label.isBase() ? label.through() > baseCut() : !covers(label.after(), label.through()));
+    return isKept(label) && !deltas.containsKey(label.span());
   }
 
-  /** Forgets the deltas that were made from inputs which have since been given up. */
-  void dropDiscarded() {
-    for (Delta delta : Stream.concat(base().stream(), byAfter.values().stream()).toList()) {
-      if (!isKept(delta.label())) {
-        forget(delta);
-        files.release(delta.file());
-      }
-    }
-  }
-
-  private boolean isKept(Label label) {
-    return files.histories().keeps(label.history(), label.through());
-  }
-
-  /** Whether a cut falls inside a delta, so that no read can start or end there. */
-  boolean hides(long cut) {
-    Map.Entry<Long, Delta> before = byAfter.lowerEntry(cut);
-    return (0 < cut && cut < baseCut()) || (before != null && before.getValue().through() > cut);
-  }
-
-  Optional<Delta> base() {
-    return Optional.ofNullable(base);
+  Optional<Delta> find(Span span) {
+    return Optional.ofNullable(deltas.get(span));
   }
 
   Optional<Delta> find(Label label) {
-    return Optional.ofNullable(label.isBase() ? base : byAfter.get(label.after()))
-        .filter(delta -> delta.label().equals(label));
+    return find(label.span()).filter(delta -> delta.label().equals(label));
   }
 
   boolean has(Delta delta) {
-    return find(delta.label()).equals(Optional.of(delta));
-  }
-
-  /** The deltas that start in this range, other than the base. */
-  Collection<Delta> between(long after, long through) {
-    return byAfter.subMap(after, through).values();
-  }
-
-  /** The deltas that tile a covered range. Their files stay until they are unpinned. */
-  List<Delta> pin(long after, long through) {
-    List<Delta> deltas = new ArrayList<>();
-    if (base != null && after == 0 && through > 0) {
-      deltas.add(base);
-    }
-    deltas.addAll(between(after, through));
-    deltas.forEach(delta -> files.retain(delta.file()));
-    return deltas;
-  }
-
-  void unpin(List<Delta> deltas) {
-    deltas.forEach(delta -> files.release(delta.file()));
+    return delta.equals(deltas.get(delta.span()));
   }
 
   /** Takes a synced delta, unless it has its like already. */
   void add(Delta delta) {
     if (lacks(delta.label())) {
-      check(
-          !hides(delta.after()) && !hides(delta.through()),
-          "the delta (%d, %d] overlaps another, though cuts are the same everywhere",
-          delta.after(),
-          delta.through());
       files.retain(delta.file());
-      if (delta.label().isBase()) {
-        rebase(delta);
-      } else {
-        byAfter.put(delta.after(), delta);
-        laterBytes += delta.label().length();
-        addToRuns(delta);
+      deltas.put(delta.span(), delta);
+      inventory = null;
+      if (delta.span().isMerged()) {
+        files.closePack();
       }
     }
     changed.run();
+  }
+
+  /**
+   * If it is whole up to a safe cut, lets go of the deltas that it does not need for that. It keeps
+   * those of a better tiling that it is still fetching.
+   */
+  void prune(long safeCut, List<Span> sought) {
+    inventory()
+        .bestTiling(safeCut)
+        .ifPresent(best -> {
+          Set<Span> kept = new HashSet<>(best);
+          kept.addAll(sought);
+          removeIf(delta -> delta.span().through() <= safeCut && !kept.contains(delta.span()));
+        });
+  }
+
+  /** Forgets the deltas that were made from inputs which have since been given up. */
+  void dropDiscarded() {
+    removeIf(delta -> !isKept(delta.label()));
   }
 
   /** Stops using and offering a delta, which makes it one to fetch. */
@@ -213,8 +141,8 @@ final class Chain {
     if (has(delta)) {
       forget(delta);
       suspects.add(delta.file());
+      changed.run();
     }
-    changed.run();
   }
 
   /** The chain is whole, so nothing could be gained from the files with bad bytes. */
@@ -225,9 +153,8 @@ final class Chain {
 
   void discard() {
     files.discard();
-    base = null;
-    byAfter.clear();
-    runs.clear();
+    deltas.clear();
+    inventory = null;
   }
 
   private void settle() {
@@ -238,40 +165,21 @@ final class Chain {
     }
   }
 
-  private void rebase(Delta next) {
-    if (base != null) {
-      files.release(base.file());
-    }
-    base = next;
-    Collection<Delta> replaced = byAfter.headMap(next.through()).values();
-    for (Delta delta : replaced) {
-      laterBytes -= delta.label().length();
-      files.release(delta.file());
-    }
-    replaced.clear();
-    findRuns();
+  private boolean isKept(Label label) {
+    return files.histories().keeps(label.history(), label.span().through());
+  }
+
+  private void removeIf(Predicate<Delta> test) {
+    deltas.values().stream().filter(test).toList().forEach(this::remove);
+  }
+
+  private void remove(Delta delta) {
+    forget(delta);
+    files.release(delta.file());
   }
 
   private void forget(Delta delta) {
-    if (delta.label().isBase()) {
-      base = null;
-    } else {
-      byAfter.remove(delta.after());
-      laterBytes -= delta.label().length();
-      findRuns();
-    }
-  }
-
-  private void findRuns() {
-    runs.clear();
-    byAfter.values().forEach(this::addToRuns);
-  }
-
-  private void addToRuns(Delta delta) {
-    Map.Entry<Long, Long> before = runs.lowerEntry(delta.after());
-    Long end = runs.remove(delta.through());
-    runs.put(
-        before != null && before.getValue() == delta.after() ? before.getKey() : delta.after(),
-        end == null ? delta.through() : end);
+    deltas.remove(delta.span());
+    inventory = null;
   }
 }

@@ -1,8 +1,8 @@
 package dev.dunlin.checkpoint;
 
 import static dev.dunlin.core.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
@@ -11,38 +11,33 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
-import java.util.Comparator;
+import dev.dunlin.segment.EncodedRun;
+import dev.dunlin.segment.Manifest;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
  * One node's checkpoints: for each shard, a chain of deltas that tile the epochs from 0 to a cut.
- * All calls are made on its loop. The caller passes on only the messages of the adopted roster, and
- * starts a new roster if one is lost.
+ * Each is a segment of the state tree. All calls are made on its loop. The caller passes on only
+ * the messages of the adopted roster, and starts a new roster if one is lost.
  */
 public final class Checkpoints {
-  /**
-   * Takes the chunks of a read. It hears one of {@code done} and {@code gone}, unless it cancels.
-   */
-  public interface Reader {
-    /** A few MB. No more come until {@code more} is run, on any thread. */
-    void chunks(List<Chunk> some, Runnable more);
+  /** Hears one of {@code done} and {@code gone}, unless it cancels. */
+  public interface Reader<T> {
+    void done(T outcome);
 
-    void done();
-
-    /**
-     * The read can't be finished, and what it gave is of no use: a compaction has swallowed an end
-     * of the range, a damaged delta was replaced by another version, or the node has left the
-     * group.
-     */
+    /** Deltas have been merged for a later cut, or the node has left the group. */
     void gone();
 
     boolean isCancelled();
@@ -68,13 +63,10 @@ public final class Checkpoints {
   private final Host host;
   private final Map<ShardId, Replica> replicas = new TreeMap<>();
 
-  /** The newest safe cuts, each with what is live at it in the shards that were owned then. */
-  private final NavigableMap<Long, Map<ShardId, Sieve>> safeCuts = new TreeMap<>();
+  private final Merges merges;
 
   /** What start-up found. Only a roster can say which of it belongs to the current history. */
   private final Map<ShardFiles.Name, FileScan> unloaded = new LinkedHashMap<>();
-
-  private boolean compacting;
 
   public Checkpoints(Disk disk, Loop loop, Outbox out) {
     this(disk, loop, out, CheckpointSettings.DEFAULT);
@@ -82,7 +74,14 @@ public final class Checkpoints {
 
   /** Reads the headers of all files. */
   public Checkpoints(Disk disk, Loop loop, Outbox out, CheckpointSettings settings) {
-    host = new Host(disk, loop, out, settings);
+    host =
+        new Host(
+            disk,
+            loop,
+            out,
+            settings,
+            delta -> replicas.values().forEach(replica -> replica.chain.damaged(delta)));
+    merges = new Merges(host, replicas::get);
     for (String file : disk.list()) {
       ShardFiles.Name.parse(file)
           .ifPresent(name -> {
@@ -149,76 +148,77 @@ public final class Checkpoints {
   /**
    * Keeps the rows that entered a shard's state between two neighbouring cuts. It may be repeated.
    */
-  public void save(ShardId shard, long after, long through, List<Chunk> chunks) {
+  public void save(ShardId shard, long after, long through, List<EncodedRun> runs) {
     check(0 <= after && after < through, "a delta of the epochs (%d, %d]", after, through);
-    long bytes = chunks.stream().mapToLong(chunk -> chunk.encodedRows().array().length).sum();
+    long bytes = runs.stream().mapToLong(run -> run.info().length()).sum();
     host.spread.noteCut(through, host.loop.nowMillis());
-    replica(shard).save(after, through, chunks, host.saves.waitMillis());
+    replica(shard).save(after, through, runs, host.saves.waitMillis());
     host.saves.spend(bytes, bytes);
   }
 
-  /** A cut is safe. A compaction up to it keeps only what passes its shard's sieve. */
+  /** A cut is safe. A merge for it keeps only what passes its shard's sieve. */
   public void safe(long cut, Map<ShardId, Sieve> sieves) {
     replicas.values().stream().filter(Replica::isOwner).forEach(replica -> replica.safe(cut));
-    safeCuts.put(cut, sieves);
-    if (safeCuts.size() > host.settings.cutsKept() + 1) {
-      safeCuts.pollFirstEntry();
-    }
-    compactIfDue();
+    merges.safe(cut, sieves);
   }
 
   /**
-   * Reads the chunks of some stores between two cuts, oldest delta first, and each store's in the
-   * order saved. What is missing or damaged is fetched at full speed, under this roster or later
-   * ones. A half that is yet to be split off gets the chunks of the whole.
+   * Gives the segments of a shard's state at a safe cut. What is missing or damaged is fetched
+   * first, at full speed, under this roster or later ones.
    */
-  public void read(ShardId shard, long after, long through, LongPredicate stores, Reader reader) {
-    check(0 <= after && after <= through, "a read of the epochs (%d, %d]", after, through);
+  public void open(ShardId shard, long cut, Sieve sieve, Reader<Manifest> reader) {
     loadFiles();
-    Replica replica =
-        shard.lineage().stream()
-            .map(replicas::get)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    Replica replica = replicas.get(shard);
     if (replica == null) {
       reader.gone();
     } else {
-      replica.read(shard, after, through, stores, reader);
+      replica.read(new Reading<>(shard, cut, tiling -> replica.open(cut, tiling, sieve), reader));
     }
+  }
+
+  /**
+   * The same for all rows of some small stores, which need not be folded. A half that is yet to be
+   * split off gets those of the whole.
+   */
+  public void read(
+      ShardId shard, long cut, LongPredicate stores, Reader<SortedMap<Long, List<Batch>>> reader) {
+    loadFiles();
+    Reading<?> reading =
+        new Reading<>(
+            shard, cut, tiling -> Optional.of(rowsOf(shard, cut, tiling, stores)), reader);
+    shard.lineage().stream()
+        .map(replicas::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresentOrElse(replica -> replica.read(reading), reader::gone);
+  }
+
+  private SortedMap<Long, List<Batch>> rowsOf(
+      ShardId shard, long cut, List<Delta> tiling, LongPredicate stores) {
+    SortedMap<Long, List<Batch>> rows = new TreeMap<>();
+    BiConsumer<Long, Batch> keep =
+        (store, some) -> rows.computeIfAbsent(store, _ -> new ArrayList<>()).add(some);
+    tiling.stream()
+        .filter(delta -> delta.span().isFormat4())
+        .forEach(delta -> Format4.read(host, delta, stores, keep));
+    Manifest manifest =
+        host.open.open(
+            shard, cut, tiling.stream().filter(delta -> !delta.span().isFormat4()).toList());
+    try {
+      for (long store : manifest.stores()) {
+        if (stores.test(store)) {
+          manifest.scan(store, host.settings.segments(), some -> keep.accept(store, some));
+        }
+      }
+    } finally {
+      manifest.release().run();
+    }
+    return rows;
   }
 
   private void loadFiles() {
     unloaded.forEach((name, found) -> replica(name.shard()).chain.load(name.file(), found));
     unloaded.clear();
-  }
-
-  /** One at a time, which bounds the memory. The newest cuts are left for successors to read. */
-  private void compactIfDue() {
-    if (compacting || safeCuts.size() <= host.settings.cutsKept()) {
-      return;
-    }
-    long cut = safeCuts.firstKey();
-    Map<ShardId, Sieve> sieves = safeCuts.firstEntry().getValue();
-    sieves.keySet().stream()
-        .map(replicas::get)
-        .filter(Objects::nonNull)
-        .filter(replica -> replica.isOwner() && Compaction.isDue(replica.chain, cut, host.settings))
-        .min(Comparator.comparingLong(replica -> replica.chain.baseCut()))
-        .ifPresent(replica -> {
-          compacting = true;
-          Compaction compaction =
-              new Compaction(
-                  host,
-                  replica,
-                  cut,
-                  requireNonNull(sieves.get(replica.chain.files.shard)),
-                  () -> {
-                    compacting = false;
-                    compactIfDue();
-                  });
-          host.loop.execute(compaction::step);
-        });
   }
 
   private Replica replica(ShardId shard) {

@@ -1,6 +1,7 @@
 package dev.dunlin.checkpoint;
 
-import dev.dunlin.core.WireWriter;
+import dev.dunlin.segment.Directory;
+import dev.dunlin.segment.RunInfo;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,14 +10,14 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one delta, from chunks or from another node's bytes. A short one is gathered in memory and
+ * Writes one delta, from runs or from another node's bytes. A short one is gathered in memory and
  * added to a pack in one piece. A long one goes to a file of its own as it comes.
  */
 final class DeltaWriter {
   private final Host host;
   private final ShardFiles files;
   private final CRC32C checksum = new CRC32C();
-  private final WireWriter index = new WireWriter();
+
   private final List<byte[]> gathered = new ArrayList<>();
   private int gatheredBytes;
   private long length;
@@ -31,25 +32,12 @@ final class DeltaWriter {
     return length;
   }
 
-  void add(Chunk chunk) {
-    ChunkIndex.append(chunk, index);
-    append(chunk.encodedRows().array());
-  }
-
-  /** Ends a delta that was made of chunks. */
-  Label endChunks(long after, long through, boolean isBase) {
-    byte[] bytes = index.toBytes();
-    append(bytes);
+  /** Ends a delta whose runs have been appended. */
+  Label end(int history, Span span, List<RunInfo> runs) {
+    byte[] directory = Directory.encode(runs);
+    append(directory);
     return new Label(
-        files.shard,
-        files.histories().current(),
-        after,
-        through,
-        isBase,
-        length,
-        (int) checksum.getValue(),
-        bytes.length,
-        Label.checksumOf(bytes));
+        files.shard, history, span, length, (int) checksum.getValue(), directory.length, 0);
   }
 
   void append(byte[] bytes) {
@@ -58,7 +46,7 @@ final class DeltaWriter {
     if (file == null && length > host.settings.packedBytesMax()) {
       file = files.create(ShardFiles.Kind.DELTA);
     }
-    // Short chunks are joined, so that each is not a call to the system.
+    // Short blocks are joined, so that each is not a call to the system.
     if (file != null && bytes.length > host.settings.pieceBytes() / 16) {
       writeGathered(file);
       host.disk.append(file, bytes);
@@ -85,6 +73,10 @@ final class DeltaWriter {
   }
 
   void finish(Label label, Consumer<Delta> synced) {
+    // A merged delta lives long, and would keep a whole pack from being deleted.
+    if (file == null && label.span().isMerged()) {
+      file = files.create(ShardFiles.Kind.DELTA);
+    }
     if (file == null) {
       files.pack(label, gathered, synced);
     } else {

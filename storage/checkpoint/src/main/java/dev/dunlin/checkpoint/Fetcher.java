@@ -90,7 +90,7 @@ final class Fetcher {
           .ifPresent(errand -> {
             request = host.nextNumber();
             source = errand.source();
-            send(new Message.Want(request, errand.isBase(), errand.after(), errand.through()));
+            send(new Message.Want(request, errand.spans()));
           });
     }
   }

@@ -8,6 +8,7 @@ import dev.dunlin.overlay.Histories;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** What all the shards of a node share. */
 final class Host {
@@ -15,6 +16,11 @@ final class Host {
   final Loop loop;
   final Checkpoints.Outbox out;
   final CheckpointSettings settings;
+  final OpenDeltas open = new OpenDeltas(this);
+
+  /** Tells every chain that has a delta that its bytes are bad. */
+  final Consumer<Delta> damaged;
+
   final Spread spread = new Spread();
   final Pacer saves;
   final Pacer recentCopies;
@@ -30,7 +36,13 @@ final class Host {
   private OptionalLong cluster = OptionalLong.empty();
   private long lastNumber;
 
-  Host(Disk disk, Loop loop, Checkpoints.Outbox out, CheckpointSettings settings) {
+  Host(
+      Disk disk,
+      Loop loop,
+      Checkpoints.Outbox out,
+      CheckpointSettings settings,
+      Consumer<Delta> damaged) {
+    this.damaged = damaged;
     this.disk = disk;
     this.loop = loop;
     this.out = out;

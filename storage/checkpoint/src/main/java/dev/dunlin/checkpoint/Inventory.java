@@ -1,55 +1,111 @@
 package dev.dunlin.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a node has synced of a shard's chain. Cuts are the same everywhere, so this is all that
- * another node must know to ask for what it lacks.
- *
- * @param base the cut that its compaction reaches, or 0
- * @param runs the epochs of its later deltas, in order, with neighbours joined
+ * The deltas that a node has synced of one shard, with their lengths. They may overlap and leave
+ * gaps. A <em>tiling</em> is a choice of them that goes from epoch 0 to a cut with neither.
  */
-record Inventory(long base, List<Run> runs) {
-  record Run(long after, long through) {}
+record Inventory(SortedMap<Span, Long> lengths) {
+  static final Inventory EMPTY = new Inventory(Collections.emptySortedMap());
+
+  private static final long DELTA_COST = 1L << 40;
+  private static final long FORMAT_4_COST = 1L << 44;
+
+  private record Way(long cost, @Nullable Span last) {}
 
   static Inventory read(WireReader in) {
-    return new Inventory(
-        in.readLong(), in.readList(run -> new Run(run.readLong(), run.readLong())));
+    return new Inventory(new TreeMap<>(in.readMap(Span::read, WireReader::readLong)));
   }
 
   void write(WireWriter out) {
-    out.writeLong(base)
-        .writeList(runs, (run, to) -> to.writeLong(run.after()).writeLong(run.through()));
+    out.writeMap(lengths, Span::write, (length, to) -> to.writeLong(length));
+  }
+
+  Inventory union(Inventory other) {
+    SortedMap<Span, Long> both = new TreeMap<>(other.lengths);
+    both.putAll(lengths);
+    return new Inventory(both);
+  }
+
+  boolean has(Span span) {
+    return lengths.containsKey(span);
+  }
+
+  /** Whether one delta has all these epochs. */
+  boolean covers(long after, long through) {
+    return lengths.keySet().stream()
+        .anyMatch(span -> span.after() <= after && through <= span.through());
   }
 
   /** How far it goes from a cut without a gap. */
   long reach(long from) {
-    return reachByRuns(Math.max(from, base));
-  }
-
-  /** The same without the base, which can't be entered part-way. */
-  long reachByRuns(long from) {
-    for (Run run : runs) {
-      if (run.after() <= from && from < run.through()) {
-        return run.through();
+    NavigableSet<Long> reached = new TreeSet<>(List.of(from));
+    for (Span span : lengths.keySet()) {
+      if (reached.contains(span.after())) {
+        reached.add(span.through());
       }
     }
-    return from;
+    return reached.last();
   }
 
-  /** Where the gap that starts at a cut ends. */
-  long gapEnd(long from) {
-    for (Run run : runs) {
-      if (run.after() > from) {
-        return run.after();
-      }
-    }
-    return Long.MAX_VALUE;
-  }
-
+  /** The last cut that it has a delta for. */
   long end() {
-    return runs.isEmpty() ? base : runs.getLast().through();
+    return lengths.keySet().stream().mapToLong(Span::through).max().orElse(0);
+  }
+
+  /** The latest cut that a merge was made for. It is known to be safe. */
+  long safeCut() {
+    return lengths.keySet().stream().mapToLong(Span::safeCut).max().orElse(0);
+  }
+
+  /**
+   * The tiling with the fewest deltas, and then the latest merges. All holders judge alike, so they
+   * come to keep the same deltas even if two owners merged differently.
+   */
+  Optional<List<Span>> bestTiling(long cut) {
+    return tiling(cut, span -> span.isFormat4() ? FORMAT_4_COST : DELTA_COST - span.safeCut());
+  }
+
+  /** The tiling that leaves a node the fewest bytes to fetch. */
+  Optional<List<Span>> nearestTiling(long cut, Inventory own) {
+    return tiling(
+        cut, span -> own.has(span) ? 0 : Header.BYTES + requireNonNull(lengths.get(span)));
+  }
+
+  private Optional<List<Span>> tiling(long cut, ToLongFunction<Span> cost) {
+    Map<Long, Way> ways = new HashMap<>(Map.of(0L, new Way(0, null)));
+    for (Span span : lengths.keySet()) {
+      Way before = ways.get(span.after());
+      if (before != null) {
+        ways.merge(
+            span.through(),
+            new Way(before.cost() + cost.applyAsLong(span), span),
+            (old, next) -> next.cost() < old.cost() ? next : old);
+      }
+    }
+    if (!ways.containsKey(cut)) {
+      return Optional.empty();
+    }
+    List<Span> spans = new ArrayList<>();
+    for (long at = cut; at > 0; at = spans.getLast().after()) {
+      spans.add(requireNonNull(requireNonNull(ways.get(at)).last()));
+    }
+    return Optional.of(spans.reversed());
   }
 }

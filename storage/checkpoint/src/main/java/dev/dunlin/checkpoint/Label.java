@@ -6,21 +6,19 @@ import dev.dunlin.core.WireWriter;
 import java.util.zip.CRC32C;
 
 /**
- * Names one version of the delta of the epochs {@code (after, through]}. Its contents are its
- * chunks and then their {@link ChunkIndex}. A copy has the same label, but a delta that another
- * owner made for the same epochs may not.
+ * Names the bytes of one delta: a segment's runs, and then its directory. A copy has the same
+ * label, but a delta that another owner made for the same span may not.
  *
  * @param maker the shard whose rows it has. After a split that is more than its holder needs
  * @param history the one in which it was made: see {@link dev.dunlin.overlay.Histories}
- * @param isBase whether it is a compaction. Those start at 0, and end at a cut that was safe
  * @param checksum of all the contents
+ * @param indexLength that of the directory, or of the index in {@link Format4}
+ * @param indexChecksum 0, except in {@link Format4}. A directory carries its own
  */
 record Label(
     ShardId maker,
     int history,
-    long after,
-    long through,
-    boolean isBase,
+    Span span,
     long length,
     int checksum,
     int indexLength,
@@ -39,9 +37,7 @@ record Label(
     return new Label(
         new ShardId(in.readInt()),
         in.readInt(),
-        in.readLong(),
-        in.readLong(),
-        in.readBoolean(),
+        Span.read(in),
         in.readLong(),
         in.readInt(),
         in.readInt(),
@@ -49,12 +45,8 @@ record Label(
   }
 
   void write(WireWriter out) {
-    out.writeInt(maker.number())
-        .writeInt(history)
-        .writeLong(after)
-        .writeLong(through)
-        .writeBoolean(isBase)
-        .writeLong(length);
+    span.write(out.writeInt(maker.number()).writeInt(history));
+    out.writeLong(length);
     out.writeInt(checksum).writeInt(indexLength).writeInt(indexChecksum);
   }
 }

@@ -24,8 +24,8 @@ sealed interface Message {
     static final long UNSURVEYED = -1;
   }
 
-  /** Asks for the base that ends at {@code through}, or else for the first deltas of a range. */
-  record Want(long request, boolean isBase, long after, long through) implements Message {}
+  /** Asks for as many of these deltas as fit in a message, from the first. */
+  record Want(long request, List<Span> spans) implements Message {}
 
   /**
    * Answers a want with short deltas in full. With none, it says that what was asked for is not
@@ -48,7 +48,7 @@ sealed interface Message {
   static Message read(WireReader in) {
     return switch (in.readByte()) {
       case 1 -> new Status(in.readLong(), in.readLong(), in.readLong(), Inventory.read(in));
-      case 2 -> new Want(in.readLong(), in.readBoolean(), in.readLong(), in.readLong());
+      case 2 -> new Want(in.readLong(), in.readList(Span::read));
       case 3 ->
           new Bundle(
               in.readLong(),
@@ -66,12 +66,8 @@ sealed interface Message {
       case Status(long sequence, long safeCut, long surveyedEnd, Inventory inventory) ->
           inventory.write(
               out.writeByte(1).writeLong(sequence).writeLong(safeCut).writeLong(surveyedEnd));
-      case Want(long request, boolean isBase, long after, long through) ->
-          out.writeByte(2)
-              .writeLong(request)
-              .writeBoolean(isBase)
-              .writeLong(after)
-              .writeLong(through);
+      case Want(long request, List<Span> spans) ->
+          out.writeByte(2).writeLong(request).writeList(spans, Span::write);
       case Bundle(long request, List<Whole> deltas) ->
           out.writeByte(3)
               .writeLong(request)

@@ -17,7 +17,9 @@ import java.util.stream.Stream;
  */
 final class Peers {
   /** Something to fetch, and from whom. */
-  record Errand(NodeId source, boolean isBase, long after, long through) {}
+  record Errand(NodeId source, List<Span> spans) {}
+
+  private static final int ERRAND_SPANS_MAX = 256;
 
   /** The best source first. The owner starts last, since it has the most else to do. */
   private final List<NodeId> sources = new ArrayList<>();
@@ -65,56 +67,43 @@ final class Peers {
   /** Who has a version of this delta. Only {@code first} is sure to have the same bytes. */
   Optional<NodeId> holderOf(Label label, NodeId first) {
     return Stream.concat(Stream.of(first).filter(sources::contains), sources.stream())
-        .filter(peer ->
-            label.isBase()
-                ? inventory(peer).base() == label.through()
-                : inventory(peer).reachByRuns(label.after()) >= label.through())
+        .filter(peer -> inventory(peer).has(label.span()))
         .findFirst();
   }
 
-  /** The first gap in a range that somebody has the deltas for. */
-  Optional<Errand> firstGap(Inventory own, long after, long through) {
-    Errand best = null;
-    for (NodeId peer : sources) {
-      for (Inventory.Run run : inventory(peer).runs()) {
-        long from = own.reach(Math.max(after, run.after()));
-        long to = Math.min(Math.min(through, run.through()), own.gapEnd(from));
-        if (from < to && (best == null || from < best.after())) {
-          best = new Errand(peer, false, from, to);
-        }
-      }
-    }
-    return Optional.ofNullable(best);
+  /** What this node and they have between them. */
+  Inventory joint(Inventory own) {
+    return statuses.values().stream().map(Message.Status::inventory).reduce(own, Inventory::union);
+  }
+
+  /** What to fetch next of the deltas after a safe cut. */
+  Optional<Errand> recent(Inventory own, long safeCut) {
+    return errandFor(
+        joint(own).lengths().keySet().stream()
+            .filter(span -> span.after() >= safeCut && !own.covers(span.after(), span.through()))
+            .toList());
   }
 
   /**
-   * What to fetch next of the chain up to a safe cut. Gaps are filled with deltas where that can be
-   * done, which is the quickest way to a whole chain. A newer base then only frees space.
+   * What to fetch next of the chain up to a safe cut. Gaps are filled first, in the quickest way.
+   * Merged deltas then free space.
    */
   Optional<Errand> history(Inventory own, long safeCut) {
-    Optional<Errand> base = newestBase().filter(newest -> newest.through() > own.base());
-    long start = own.reach(0);
-    return base.filter(newest -> start == 0 || jointReach(own, start) < newest.through())
-        .or(() -> firstGap(own, 0, safeCut))
-        .or(() -> base);
+    Inventory joint = joint(own);
+    long cut = Math.min(safeCut, joint.reach(0));
+    Optional<List<Span>> tiling =
+        own.reach(0) < cut ? joint.nearestTiling(cut, own) : joint.bestTiling(cut);
+    return errandFor(tiling.orElse(List.of()).stream().filter(span -> !own.has(span)).toList());
   }
 
-  /** How far from 0 the chain could be made whole. */
-  long jointReach(Inventory own) {
-    return jointReach(own, newestBase().map(Errand::through).orElse(0L));
-  }
-
-  private long jointReach(Inventory own, long from) {
-    long reach = own.reach(from);
-    for (NodeId peer : sources) {
-      reach = Math.max(reach, inventory(peer).reachByRuns(from));
-    }
-    return reach == from ? from : jointReach(own, reach);
-  }
-
-  private Optional<Errand> newestBase() {
+  /** From the best source of the first of some missing deltas. */
+  private Optional<Errand> errandFor(List<Span> missing) {
     return sources.stream()
-        .map(peer -> new Errand(peer, true, 0, inventory(peer).base()))
-        .reduce((best, next) -> next.through() > best.through() ? next : best);
+        .filter(peer -> !missing.isEmpty() && inventory(peer).has(missing.getFirst()))
+        .findFirst()
+        .map(peer ->
+            new Errand(
+                peer,
+                missing.stream().takeWhile(inventory(peer)::has).limit(ERRAND_SPANS_MAX).toList()));
   }
 }

@@ -4,14 +4,16 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.EncodedRun;
+import dev.dunlin.segment.Manifest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * known, and one step then does whatever follows from that.
  */
 final class Replica {
-  private record Saved(long after, long through, List<Chunk> chunks, long dueAtMillis) {}
+  private record Saved(long after, long through, List<EncodedRun> runs, long dueAtMillis) {}
 
   final Chain chain;
   private final Host host;
@@ -30,7 +32,7 @@ final class Replica {
   private final Fetcher recent;
 
   private final Fetcher history;
-  private final List<Reading> readings = new ArrayList<>();
+  private final List<Reading<?>> readings = new ArrayList<>();
 
   /**
    * Saved deltas, by their cut, until that is safe. The engine makes each only once, so if the file
@@ -43,6 +45,7 @@ final class Replica {
   private long safeCut;
   private boolean isOwner;
   private boolean isKept = true;
+  private boolean isMigrating;
   private boolean stepQueued;
 
   Replica(Host host, ShardId id) {
@@ -83,10 +86,10 @@ final class Replica {
   void fork(Replica whole) {
     chain.fork(whole.chain);
     safe(whole.safeCut);
-    for (Reading reading : List.copyOf(whole.readings)) {
+    for (Reading<?> reading : List.copyOf(whole.readings)) {
       if (reading.shard.equals(id)) {
         whole.readings.remove(reading);
-        reading.moveTo(chain, this::wake);
+
         readings.add(reading);
       }
     }
@@ -102,12 +105,13 @@ final class Replica {
     suspend();
     stopUsing();
     isOwner = false;
+    isKept = false;
     unsafe.clear();
     chain.discard();
   }
 
-  void save(long after, long through, List<Chunk> chunks, long waitMillis) {
-    unsafe.put(through, new Saved(after, through, chunks, host.loop.nowMillis() + waitMillis));
+  void save(long after, long through, List<EncodedRun> runs, long waitMillis) {
+    unsafe.put(through, new Saved(after, through, runs, host.loop.nowMillis() + waitMillis));
     if (waitMillis > 0) {
       host.loop.schedule(waitMillis, this::wake);
     } else {
@@ -120,14 +124,27 @@ final class Replica {
     wake();
   }
 
-  void read(
-      ShardId shard, long after, long through, LongPredicate stores, Checkpoints.Reader reader) {
+  void read(Reading<?> reading) {
     if (isKept) {
-      readings.add(new Reading(host, shard, chain, after, through, stores, reader, this::wake));
+      readings.add(reading);
       wake();
     } else {
-      reader.gone();
+      reading.giveUp();
     }
+  }
+
+  /** Gives nothing while some of the deltas are still to be converted from format 4. */
+  Optional<Manifest> open(long cut, List<Delta> tiling, Sieve sieve) {
+    List<Delta> old = Format4.nextInputs(tiling);
+    if (old.isEmpty()) {
+      return Optional.of(host.open.open(id, cut, tiling));
+    }
+    if (!isMigrating) {
+      new Compaction(host, this, old, cut, new Format4(host, old, sieve), new Migration(old))
+          .start();
+      isMigrating = true;
+    }
+    return Optional.empty();
   }
 
   void receive(NodeId from, Message message) {
@@ -158,7 +175,8 @@ final class Replica {
   private void stopUsing() {
     recent.abandon();
     history.abandon();
-    List.copyOf(readings).forEach(Reading::giveUp);
+    readings.forEach(Reading::giveUp);
+    readings.clear();
   }
 
   private void wake() {
@@ -170,7 +188,7 @@ final class Replica {
 
   private void step() {
     stepQueued = false;
-    safeCut = Math.max(safeCut, chain.baseCut());
+    safeCut = Math.max(safeCut, chain.inventory().safeCut());
     writeSaved();
     unsafe.headMap(safeCut, true).clear();
     long awaitedCut = startReadings();
@@ -178,6 +196,8 @@ final class Replica {
     if (current == null || !chain.isSettled()) {
       return;
     }
+    chain.prune(
+        safeCut, current.peers.joint(chain.inventory()).bestTiling(safeCut).orElse(List.of()));
     Inventory own = chain.inventory();
     if (current.report(own, safeCut)) {
       chain.dropSuspects();
@@ -186,9 +206,7 @@ final class Replica {
     if (current.isInGroup() && peers.areAllHeard()) {
       boolean isAwaited = awaitedCut > 0;
       recent.advance(
-          peers,
-          isAwaited ? host.fullSpeed : host.recentCopies,
-          () -> peers.firstGap(own, safeCut, Long.MAX_VALUE));
+          peers, isAwaited ? host.fullSpeed : host.recentCopies, () -> peers.recent(own, safeCut));
       history.advance(
           peers,
           isAwaited ? host.fullSpeed : host.historyCopies,
@@ -203,14 +221,18 @@ final class Replica {
       boolean isDue =
           !isOwner || saved.through() <= safeCut || saved.dueAtMillis() <= host.loop.nowMillis();
       if (isDue
-          && !chain.covers(saved.after(), saved.through())
+          && !chain.inventory().covers(saved.after(), saved.through())
           && cutsBeingWritten.add(saved.through())) {
         DeltaWriter writer = new DeltaWriter(host, chain.files);
-        saved.chunks().forEach(writer::add);
+        saved.runs().forEach(run -> writer.append(run.bytes().array()));
+        Span span = new Span(saved.after(), saved.through(), 0, false);
         writer.finish(
-            writer.endChunks(saved.after(), saved.through(), false),
+            writer.end(
+                host.histories.current(),
+                span,
+                saved.runs().stream().map(EncodedRun::info).toList()),
             delta -> {
-              cutsBeingWritten.remove(delta.through());
+              cutsBeingWritten.remove(saved.through());
               chain.add(delta);
             });
       }
@@ -219,14 +241,33 @@ final class Replica {
 
   /** Returns the highest cut that a read still waits for, or 0. */
   private long startReadings() {
-    long awaitedCut = 0;
-    for (Reading reading : List.copyOf(readings)) {
-      if (!reading.tryStart() && term != null) {
-        term.repeatHolds();
-      }
-      awaitedCut = Math.max(awaitedCut, reading.awaitedCut());
+    readings.removeIf(reading ->
+        reading.tryToEnd(chain, () -> Optional.ofNullable(term).ifPresent(Term::repeatHolds)));
+    return readings.stream().mapToLong(reading -> reading.cut).max().orElse(0);
+  }
+
+  /** The shard waits for it, so it takes no rest. */
+  private final class Migration implements Compaction.Schedule {
+    private final List<Delta> inputs;
+
+    Migration(List<Delta> inputs) {
+      this.inputs = inputs;
     }
-    readings.removeIf(Reading::isOver);
-    return awaitedCut;
+
+    @Override
+    public boolean isWanted() {
+      return isKept && inputs.stream().allMatch(chain::has);
+    }
+
+    @Override
+    public long restMillis(long workMillis) {
+      return 0;
+    }
+
+    @Override
+    public void ended() {
+      isMigrating = false;
+      wake();
+    }
   }
 }

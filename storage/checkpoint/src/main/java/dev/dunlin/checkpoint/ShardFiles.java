@@ -20,9 +20,9 @@ final class ShardFiles {
   enum Kind {
     /** Short deltas, each after its header. */
     PACK,
-    /** One long delta, and then its header, which is written once the rest is synced. */
+    /** One long or merged delta, and then its header, which is written once the rest is synced. */
     DELTA,
-    /** A compaction's scratch. */
+    /** The scratch of a compaction in format 4, which is only deleted. */
     SPILL
   }
 
@@ -112,8 +112,7 @@ final class ShardFiles {
 
   /** Adds a delta to the open pack. {@code synced} must retain the file if it wants it kept. */
   void pack(Label label, List<byte[]> contents, Consumer<Delta> synced) {
-    // A base outlives all that came before it, so it would keep an old pack from being deleted.
-    if (pack != null && (label.isBase() || host.disk.size(pack) >= host.settings.packBytes())) {
+    if (pack != null && host.disk.size(pack) >= host.settings.packBytes()) {
       closePack();
     }
     if (pack == null) {
@@ -138,7 +137,7 @@ final class ShardFiles {
   /** Ends a file that holds one delta's contents, and lets go of it after {@code synced}. */
   void seal(String file, Label label, Consumer<Delta> synced) {
     sync(() -> {
-      host.disk.append(file, new Header(host.cluster(), shard, label, label.length()).encode());
+      host.disk.append(file, new Header(host.cluster(), shard, label, 0).encode());
       sync(() -> {
         synced.accept(new Delta(label, file, 0));
         release(file);
@@ -146,7 +145,8 @@ final class ShardFiles {
     });
   }
 
-  private void closePack() {
+  /** The next short delta starts a new pack, so that this one can go once its own are merged. */
+  void closePack() {
     if (pack != null) {
       release(pack);
       pack = null;

@@ -1,11 +1,14 @@
 package dev.dunlin.checkpoint;
 
-import dev.dunlin.core.Batch;
+import dev.dunlin.segment.Layout;
 
-/** Tells what one shard still needs of the chunks up to one cut. Any thread may use it. */
+/** Tells what one shard needs of its checkpoints at one cut. Any thread may use it. */
 public interface Sieve {
   boolean isLive(long store);
 
-  /** Those that it needs of some rows of a live store that folds. */
-  Batch keep(long store, Batch rows);
+  /** Whether the shard holds a point of the ring. */
+  boolean holds(long hash);
+
+  /** Of a live store. Only the files of {@link Format4} do not say it themselves. */
+  Layout layoutOf(long store);
 }

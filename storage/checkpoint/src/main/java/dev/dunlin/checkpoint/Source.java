@@ -2,10 +2,11 @@ package dev.dunlin.checkpoint;
 
 import dev.dunlin.core.Bytes;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.zip.CRC32C;
 
 /** Answers other nodes' requests from a chain. They check what they get. */
 final class Source {
@@ -19,10 +20,7 @@ final class Source {
   }
 
   Message answer(Message.Want want) {
-    Collection<Delta> wanted =
-        want.isBase()
-            ? chain.base().filter(base -> base.through() == want.through()).stream().toList()
-            : chain.between(want.after(), want.through());
+    List<Delta> wanted = want.spans().stream().map(chain::find).flatMap(Optional::stream).toList();
     List<Message.Whole> bundle = new ArrayList<>();
     long room = host.settings.pieceBytes();
     for (Delta delta : wanted) {
@@ -56,21 +54,22 @@ final class Source {
         .find(label)
         .ifPresent(delta -> {
           if (checking.add(label)) {
-            checkOn(delta, ChunkScan.ofAll(host.disk, delta));
+            checkOn(delta, 0, new CRC32C());
           }
         });
   }
 
-  private void checkOn(Delta delta, ChunkScan scan) {
-    try {
-      if (!scan.isDone() && chain.has(delta)) {
-        scan.next(host.settings.pieceBytes(), new ArrayList<>());
-        host.loop.execute(() -> checkOn(delta, scan));
-        return;
-      }
-    } catch (Delta.DamagedException _) {
+  private void checkOn(Delta delta, long offset, CRC32C checksum) {
+    Label label = delta.label();
+    if (chain.has(delta) && offset < label.length()) {
+      int length = (int) Math.min(host.settings.pieceBytes(), label.length() - offset);
+      checksum.update(delta.read(host.disk, offset, length));
+      host.loop.execute(() -> checkOn(delta, offset + length, checksum));
+      return;
+    }
+    checking.remove(label);
+    if ((int) checksum.getValue() != label.checksum()) {
       chain.damaged(delta);
     }
-    checking.remove(delta.label());
   }
 }

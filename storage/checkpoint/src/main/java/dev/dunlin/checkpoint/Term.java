@@ -3,7 +3,6 @@ package dev.dunlin.checkpoint;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
-import java.util.List;
 
 /**
  * A holder's part in one active shard under one roster: it tells the group what it has, and tells
@@ -15,7 +14,7 @@ final class Term {
   private final long roster;
   private final Shard shard;
   private final NodeId self;
-  private Message.Status announced = new Message.Status(0, -1, -1, new Inventory(0, List.of()));
+  private Message.Status announced = new Message.Status(0, -1, -1, Inventory.EMPTY);
   private long surveyedEnd = Message.Status.UNSURVEYED;
   private long saidStored = -1;
   private long saidHeld = -1;
@@ -64,7 +63,7 @@ final class Term {
   }
 
   void reportIfLost(Inventory own, long neededCut) {
-    long reach = peers.jointReach(own);
+    long reach = peers.joint(own).reach(0);
     if (reach < neededCut && reach != saidLostAfter) {
       saidLostAfter = reach;
       host.out.lost(

@@ -8,6 +8,8 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.MemoryDisk;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.MergePolicy;
+import dev.dunlin.segment.SegmentSettings;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +24,13 @@ class CheckpointsTest {
   private static final long HISTORY_BYTES_PER_SECOND = 10_000;
   private static final CheckpointSettings NEVER_COMPACTS =
       new CheckpointSettings(
-          512, 1024, 1 << 20, HISTORY_BYTES_PER_SECOND, 1, 0, Long.MAX_VALUE, 1, 256);
+          512,
+          1024,
+          1 << 20,
+          HISTORY_BYTES_PER_SECOND,
+          1,
+          new MergePolicy(100_000, 0, Long.MAX_VALUE),
+          SegmentSettings.TINY);
 
   private TestCluster cluster = new TestCluster(1, 4, NEVER_COMPACTS, false);
   private History history = new History(1, 400);
@@ -48,7 +56,7 @@ class CheckpointsTest {
     advance(10);
     List<String> files = node(1).disk.list();
     ShardId lower = SHARD.halves().getFirst();
-    Collector begun = node(0).read(lower, 0, safeCut, _ -> true, new History.State());
+    Collector begun = node(0).read(SHARD, safeCut, _ -> true);
     begun.delayMillis = 50;
     cluster.clock.run(2);
     List<Shard> halves =
@@ -80,8 +88,10 @@ class CheckpointsTest {
     assertThat(node(1).disk.list()).doesNotContainAnyElementsOf(files);
     History.State both = new History.State();
     for (ShardId half : SHARD.halves()) {
-      assertThat(node(1).read(half, 0, safeCut, store -> store == History.SUMS, both).await())
-          .isEqualTo(Outcome.DONE);
+      Collector read = node(1).read(half, safeCut, store -> store == History.SUMS);
+      assertThat(read.await()).isEqualTo(Outcome.DONE);
+      assertThat(both.sums()).doesNotContainKeys(read.state.sums().keySet().toArray(String[]::new));
+      both.sums().putAll(read.state.sums());
     }
     assertThat(both).isEqualTo(history.stateAt(safeCut, store -> store == History.SUMS));
   }
@@ -158,10 +168,9 @@ class CheckpointsTest {
     place(List.of(0, 1, 2));
     advance(20);
     node(1).readBytes = 0;
-    Collector read =
-        node(1).read(SHARD, 0, safeCut, store -> store == Chunk.NOTICES, new History.State());
+    Collector read = node(1).read(SHARD, safeCut, store -> store == History.NOTICES);
     assertThat(read.await()).isEqualTo(Outcome.DONE);
-    assertThat(read.state).isEqualTo(history.stateAt(safeCut, store -> store == Chunk.NOTICES));
+    assertThat(read.state).isEqualTo(history.stateAt(safeCut, store -> store == History.NOTICES));
     assertThat(node(1).readBytes).isLessThan(node(1).diskBytes() / 10);
   }
 
@@ -176,16 +185,45 @@ class CheckpointsTest {
   }
 
   @Test
-  void aReadCarriesOnAfterDamageIfTheCopyIsTheSame() {
+  void aDamagedDeltaIsFetchedAgainOnceItIsRead() {
     place(List.of(0, 1, 2));
     advance(20);
     damageLongestDelta(1);
-    assertReadsBack(1);
+    assertThat(assertReadsBack(1).damages).isOne();
     assertThat(node(1).disk.list()).hasSameSizeAs(node(2).disk.list());
   }
 
   @Test
-  void aReadIsGoneAfterDamageIfTheCopyDiffers() {
+  void deltasOfFormat4AreConvertedThroughACrashAtAnyMoment() {
+    Map<String, byte[]> files = new TreeMap<>();
+    safeCut = 15 * STEP;
+    for (long cut = STEP; cut <= safeCut; cut += STEP) {
+      files.put(
+          new ShardFiles.Name(SHARD, cut, ShardFiles.Kind.DELTA).file(),
+          history.format4File(SHARD, cut));
+    }
+    for (int crashMillis = 0; crashMillis < 12; crashMillis++) {
+      restart(0, files);
+      restart(1, Map.of());
+      restart(2, files);
+      place(List.of(0, 1, 2));
+      readAll(0);
+      cluster.clock.run(crashMillis);
+      node(0).disk.cutPower(cluster.random);
+      node(0).kill();
+      node(0).start();
+      place(List.of(0, 1, 2));
+      assertReadsBack(0);
+      cluster.clock.run(60_000);
+      for (int number = 0; number < 3; number++) {
+        assertThat(node(number).disk.list()).hasSize(1).doesNotContainAnyElementsOf(files.keySet());
+        assertReadsBack(number);
+      }
+    }
+  }
+
+  @Test
+  void aDamagedDeltaIsReplacedByAnotherOwnersVersion() {
     history = new History(1, 4000);
     place(List.of(0, 1, 2));
     for (long after = 0; after < 8 * STEP; after += STEP) {
@@ -199,8 +237,7 @@ class CheckpointsTest {
     node(0).checkpoints().safe(safeCut, Map.of(SHARD, History.sieve(0, _ -> true)));
     cluster.clock.run(1000);
     damageLongestDelta(1);
-    assertThat(readAll(1).await()).isEqualTo(Outcome.GONE);
-    assertReadsBack(1);
+    assertThat(assertReadsBack(1).damages).isOne();
   }
 
   @Test
@@ -237,16 +274,14 @@ class CheckpointsTest {
       assertThat(node(number).diskBytes()).isLessThan(savedBytes / 8);
       assertThat(node(number).disk.list()).hasSizeLessThan(30);
       assertReadsBack(number);
-      Collector dead =
-          node(number)
-              .read(SHARD, 0, safeCut, store -> store == History.DROPPED, new History.State());
+      Collector dead = node(number).read(SHARD, safeCut, store -> store == History.DROPPED);
       assertThat(dead.await()).isEqualTo(Outcome.DONE);
-      assertThat(dead.calls).isZero();
+      assertThat(dead.state).isEqualTo(new History.State());
+      cluster.clock.run(1);
+      assertThat(node(number).openCount).isZero();
     }
-    assertThat(node(1).read(SHARD, STEP, safeCut, _ -> true, new History.State()).await())
-        .isEqualTo(Outcome.GONE);
-    assertThat(node(1).read(SHARD, safeCut - STEP, safeCut, _ -> true, new History.State()).await())
-        .isEqualTo(Outcome.DONE);
+    assertThat(node(1).read(SHARD, STEP, _ -> true).await()).isEqualTo(Outcome.GONE);
+    assertThat(node(1).read(SHARD, safeCut - STEP, _ -> true).await()).isEqualTo(Outcome.DONE);
 
     for (int number = 0; number < 3; number++) {
       restart(number, node(number).disk.backUp());
@@ -266,8 +301,7 @@ class CheckpointsTest {
     read.delayMillis = 10_000;
     advance(200);
     assertThat(read.outcome).isEqualTo(Outcome.READING);
-    assertThat(node(0).read(SHARD, 0, cut, _ -> true, new History.State()).await())
-        .isEqualTo(Outcome.GONE);
+    assertThat(node(0).read(SHARD, cut, _ -> true).await()).isEqualTo(Outcome.GONE);
     assertThat(read.await()).isEqualTo(Outcome.DONE);
     assertThat(read.state).isEqualTo(history.stateAt(cut, History.liveAt(cut)));
   }
@@ -280,8 +314,8 @@ class CheckpointsTest {
     advance(5000);
     node(1).readCount = 0;
     restart(1, node(1).disk.backUp());
-    assertThat(node(1).disk.list()).hasSizeLessThanOrEqualTo(2);
-    assertThat(node(1).readCount).isLessThan(2100);
+    assertThat(node(1).disk.list()).hasSizeLessThanOrEqualTo(3);
+    assertThat(node(1).readCount).isLessThan(30);
   }
 
   @Test
@@ -297,13 +331,14 @@ class CheckpointsTest {
   @Test
   void anUnknownFormatIsRefused() {
     byte[] header =
-        new Header(1, SHARD, new Label(SHARD, 0, 0, STEP, false, 0, 0, 0, 0), 0).encode();
+        new Header(1, SHARD, new Label(SHARD, 0, new Span(0, STEP, 0, false), 0, 0, 0, 0), 0)
+            .encode();
     int checked = Header.BYTES - Integer.BYTES;
     ByteBuffer.wrap(header)
-        .putShort(4, (short) 2)
+        .putShort(4, (short) 3)
         .putInt(checked, Label.checksumOf(header, 0, checked));
     assertThatThrownBy(() -> restart(1, Map.of("shard-00001-000000000001.pack", header)))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 
   private TestNode node(int number) {
@@ -352,12 +387,13 @@ class CheckpointsTest {
   }
 
   private Collector readAll(int number) {
-    return node(number).read(SHARD, 0, safeCut, History.liveAt(safeCut), new History.State());
+    return node(number).read(SHARD, safeCut, History.liveAt(safeCut));
   }
 
-  private void assertReadsBack(int number) {
+  private Collector assertReadsBack(int number) {
     Collector read = readAll(number);
     assertThat(read.await()).isEqualTo(Outcome.DONE);
     assertThat(read.state).isEqualTo(history.stateAt(safeCut, History.liveAt(safeCut)));
+    return read;
   }
 }

@@ -2,44 +2,50 @@ package dev.dunlin.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import dev.dunlin.core.Loop;
+import dev.dunlin.segment.DamagedSegmentError;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.SegmentSettings;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
-/** A reader that applies what it gets to a state, and asks for more a little later. */
-final class Collector implements Checkpoints.Reader {
+/** Opens a shard, and a little later adds up some of its stores. After damage it opens it again. */
+final class Collector implements Checkpoints.Reader<Manifest> {
   enum Outcome {
     READING,
     DONE,
     GONE
   }
 
-  final History.State state;
+  History.State state = new History.State();
   Outcome outcome = Outcome.READING;
   boolean cancelled;
   long delayMillis = 1;
-  int calls;
+  int damages;
   private final Clock clock;
+  private final Loop process;
+  private final LongPredicate stores;
+  private final Consumer<Collector> open;
 
-  Collector(Clock clock, History.State state) {
+  Collector(Clock clock, Loop process, LongPredicate stores, Consumer<Collector> open) {
     this.clock = clock;
-    this.state = state;
+    this.process = process;
+    this.stores = stores;
+    this.open = open;
+    open.accept(this);
   }
 
   @Override
-  public void chunks(List<Chunk> some, Runnable more) {
+  public void done(Manifest manifest) {
     assertThat(outcome).isEqualTo(Outcome.READING);
-    calls++;
-    some.forEach(state::apply);
-    clock.after(delayMillis, more);
-  }
-
-  @Override
-  public void done() {
-    end(Outcome.DONE);
+    process.execute(() -> process.schedule(delayMillis, () -> scan(manifest)));
   }
 
   @Override
   public void gone() {
-    end(Outcome.GONE);
+    assertThat(outcome).isEqualTo(Outcome.READING);
+    outcome = Outcome.GONE;
   }
 
   @Override
@@ -52,8 +58,18 @@ final class Collector implements Checkpoints.Reader {
     return outcome;
   }
 
-  private void end(Outcome how) {
-    assertThat(outcome).isEqualTo(Outcome.READING);
-    outcome = how;
+  private void scan(Manifest manifest) {
+    try {
+      Arrays.stream(manifest.stores())
+          .filter(stores)
+          .forEach(store ->
+              manifest.scan(store, SegmentSettings.TINY, rows -> state.apply(store, rows)));
+      outcome = Outcome.DONE;
+    } catch (DamagedSegmentError _) {
+      damages++;
+      state = new History.State();
+      process.execute(() -> open.accept(this));
+    }
+    manifest.release().run();
   }
 }

@@ -45,7 +45,7 @@ final class FaultRun {
     }
   }
 
-  /** A successor's state, at the cut that it is reading up to. */
+  /** A replica's state, at the cut that it has opened. */
   private record Load(TestNode node, long process, Placed shard, long cut, Collector collector) {}
 
   private final TestCluster cluster;
@@ -147,7 +147,7 @@ final class FaultRun {
           checkAlone(node, shard);
         }
         if (loads.size() < 4 && random.nextInt(10) == 0) {
-          load(node, shard, 0, held, new History.State());
+          load(node, shard, held);
         }
       }
     }
@@ -172,19 +172,14 @@ final class FaultRun {
   }
 
   private void checkReadsBack(TestNode node, Placed shard) {
-    Collector read;
-    int tries = 0;
-    // Each try that fails has found and replaced one damaged delta.
-    do {
-      read = node.read(shard.id, 0, safeCut, History.liveAt(safeCut), new History.State());
-    } while (read.await() == Collector.Outcome.GONE && flipped.contains(node) && ++tries < 20);
-    assertThat(read.outcome).isEqualTo(Collector.Outcome.DONE);
+    Collector read = node.read(shard.id, safeCut, History.liveAt(safeCut));
+    assertThat(read.await()).isEqualTo(Collector.Outcome.DONE);
     assertThat(read.state).isEqualTo(shard.history.stateAt(safeCut, History.liveAt(safeCut)));
     checkedReads++;
   }
 
-  private void load(TestNode node, Placed shard, long after, long cut, History.State state) {
-    Collector collector = node.read(shard.id, after, cut, store -> store != History.DROPPED, state);
+  private void load(TestNode node, Placed shard, long cut) {
+    Collector collector = node.read(shard.id, cut, store -> store != History.DROPPED);
     collector.delayMillis = random.nextInt(30);
     loads.add(new Load(node, node.process, shard, cut, collector));
   }
@@ -202,7 +197,7 @@ final class FaultRun {
             .isEqualTo(load.shard().history.stateAt(load.cut(), store -> store != History.DROPPED));
         checkedReads++;
         if (isAlive && safeCut > load.cut()) {
-          load(load.node(), load.shard(), load.cut(), safeCut, read.state);
+          load(load.node(), load.shard(), safeCut);
         }
       }
     }

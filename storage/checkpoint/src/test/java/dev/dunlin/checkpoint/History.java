@@ -4,15 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.Hashing;
-import dev.dunlin.core.Section;
+import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.segment.EncodedRun;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
@@ -22,6 +27,7 @@ import java.util.random.RandomGenerator;
  */
 final class History {
   static final long STEP = 10;
+  static final long NOTICES = 0;
   static final long TABLE = 1;
   static final long SUMS = 2;
   static final long DROPPED = 3;
@@ -33,18 +39,17 @@ final class History {
 
   private record Row(long store, long weight, long key, String text, long amount) {}
 
-  /** A state, made by applying rows one at a time as a shard would. */
-  record State(List<Long> notices, Map<Long, String> table, Map<String, Long> sums) {
+  /** What some rows add up to. */
+  record State(Map<String, Long> sums) {
     State() {
-      this(new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
+      this(new TreeMap<>());
     }
 
-    void apply(Chunk chunk) {
-      Batch rows = chunk.rows();
+    void apply(long store, Batch rows) {
       for (int row = 0; row < rows.size(); row++) {
         apply(
             new Row(
-                chunk.store(),
+                store,
                 rows.weights()[row],
                 (Long) requireNonNull(rows.column(0).cell(row)),
                 (String) requireNonNull(rows.column(1).cell(row)),
@@ -53,16 +58,9 @@ final class History {
     }
 
     private void apply(Row row) {
-      if (row.store() == Chunk.NOTICES) {
-        notices.add(row.key());
-      } else if (row.store() != TABLE) {
-        add(row.store() + " weight of " + row.key(), row.weight());
-        add(row.store() + " sum of " + row.key(), row.amount());
-      } else if (row.weight() > 0) {
-        table.put(row.key(), row.text());
-      } else {
-        table.remove(row.key());
-      }
+      String name = row.store() + " " + row.key() + " " + row.text();
+      add("weight of " + name, row.weight());
+      add("sum of " + name, row.amount());
     }
 
     private void add(String name, long amount) {
@@ -94,8 +92,13 @@ final class History {
       }
 
       @Override
-      public Batch keep(long store, Batch rows) {
-        return Hashing.within(rows, rows.columns(List.of(0)), holds);
+      public boolean holds(long hash) {
+        return holds.test(hash);
+      }
+
+      @Override
+      public Layout layoutOf(long store) {
+        return History.layoutOf(store);
       }
     };
   }
@@ -108,10 +111,55 @@ final class History {
     return state;
   }
 
-  /** The delta that ends at a cut. Each version splits it into chunks in its own way. */
-  List<Chunk> delta(long through, long version) {
+  static Layout layoutOf(long store) {
+    return Layout.keyed(List.of(0)).withSums(store < SUMS ? 0 : 1);
+  }
+
+  /** The delta that ends at a cut. Each version splits it into runs in its own way. */
+  List<EncodedRun> delta(long through, long version) {
+    List<EncodedRun> runs = new ArrayList<>();
+    split(
+        through,
+        version,
+        (store, rows) ->
+            runs.add(EncodedRun.of(store, layoutOf(store), rows, new SegmentSettings(60, 60, 60))));
+    return runs;
+  }
+
+  /** The same as a file of data format 4. */
+  byte[] format4File(ShardId shard, long through) {
+    WireWriter contents = new WireWriter();
+    WireWriter index = new WireWriter();
+    split(
+        through,
+        0,
+        (store, rows) -> {
+          byte[] chunk = BatchCodec.encode(rows).array();
+          contents.writeRaw(chunk, 0, chunk.length);
+          index
+              .writeLong(store)
+              .writeInt(layoutOf(store).sumCount())
+              .writeInt(chunk.length)
+              .writeInt(Label.checksumOf(chunk));
+        });
+    byte[] bytes = contents.writeRaw(index.toBytes(), 0, index.size()).toBytes();
+    Label label =
+        new Label(
+            shard,
+            0,
+            new Span(through - STEP, through, 0, true),
+            bytes.length,
+            Label.checksumOf(bytes),
+            index.size(),
+            Label.checksumOf(index.toBytes()));
+    return contents
+        .writeRaw(
+            new Header(TestCluster.CLUSTER, shard, label, bytes.length).encode(), 0, Header.BYTES)
+        .toBytes();
+  }
+
+  private void split(long through, long version, BiConsumer<Long, Batch> out) {
     RandomGenerator splits = new SplittableRandom(version);
-    List<Chunk> chunks = new ArrayList<>();
     List<Row> rows = rows(through);
     for (int at = 0; at < rows.size(); ) {
       long store = rows.get(at).store();
@@ -122,13 +170,8 @@ final class History {
         Row row = rows.get(at++);
         batch.add(row.weight(), row.key(), row.text(), row.amount());
       }
-      chunks.add(
-          Chunk.of(
-              store,
-              store == Chunk.NOTICES ? Section.NO_FOLD : store == TABLE ? 0 : 1,
-              batch.build()));
+      out.accept(store, batch.build());
     }
-    return chunks;
   }
 
   private List<Row> rows(long through) {
@@ -143,7 +186,7 @@ final class History {
     int count =
         random.nextInt(4) == 0 ? random.nextInt(rowsMax + 1) : random.nextInt(rowsMax / 20 + 1);
     for (int i = 0; i < Math.min(count, 2); i++) {
-      rows.add(new Row(Chunk.NOTICES, 1, random.nextInt(5), "notice", 0));
+      rows.add(new Row(NOTICES, 1, random.nextInt(5), "notice", 0));
     }
     for (int i = 0; i < count; i++) {
       long key = random.nextInt(4 * rowsMax);

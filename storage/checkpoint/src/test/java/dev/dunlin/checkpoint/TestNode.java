@@ -12,6 +12,7 @@ import dev.dunlin.core.disk.ForwardingDisk;
 import dev.dunlin.core.disk.MemoryDisk;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class TestNode implements Checkpoints.Outbox {
   long receivedBytes;
   long readBytes;
   int readCount;
+  int openCount;
   private final TestCluster cluster;
   private final List<Runnable> heldBack = new ArrayList<>();
   private @Nullable Checkpoints checkpoints;
@@ -85,11 +87,12 @@ final class TestNode implements Checkpoints.Outbox {
     again.forEach(Runnable::run);
   }
 
-  Collector read(
-      ShardId shard, long after, long through, LongPredicate stores, History.State into) {
-    Collector collector = new Collector(cluster.clock, into);
-    checkpoints().read(shard, after, through, stores, collector);
-    return collector;
+  Collector read(ShardId shard, long cut, LongPredicate stores) {
+    return new Collector(
+        cluster.clock,
+        new ProcessLoop(process),
+        stores,
+        reader -> checkpoints().open(shard, cut, History.sieve(cut, _ -> true), reader));
   }
 
   long diskBytes() {
@@ -101,7 +104,7 @@ final class TestNode implements Checkpoints.Outbox {
     WireWriter out = new WireWriter();
     message.accept(out);
     byte[] bytes = out.toBytes();
-    sentBytes += bytes.length;
+    sentBytes += copiedBytes(bytes);
     long under = roster;
     TestNode receiver = cluster.node(to.number());
     for (int copies = cluster.isRough && cluster.random.nextInt(10) == 0 ? 2 : 1;
@@ -139,9 +142,16 @@ final class TestNode implements Checkpoints.Outbox {
     if (isUp() && under > roster) {
       heldBack.add(() -> receive(from, under, bytes));
     } else if (isUp() && under == roster) {
-      receivedBytes += bytes.length;
+      receivedBytes += copiedBytes(bytes);
       checkpoints().receive(from, new WireReader(bytes));
     }
+  }
+
+  /** A status lists every delta, and most tests let those pile up unmerged. */
+  private static int copiedBytes(byte[] message) {
+    WireReader in = new WireReader(message);
+    in.readInt();
+    return Message.read(in) instanceof Message.Status ? 0 : message.length;
   }
 
   private void forget() {
@@ -189,6 +199,25 @@ final class TestNode implements Checkpoints.Outbox {
       readBytes += length;
       readCount++;
       return disk.read(file, offset, length);
+    }
+
+    @Override
+    public Reader open(String file) {
+      Reader reader = disk.open(file);
+      openCount++;
+      return new Reader() {
+        @Override
+        public byte[] read(long offset, int length) {
+          readBytes += length;
+          return reader.read(offset, length);
+        }
+
+        @Override
+        public void close() {
+          openCount--;
+          reader.close();
+        }
+      };
     }
   }
 }

@@ -1,7 +1,13 @@
 package dev.dunlin.segment;
 
+import java.util.Arrays;
+
 /** The bytes of a segment. Any thread may read them. */
 public interface ByteSource {
+  static ByteSource of(byte[] bytes) {
+    return (offset, length) -> Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
+  }
+
   /** Throws {@link java.io.UncheckedIOException} if the disk cannot give them. */
   byte[] read(long offset, int length);
 

@@ -7,7 +7,7 @@ package dev.dunlin.segment;
 public final class DamagedSegmentError extends Error {
   private static final long serialVersionUID = 1;
 
-  DamagedSegmentError(String why) {
+  public DamagedSegmentError(String why) {
     super(why);
   }
 }

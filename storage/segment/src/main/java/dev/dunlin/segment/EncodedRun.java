@@ -4,7 +4,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** A run in memory, on its way into a segment. Nobody changes its bytes. */
@@ -24,10 +23,5 @@ public record EncodedRun(RunInfo info, Bytes bytes) {
     ByteBuffer joined = ByteBuffer.allocate(Math.toIntExact(info.length()));
     parts.forEach(joined::put);
     return new EncodedRun(info, new Bytes(joined.array()));
-  }
-
-  ByteSource source() {
-    return (offset, length) ->
-        Arrays.copyOfRange(bytes.array(), (int) offset, (int) offset + length);
   }
 }

@@ -1,8 +1,11 @@
 package dev.dunlin.segment;
 
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +33,13 @@ public record Manifest(long cut, List<Segment> segments, Runnable release) {
       segment.forEachRun(store, place -> layouts.add(segment.directory().run(place).layout()));
     }
     return layouts.reversed().stream().findFirst();
+  }
+
+  /** Gives all of one store's rows, those of a split's other half too. */
+  public void scan(long store, SegmentSettings settings, Consumer<Batch> out) {
+    StateTree tree = new StateTree(_ -> true, settings);
+    tree.startFrom(this);
+    layoutOf(store).ifPresent(layout -> tree.open(store, layout).latest().scan(Arc.WHOLE, out));
   }
 
   /** See {@link RowSet#discardBefore}. */

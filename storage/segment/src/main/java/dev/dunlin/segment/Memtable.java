@@ -70,8 +70,7 @@ final class Memtable {
   }
 
   boolean isFull() {
-    return rowCount >= settings.memtableRows()
-        || rowBytes >= (long) settings.memtableRows() * SegmentSettings.ROW_BYTES;
+    return rowCount >= settings.memtableRows() || rowBytes >= settings.memtableBytes();
   }
 
   boolean keepsVersions() {
@@ -90,7 +89,7 @@ final class Memtable {
         throw new AssertionError("version %d of a store that keeps none".formatted(version));
       }
       if (run == null) {
-        run = new Run(encoded.info(), encoded.source(), 0, null, cache);
+        run = new Run(encoded.info(), ByteSource.of(encoded.bytes().array()), 0, null, cache);
       }
       runs.add(run);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * manifest's cut. So the outcome serves for that cut and later ones. Any one thread at a time may
  * run a step.
  */
-public final class Merge {
+public final class Merge implements RunStream {
   /** What a step costs for each run before its first row, counted in rows. */
   private static final int RUN_COST_ROWS = 16;
 
@@ -66,11 +66,12 @@ public final class Merge {
     stores = inputs.stores();
   }
 
+  @Override
   public boolean isDone() {
     return storesDone == stores.length;
   }
 
-  /** Merges some milliseconds' worth of rows, and gives the next bytes of the new segment. */
+  @Override
   public List<byte[]> advance() {
     int stepRows = 2 * settings.stepRows();
     for (long budgetRows = stepRows; budgetRows > 0 && !isDone(); ) {
@@ -107,7 +108,7 @@ public final class Merge {
     return bytes;
   }
 
-  /** The runs of the new segment, once it is done. */
+  @Override
   public List<RunInfo> runs() {
     return written;
   }

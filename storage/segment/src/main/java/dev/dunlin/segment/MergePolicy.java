@@ -44,16 +44,18 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
    */
   private record Usage(long bytes, long deadBytes, double retractionBytes, boolean isUntidy) {}
 
+  /** With more segments than this, merges are behind. */
+  public int crowd() {
+    return CROWDED_FACTOR * fanIn;
+  }
+
   /** {@code isFree} says whether the segment at a place is in no merge yet. */
   public Optional<Choice> choose(Manifest manifest, LongPredicate isLive, IntPredicate isFree) {
     List<Usage> usages = usages(manifest, isLive);
     return bySize(usages, isFree, false)
         .or(() -> forGarbage(usages, isFree))
         .or(() -> untidy(usages, isFree))
-        .or(() ->
-            usages.size() > CROWDED_FACTOR * fanIn
-                ? bySize(usages, isFree, true)
-                : Optional.empty());
+        .or(() -> usages.size() > crowd() ? bySize(usages, isFree, true) : Optional.empty());
   }
 
   /** The window that writes least for each segment that it removes. */

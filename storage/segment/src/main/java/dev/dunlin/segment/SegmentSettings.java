@@ -15,4 +15,17 @@ public record SegmentSettings(int blockRows, int memtableRows, int stepRows) {
 
   /** Rows wider than this, in bytes of heap, count as several. */
   static final int ROW_BYTES = 160;
+
+  /** One memtable may take this part of the heap. */
+  private static final int MEMTABLE_PART = 256;
+
+  public long memtableBytes() {
+    return (long) memtableRows * ROW_BYTES;
+  }
+
+  /** These, with no more sorted at once than suits a heap of this size. */
+  public SegmentSettings within(long heapBytes) {
+    int rows = Math.clamp(heapBytes / MEMTABLE_PART / ROW_BYTES, 1, memtableRows);
+    return new SegmentSettings(blockRows, rows, Math.min(stepRows, Math.ceilDiv(rows, 2)));
+  }
 }

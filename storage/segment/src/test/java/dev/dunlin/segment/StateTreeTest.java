@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
@@ -57,11 +56,11 @@ class StateTreeTest {
     Batch all = rows.build();
     Layout layout = Layout.keyed(List.of(1));
     EncodedRun run = EncodedRun.of(1, layout, all, SETTINGS);
-    Directory directory = MemorySegments.of(List.of(run)).directory();
+    Directory directory = Segment.inMemory(List.of(run)).directory();
     for (int at = 0; at < run.info().length(); at += 7) {
       byte[] bytes = run.bytes().array().clone();
       bytes[at] = (byte) (bytes[at] ^ 4);
-      ByteSource source = new EncodedRun(run.info(), new Bytes(bytes)).source();
+      ByteSource source = ByteSource.of(bytes);
       StateTree tree = new StateTree(_ -> true, SETTINGS);
       tree.startFrom(new Manifest(1, List.of(new Segment(source, directory, false)), () -> {}));
       assertThatThrownBy(
@@ -106,7 +105,7 @@ class StateTreeTest {
   private static Segment segmentOf(long cut, long weight) {
     BatchBuilder rows = new BatchBuilder(List.of(Type.BIGINT), 0);
     new SplittableRandom(cut).longs(400).forEach(key -> rows.add(weight, key));
-    return MemorySegments.of(
+    return Segment.inMemory(
         List.of(EncodedRun.of(1, Layout.keyed(List.of(0)), rows.build(), SegmentSettings.DEFAULT)));
   }
 
@@ -197,7 +196,7 @@ class StateTreeTest {
       while (tree.hasWork()) {
         tree.advance();
       }
-      segments.add(MemorySegments.of(tree.takeCheckpoints().getFirst().runs()));
+      segments.add(Segment.inMemory(tree.takeCheckpoints().getFirst().runs()));
       if (random.nextBoolean()) {
         MemorySegments.mergeAll(segments, MergePolicy.TINY, _ -> true, holds, SETTINGS);
       }

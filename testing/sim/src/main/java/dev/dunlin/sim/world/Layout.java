@@ -4,6 +4,8 @@ import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.log.Limits;
+import dev.dunlin.segment.MergePolicy;
+import dev.dunlin.segment.SegmentSettings;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -83,9 +85,8 @@ public record Layout(
         random.nextLong(2_000, 30_000),
         random.nextLong(100_000, 1_000_000),
         random.nextInt(1, 4),
-        256,
-        2_048,
-        random.nextInt(1, 3),
-        random.nextLong(256, 4_000));
+        new MergePolicy(random.nextInt(2, 6), 256, 512),
+        new SegmentSettings(
+            random.nextInt(2, 20), random.nextInt(20, 400), random.nextInt(20, 200)));
   }
 }

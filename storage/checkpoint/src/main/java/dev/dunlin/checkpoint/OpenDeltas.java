@@ -1,0 +1,117 @@
+package dev.dunlin.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.disk.Disk;
+import dev.dunlin.segment.ByteSource;
+import dev.dunlin.segment.DamagedSegmentError;
+import dev.dunlin.segment.Directory;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.Segment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The deltas that manifests name, as segments that any thread can read. An open file stays readable
+ * after it is deleted, so nothing that happens to a chain can take it from under a reader.
+ */
+final class OpenDeltas {
+  /** The halves of a shard read one delta, but only for them is it mixed. */
+  private record Key(Delta delta, boolean isMixed) {}
+
+  private static final class Shared<T> {
+    final T value;
+    int users;
+
+    Shared(T value) {
+      this.value = value;
+    }
+  }
+
+  private final Host host;
+  private final Map<String, Shared<Disk.Reader>> files = new HashMap<>();
+  private final Map<Key, Shared<Segment>> segments = new HashMap<>();
+
+  OpenDeltas(Host host) {
+    this.host = host;
+  }
+
+  /** Reads the directories that are new to it, and so may throw {@link DamagedSegmentError}. */
+  Manifest open(ShardId shard, long cut, List<Delta> tiling) {
+    List<Key> keys = new ArrayList<>();
+    List<Segment> opened = new ArrayList<>();
+    try {
+      for (Delta delta : tiling) {
+        Key key = new Key(delta, !delta.label().maker().equals(shard));
+        Shared<Segment> segment = segments.computeIfAbsent(key, _ -> new Shared<>(read(key)));
+        segment.users++;
+        keys.add(key);
+        opened.add(segment.value);
+      }
+    } catch (DamagedSegmentError damage) {
+      keys.forEach(this::release);
+      throw damage;
+    }
+    return new Manifest(cut, opened, () -> host.loop.execute(() -> keys.forEach(this::release)));
+  }
+
+  private Segment read(Key key) {
+    Delta delta = key.delta();
+    Shared<Disk.Reader> file =
+        files.computeIfAbsent(delta.file(), name -> new Shared<>(host.disk.open(name)));
+    file.users++;
+    ByteSource bytes = new Contents(delta, file.value);
+    try {
+      return new Segment(
+          bytes,
+          Directory.read(bytes, delta.label().length(), delta.label().indexLength()),
+          key.isMixed());
+    } catch (DamagedSegmentError damage) {
+      releaseFile(delta.file());
+      throw damage;
+    }
+  }
+
+  private void release(Key key) {
+    if (--requireNonNull(segments.get(key)).users == 0) {
+      segments.remove(key);
+      releaseFile(key.delta().file());
+    }
+  }
+
+  private void releaseFile(String name) {
+    Shared<Disk.Reader> file = requireNonNull(files.get(name));
+    if (--file.users == 0) {
+      files.remove(name);
+      file.value.close();
+    }
+  }
+
+  private final class Contents implements ByteSource {
+    private final Delta delta;
+    private final Disk.Reader file;
+
+    Contents(Delta delta, Disk.Reader file) {
+      this.delta = delta;
+      this.file = file;
+    }
+
+    @Override
+    public byte[] read(long offset, int length) {
+      return file.read(delta.offset() + offset, length);
+    }
+
+    @Override
+    public void reportDamage() {
+      host.loop.execute(() -> host.damaged.accept(delta));
+    }
+
+    @Override
+    public String toString() {
+      return "the checkpoint file " + delta.file();
+    }
+  }
+}
