@@ -6,6 +6,8 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.ShuffledRows;
+import dev.dunlin.engine.message.FeedParcels;
+import dev.dunlin.engine.message.Routes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -64,7 +66,12 @@ final class Exchange implements ShardWorker.Trunk {
     assertThat(round.put(shard, sections)).as("an earlier send").isNull();
     if (route < 0) {
       assertThat(epoch).isGreaterThanOrEqualTo(firstFeedEpoch);
-      observations.see(Observations.sum(sections), "feed", shard, route, epoch);
+      observations.see(
+          Observations.sum(Routes.isOfSwitch(route) ? sections : opened(sections)),
+          "feed",
+          shard,
+          route,
+          epoch);
       return;
     }
     assertThat(epoch).isGreaterThan(Arrays.stream(neededAfter).min().orElseThrow());
@@ -123,5 +130,20 @@ final class Exchange implements ShardWorker.Trunk {
     }
     List<Integer> key = ((Section.ByKey) section.target()).columns();
     return section.withRows(script.byShard(section.rows(), key).take(section.rows(), shard));
+  }
+
+  /** A feed's changes are encoded, and a replay may have their rows in another order. */
+  private static List<Section> opened(List<Section> parcels) {
+    List<Section> sections = new ArrayList<>();
+    FeedParcels.open(0, parcels)
+        .forEach((relation, parts) ->
+            parts.forEach(part ->
+                sections.add(
+                    new Section(
+                        relation.number(),
+                        new Section.EveryNode(),
+                        Section.NO_FOLD,
+                        part.rows()))));
+    return sections;
   }
 }
