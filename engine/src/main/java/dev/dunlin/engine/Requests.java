@@ -132,7 +132,9 @@ final class Requests {
         run.queueTurn();
       }
       case Message.Try trial -> when(() -> epochs.canJudge(trial.shard()), () -> tryOut(trial));
-      case Message.Ask ask when ask.question() instanceof Question.Notes ->
+      case Message.Ask ask
+          when ask.question() instanceof Question.Notes
+              || ask.question() instanceof Question.Sessions ->
           hub.execute(() -> sendNote(ask));
       case Message.Ask ask -> {
         Allowance allowance = newAllowance();
@@ -174,7 +176,7 @@ final class Requests {
     if (abandoned) {
       return;
     }
-    List<Tagged> note = List.of(Tagged.of(self.number(), gateway.note()));
+    List<Tagged> note = List.of(Tagged.of(self.number(), gateway.note(ask.question())));
     for (var resident : residents.owned()) {
       run.reply(ask.gateway(), new Message.Answered(ask.ticket(), resident.id(), note));
       note = List.of();

@@ -45,7 +45,9 @@ public class MeterHost {
   /** Lets other background tasks have their turn, if this is one and has had its own. */
   public void yieldIfDue() {}
 
-  /** The memory that one view may make in the unfinished epochs of one shard. */
+  /**
+   * The memory that one view may fill on one shard in a burst, if its input does not explain it.
+   */
   public long viewBytesMax() {
     return Long.MAX_VALUE / 4;
   }

@@ -1,10 +1,15 @@
 package dev.dunlin.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Field;
 import dev.dunlin.core.Marks;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TextFormat;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.ColumnPruning;
 import dev.dunlin.operators.rewrite.ErrorExprs;
@@ -17,6 +22,7 @@ import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -31,6 +37,9 @@ public final class SplitQuery {
    * every time.
    */
   private static final int TIDY_ROWS_MAX = 10_000;
+
+  private static final int DESCRIBED_COLUMNS_MAX = 20;
+  private static final int DESCRIBED_LENGTH_MAX = 64;
 
   private final Query query;
   private final Fragments split;
@@ -108,7 +117,7 @@ public final class SplitQuery {
       int row = sorted[i];
       byte mark = rows.worstMark(row);
       if (Marks.isError(mark)) {
-        throw Marks.exception(mark);
+        throw Marks.exception(mark).withDetail(describe(rows, row));
       }
       long skipped = Math.min(skipsLeft, rows.weights()[row]);
       skipsLeft -= skipped;
@@ -120,6 +129,28 @@ public final class SplitQuery {
     }
     Batch shown = rows.withColumns(rows.columns().subList(0, width));
     return Batch.inserts(shown.gather(answer.buffer, 0, answer.size()).columns(), answer.size());
+  }
+
+  /** An error keeps only its kind, so the row's other values are what leads to its cause. */
+  private String describe(Batch rows, int row) {
+    StringJoiner names = new StringJoiner(", ", "(", ")");
+    StringJoiner values = new StringJoiner(", ", "(", ")");
+    for (int c = 0; c < Math.min(query.fields().size(), DESCRIBED_COLUMNS_MAX); c++) {
+      Field field = query.fields().get(c);
+      Column column = rows.column(c);
+      String text =
+          switch (column.mark(row)) {
+            case Marks.VALUE -> TextFormat.format(field.type(), requireNonNull(column.cell(row)));
+            case Marks.NULL -> "null";
+            default -> "error";
+          };
+      names.add(field.name());
+      values.add(
+          text.codePointCount(0, text.length()) > DESCRIBED_LENGTH_MAX
+              ? text.substring(0, text.offsetByCodePoints(0, DESCRIBED_LENGTH_MAX)) + "..."
+              : text);
+    }
+    return "The failing row is " + names + "=" + values + ".";
   }
 
   private int[] inOrder(Batch rows) {

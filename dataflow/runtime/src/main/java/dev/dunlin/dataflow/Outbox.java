@@ -30,17 +30,24 @@ final class Outbox {
     lanes.computeIfAbsent(section.lane(), _ -> new Lane(section)).add(section.rows());
   }
 
-  /** Gives all the rows that it holds, each with its lane, and changes nothing. */
+  /** Folds the rows that it holds, and gives them with their lanes. It keeps them too. */
   void forEachHeld(BiConsumer<Integer, Batch> out) {
-    waiting.forEach((lane, rows) -> rows.pile().batches.forEach(batch -> out.accept(lane, batch)));
-    lanes.forEach((lane, rows) -> rows.pile.batches.forEach(batch -> out.accept(lane, batch)));
+    sections()
+        .forEach(section -> {
+          add(section);
+          out.accept(section.lane(), section.rows());
+        });
   }
 
   List<Section> sections() {
     waiting.values().forEach(rows -> convert(rows.inlet(), rows.pile()));
     List<Section> sections = new ArrayList<>(lanes.size());
     for (Lane lane : lanes.values()) {
+      if (lane.pile.rowCount == 0) {
+        continue;
+      }
       Batch rows = lane.fold();
+      lane.foldedRowCount = rows.size();
       if (!rows.isEmpty()) {
         sections.add(lane.first.withRows(rows));
       }

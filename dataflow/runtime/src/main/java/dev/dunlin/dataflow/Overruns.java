@@ -25,14 +25,19 @@ final class Overruns {
 
   private record Streak(long sinceNanos, int epochs, long nanos) {}
 
-  private record Burst(RelationId view, long epoch) {}
+  /** An epoch's rows stay in memory for about this long, until a checkpoint has them. */
+  private static final long BURST_NANOS = 5_000_000_000L;
+
+  private static final int BURST_EPOCHS_MAX = 256;
+
+  private record Burst(RelationId view, long epoch, long bytes, long atNanos) {}
 
   private final Halts halts;
   private final List<Epoch> open;
   private final IdentityHashMap<Object, Overrun.Kind> stoppedCalls = new IdentityHashMap<>();
   private final Map<RelationId, Overrun.Kind> stoppedViews = new TreeMap<>();
   private final Map<Integer, Streak> streaks = new HashMap<>();
-  private final Map<Burst, Long> burstBytes = new HashMap<>();
+  private final List<Burst> bursts = new ArrayList<>();
   private volatile List<Overrun> found = List.of();
 
   /** {@code open} is the flow's own list of its open epochs. */
@@ -105,13 +110,14 @@ final class Overruns {
         && open.size() >= BEHIND_EPOCHS;
   }
 
-  /** Notes the rows that a view has made in an epoch, and gives its total of all open epochs. */
-  long addBurst(RelationId view, long epoch, long bytes) {
-    burstBytes.keySet().removeIf(burst -> burst.epoch() < open.getFirst().number);
-    burstBytes.merge(new Burst(view, epoch), bytes, Math::max);
-    return open.stream()
-        .mapToLong(each -> burstBytes.getOrDefault(new Burst(view, each.number), 0L))
-        .sum();
+  /** Notes the rows that a view has made so far in an epoch, and gives its recent total. */
+  long addBurst(RelationId view, long epoch, long bytes, long nowNanos) {
+    bursts.removeIf(old ->
+        nowNanos - old.atNanos() >= BURST_NANOS
+            || old.epoch() < epoch - BURST_EPOCHS_MAX
+            || (old.view().equals(view) && old.epoch() == epoch));
+    bursts.add(new Burst(view, epoch, bytes, nowNanos));
+    return bursts.stream().filter(burst -> burst.view().equals(view)).mapToLong(Burst::bytes).sum();
   }
 
   /**

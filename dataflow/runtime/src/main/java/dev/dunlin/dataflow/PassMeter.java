@@ -3,6 +3,8 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.OpenEnded;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -23,7 +25,10 @@ final class PassMeter extends Meter {
   private static final long ROW_NANOS = 20_000;
 
   /** What all calls together may take beyond that. */
-  private static final long CALLS_NANOS_MAX = 300_000_000;
+  private static final long CALLS_NANOS_MAX = 200_000_000;
+
+  /** Plain arithmetic is slow only on huge numbers, or before the JVM has compiled it. */
+  private static final long PLAIN_CALLS_NANOS_MAX = 5 * CALLS_NANOS_MAX;
 
   /** An operator may also take this long for each row by which tables change. */
   private static final long EVENT_NANOS = 250_000;
@@ -123,7 +128,7 @@ final class PassMeter extends Meter {
   Batch send(Inlet inlet, Batch rows) {
     sentRows += rows.size();
     if (sentRows > weighAtRows && sentRows > ROWS_FACTOR * sourceRows) {
-      weighAtRows = sentRows + sentRows / 4;
+      weighAtRows = sentRows + sentRows / 2;
       weigh();
     }
     return ordered.isEmpty() ? rows : Halts.without(ordered::get, inlet, rows);
@@ -147,7 +152,8 @@ final class PassMeter extends Meter {
   @Override
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {
     ownNanos -= nanos;
-    if (callNanos.add(call, nanos - ROW_NANOS * rowCount, CALLS_NANOS_MAX)) {
+    if (callNanos.add(call, nanos - ROW_NANOS * rowCount, CALLS_NANOS_MAX)
+        && (callNanos.total > PLAIN_CALLS_NANOS_MAX || OpenEnded.isIn((Expr) call))) {
       stop(call, Overrun.Kind.SLOW_EXPRESSION);
     } else if (grownBytes > 0 && callBytes.add(call, grownBytes, host.viewBytesMax())) {
       stop(call, Overrun.Kind.LONG_VALUES);
@@ -207,24 +213,25 @@ final class PassMeter extends Meter {
 
   /** Rows that have folded take little, so this goes by what is held and not by what was sent. */
   private void weigh() {
-    long[] heldRows = {0};
-    waiting.accept((_, rows) -> heldRows[0] += rows.size());
-    long rowsMax = ROWS_FACTOR * sourceRows;
-    if (heldRows[0] <= rowsMax) {
-      return;
-    }
     Blame blame = new Blame();
+    long[] heldRows = {0};
     waiting.accept((lane, rows) -> {
       Inlet inlet = lane == Halts.LANE ? null : epoch.plan.inletsByLane().find(lane);
       if (inlet != null) {
         blame.add(inlet, rows);
+        heldRows[0] += rows.size();
       }
     });
+    if (heldRows[0] <= ROWS_FACTOR * sourceRows) {
+      return;
+    }
     blame
         .flooded(
             epoch.plan,
-            rowsMax,
-            (view, bytes) -> overruns.addBurst(view, epoch.number, bytes) > host.viewBytesMax())
+            ROWS_FACTOR * sourceRows,
+            (view, bytes) ->
+                overruns.addBurst(view, epoch.number, bytes, host.elapsedNanos())
+                    > host.viewBytesMax())
         .forEach(target -> order(target, Overrun.Kind.MANY_ROWS));
   }
 }

@@ -118,6 +118,15 @@ public interface Database {
 
   CompletableFuture<Workings> workings();
 
+  default LocalSessions localSessions() {
+    return new LocalSessions();
+  }
+
+  /** What {@link LocalSessions#answer} gives on each node that owns a shard. */
+  default CompletableFuture<Map<NodeId, List<Activity>>> sessions(OptionalLong toCancel) {
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
   /** The time by which rows expire, as far as this node knows it, or 0. */
   default long clockMicros() {
     return 0;

@@ -138,4 +138,14 @@ public abstract class ForwardingDatabase implements Database {
   public CompletableFuture<Workings> workings() {
     return inner.workings();
   }
+
+  @Override
+  public LocalSessions localSessions() {
+    return inner.localSessions();
+  }
+
+  @Override
+  public CompletableFuture<Map<NodeId, List<Activity>>> sessions(OptionalLong toCancel) {
+    return inner.sessions(toCancel);
+  }
 }

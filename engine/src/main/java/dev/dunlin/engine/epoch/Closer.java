@@ -16,7 +16,12 @@ import java.util.Map;
 /** Writes a node's logs: puts each input in an epoch, and closes the epochs as they fall due. */
 public final class Closer {
   /** While a storm or a replay holds up some routes, this many epochs close at a falling pace. */
-  static final int OVERLAPPING_MAX = 32;
+  private static final int OVERLAPPING_MAX = 32;
+
+  /** A long correction holds up only its own routes, so the others go on slowly up to this many. */
+  private static final int TRICKLING_MAX = 256;
+
+  private static final long TRICKLE_MILLIS = 500;
 
   /** Epochs that may be closed and unfinished at once. Past it, the open epoch grows. */
   private static final int UNFINISHED_MAX = 3;
@@ -102,7 +107,7 @@ public final class Closer {
   long closeIfDue(long finished) {
     long current = ledger.current();
     long unfinished = current - finished;
-    if (unfinished > (headroom.isTight() ? UNFINISHED_MAX : OVERLAPPING_MAX)) {
+    if (unfinished > TRICKLING_MAX) {
       return Long.MAX_VALUE;
     }
     if (expiry.isForExpiry(current)) {
@@ -111,12 +116,19 @@ public final class Closer {
       pace.want(current);
     }
     boolean isBehind = unfinished > UNFINISHED_MAX;
-    boolean due = pace.isDue(current, isBehind);
+    long dueAtMillis = pace.dueAtMillis(current, isBehind);
+    if (isBehind) {
+      long trickleAtMillis =
+          Math.max(pace.closedAtMillis() + TRICKLE_MILLIS, pace.dueAtMillis(current, false));
+      boolean isFarBehind = headroom.isTight() || unfinished > OVERLAPPING_MAX;
+      dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
+    }
+    boolean due = dueAtMillis <= pace.nowMillis();
     for (Resident resident : residents.owned()) {
       ShardId id = resident.id();
       if (log.openEpoch(id) == current) {
         if (!due) {
-          return pace.dueAtMillis(current, isBehind);
+          return dueAtMillis;
         }
         long nowMillis = pace.nowMillis();
         long closableAtMillis = reservations.closableAtMillis(current, nowMillis);

@@ -84,8 +84,8 @@ public final class Pace {
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);
   }
 
-  boolean isDue(long epoch, boolean isBehind) {
-    return dueAtMillis(epoch, isBehind) <= clock.nowMillis();
+  long closedAtMillis() {
+    return closedAtMillis;
   }
 
   void closed(long epoch) {

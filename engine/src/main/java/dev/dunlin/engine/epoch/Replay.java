@@ -27,6 +27,8 @@ final class Replay {
    */
   private static final int LEAD_EPOCHS_MAX = 512;
 
+  private static final int TIGHT_LEAD_EPOCHS_MAX = 32;
+
   private final Ring ring;
   private final Residents residents;
   private final Ledger ledger;
@@ -94,7 +96,7 @@ final class Replay {
 
   private void feed(Resident resident, long lastEpoch) {
     ShardId id = resident.id();
-    long leadMax = headroom.isTight() ? Closer.OVERLAPPING_MAX : LEAD_EPOCHS_MAX;
+
     while (resident.closed() < lastEpoch) {
       long epoch = resident.closed() + 1;
       Entry entry = log.peek(id);
@@ -111,7 +113,9 @@ final class Replay {
           }
         }
         case Entry.Close _ -> {
-          if (epoch - resident.finished() > leadMax) {
+          // Live epochs have a pace of their own, but those of a replay would all come at once.
+          boolean isTight = headroom.isTight() && epoch < handshake.openEpoch(id);
+          if (epoch - resident.finished() > (isTight ? TIGHT_LEAD_EPOCHS_MAX : LEAD_EPOCHS_MAX)) {
             return;
           }
           resident.close(rules, ledger.isCut(epoch));

@@ -30,6 +30,7 @@ import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.connect.ConnectorChange;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,11 @@ final class Definitions {
   private final Desk desk;
   private final Gathers gathers;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
+
+  /** The pending builds, and those that were canceled because a disk has filled meanwhile. */
+  private final Set<Long> building = new LinkedHashSet<>();
+
+  private final Set<Long> starved = new HashSet<>();
 
   Definitions(Desk desk, Gathers gathers) {
     this.desk = desk;
@@ -94,6 +100,10 @@ final class Definitions {
       result.completeExceptionally(Desk.outOfMemory("the view was not built"));
       return;
     }
+    if (builds && cluster != null && cluster.isShortOf(Shortage.DISK)) {
+      result.completeExceptionally(diskFull());
+      return;
+    }
     String name =
         switch (definition) {
           case Definition.Create create -> create.relation().name();
@@ -107,6 +117,9 @@ final class Definitions {
     Pending entry =
         new Pending(Hashing.combine(0, Hashing.word(name)), command, desk.nowMillis(), result);
     pending.put(ticket, entry);
+    if (builds) {
+      building.add(ticket);
+    }
     send(entry);
   }
 
@@ -133,6 +146,8 @@ final class Definitions {
   }
 
   void defined(long ticket, long version, boolean changed) {
+    building.remove(ticket);
+    starved.remove(ticket);
     Pending entry = pending.remove(ticket);
     if (entry != null) {
       gathers.ask(
@@ -144,13 +159,24 @@ final class Definitions {
   }
 
   void rejected(long ticket, SqlException error) {
+    building.remove(ticket);
+    boolean isStarved = starved.remove(ticket) && error.state().equals(SqlState.CANCELED);
     Pending entry = pending.remove(ticket);
     if (entry != null) {
-      entry.result().completeExceptionally(error);
+      entry.result().completeExceptionally(isStarved ? diskFull() : error);
     }
   }
 
   void tick() {
+    Cluster cluster = desk.cluster();
+    if (cluster != null && cluster.isShortOf(Shortage.DISK)) {
+      building.stream()
+          .filter(starved::add)
+          .map(pending::get)
+          .map(Pending::result)
+          .toList()
+          .forEach(this::cancel);
+    }
     pending.entrySet().stream()
         .filter(entry -> desk.outageOutlasts(entry.getValue().startedAtMillis()))
         .map(Map.Entry::getKey)
@@ -165,6 +191,12 @@ final class Definitions {
       ShardId shard = ring.roster().shards().get(ring.indexOf(entry.hash())).id();
       cluster.sendToOwner(shard, new Message.Append(shard, entry.command()));
     }
+  }
+
+  private static SqlException diskFull() {
+    return new SqlException(
+            SqlState.DISK_FULL, "a node's disk is nearly full, and the view was not built")
+        .withDetail("Delete rows, drop tables or views, or free some room.");
   }
 
   private static SqlException unknown() {

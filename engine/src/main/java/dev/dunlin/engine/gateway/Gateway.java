@@ -8,16 +8,19 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Activity;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.HotKey;
+import dev.dunlin.engine.api.LocalSessions;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rulebook;
@@ -63,6 +66,7 @@ public final class Gateway implements Database {
   private final String producer;
   private final AtomicLong sequences = new AtomicLong();
   private final Events events = new Events();
+  private final LocalSessions localSessions = new LocalSessions();
   private volatile @Nullable Rules rules;
   private volatile NodeStatus standing = NO_MEMBER;
   private volatile LongColumn note = new LongColumn(new long[0]);
@@ -244,6 +248,16 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public LocalSessions localSessions() {
+    return localSessions;
+  }
+
+  @Override
+  public CompletableFuture<Map<NodeId, List<Activity>>> sessions(OptionalLong toCancel) {
+    return request(result -> desk.hub.execute(() -> lookout.sessions(toCancel, result)));
+  }
+
+  @Override
   public long clockMicros() {
     return desk.clockMicros;
   }
@@ -364,8 +378,11 @@ public final class Gateway implements Database {
       desk.obstacle = rosterObstacle;
     }
 
-    /** What this node has last posted. */
-    public Batch note() {
+    /** Its sessions, if those are asked for, and otherwise what it has last posted. */
+    public Batch note(Question question) {
+      if (question instanceof Question.Sessions sessions) {
+        return Activity.toRows(localSessions.answer(sessions.toCancel()));
+      }
       LongColumn numbers = note;
       return Batch.inserts(List.of(numbers), numbers.size());
     }

@@ -4,6 +4,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Activity;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Workings;
 import dev.dunlin.engine.message.HotKeys;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -73,6 +75,22 @@ final class Lookout {
           answers.forEach(
               note -> notes.put(new NodeId((int) note.tag()), (LongColumn) note.rows().column(0)));
           return notes;
+        });
+  }
+
+  void sessions(OptionalLong toCancel, CompletableFuture<Map<NodeId, List<Activity>>> result) {
+    ask(
+        new Question.Sessions(toCancel),
+        Optional.empty(),
+        true,
+        result,
+        answers -> {
+          Map<NodeId, List<Activity>> byNode = new TreeMap<>();
+          answers.forEach(rows ->
+              byNode
+                  .computeIfAbsent(new NodeId((int) rows.tag()), _ -> new ArrayList<>())
+                  .addAll(Activity.ofRows(rows.rows())));
+          return byNode;
         });
   }
 

@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -28,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
  * Admits writes, sends their pieces to the owners, and tells each client saved, refused or unknown.
  */
 final class Writes {
-  
 
   private static final long ANSWER_WAIT_MILLIS = 60_000;
   private static final long ORPHAN_WAIT_MILLIS = 20;
@@ -44,7 +44,8 @@ final class Writes {
   private final Budget budget;
   private final Registrations registrations;
   private final Shedding shedding = new Shedding();
-private final Stalls stalls = new Stalls();
+  private final Trickle trickle = new Trickle();
+  private final Stalls stalls = new Stalls();
   private final Set<PendingWrite> pending = new LinkedHashSet<>();
   private final Deque<PendingWrite> queued = new ArrayDeque<>();
   private final Deque<Paused> paused = new ArrayDeque<>();
@@ -74,28 +75,51 @@ private final Stalls stalls = new Stalls();
     if (pending.isEmpty() && budget.isIdle() && cluster != null) {
       stalls.idle(desk.nowMillis());
     }
+    if (cluster != null && passesBacklog(write, cluster)) {
+      trickle.take(write, cluster.finished());
+      hold(write);
+      begin(write, write.needsTrial ? PendingWrite.Phase.TRYING : PendingWrite.Phase.SAVING);
+      return;
+    }
     boolean isExcused = cluster == null || stalls.excuse(desk.nowMillis());
-    if (heldBytes > desk.memory.heldWriteBytesMax() || (cluster != null && cluster.isBehindWithCheckpoints())) {
+    if (heldBytes > desk.memory.heldWriteBytesMax()
+        || (cluster != null && cluster.isBehindWithCheckpoints())) {
       if (!isExcused) {
         shedding.refusedOne(desk.nowMillis());
       }
       write.result.completeExceptionally(cluster == null ? desk.outage() : overloaded());
       return;
     }
-    write.movedAtMillis = desk.nowMillis();
-    heldBytes += write.bytes;
-    pending.add(write);
+    hold(write);
     queued.add(write);
     admit();
   }
 
+  private void hold(PendingWrite write) {
+    write.movedAtMillis = desk.nowMillis();
+    heldBytes += write.bytes;
+    pending.add(write);
+  }
+
+  /**
+   * Only while some view lags. A write never passes one to its own table, whose order it might
+   * change.
+   */
+  private boolean passesBacklog(PendingWrite write, Cluster cluster) {
+    RelationId table = write.split.request().table().id();
+    return trickle.fits(write, cluster.finished(), desk.nowMillis())
+        && (!hasRoom(cluster) || cluster.isBehindWithCheckpoints())
+        && cluster.finishedFor(List.of(table)) > cluster.finished()
+        && !write.isOrphan(false)
+        && pending.stream().noneMatch(other -> other.split.request().table().id().equals(table));
+  }
+
+  private boolean hasRoom(Cluster cluster) {
+    return !cluster.isShortOf(Shortage.RECENT) && budget.hasRoom(cluster.bytesCausedByRow());
+  }
+
   void register(WriteId id, Bytes description, CompletableFuture<Bytes> result) {
-    Cluster cluster = desk.cluster();
-    if (cluster != null && cluster.isShortOf(Shortage.DISK)) {
-      result.completeExceptionally(barred(cluster));
-    } else {
-      registrations.start(id, description, result);
-    }
+    registrations.start(id, description, result);
   }
 
   /** Pieces keep their names, so one that was logged before is not applied again. */
@@ -191,10 +215,7 @@ private final Stalls stalls = new Stalls();
   /** Large writes that have begun take turns with new ones, so that neither starves. */
   private void admit() {
     Cluster cluster = desk.cluster();
-    while (cluster != null
-        && !cluster.isShortOf(Shortage.RECENT)
-        && budget.hasRoom(cluster.bytesCausedByRow())
-        && !(paused.isEmpty() && queued.isEmpty())) {
+    while (cluster != null && hasRoom(cluster) && !(paused.isEmpty() && queued.isEmpty())) {
       if (!paused.isEmpty()) {
         Paused next = paused.removeFirst();
         if (outgrowsMemory(next.write(), cluster)) {
@@ -221,7 +242,9 @@ private final Stalls stalls = new Stalls();
   private void reviewQueue() {
     long now = desk.nowMillis();
     shedding.review(
-        desk.cluster() == null || queued.isEmpty() || stalls.isOn(now) ? 0 : now - queued.getFirst().movedAtMillis,
+        desk.cluster() == null || queued.isEmpty() || stalls.isOn(now)
+            ? 0
+            : now - queued.getFirst().movedAtMillis,
         now);
   }
 
@@ -387,8 +410,10 @@ private final Stalls stalls = new Stalls();
     heldBytes -= write.bytes;
   }
 
+  /** Deletes are how room is made, and the reserve of the disk is for them too. */
   private static boolean isBarred(PendingWrite write, Cluster cluster) {
-    return cluster.isShortOf(Shortage.DISK) || outgrowsMemory(write, cluster);
+    return (cluster.isShortOf(Shortage.DISK) && !write.onlyDeletes)
+        || outgrowsMemory(write, cluster);
   }
 
   /** Only a shard knows whether a row is new, so any write that is no delete may grow the state. */

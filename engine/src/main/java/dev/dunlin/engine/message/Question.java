@@ -7,6 +7,8 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.RelCodec;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /** What a gateway asks of every shard, about one version. */
 public sealed interface Question {
@@ -30,6 +32,9 @@ public sealed interface Question {
    */
   record Notes() implements Question {}
 
+  /** Each owner's SQL sessions, given as its note is. It may name one whose statement to cancel. */
+  record Sessions(OptionalLong toCancel) implements Question {}
+
   /** What each operator costs. */
   record Uses() implements Question {}
 
@@ -41,6 +46,7 @@ public sealed interface Question {
       case Rows rows -> out.writeByte(1).writeList(rows.fragments(), RelCodec::write);
       case Samples _ -> out.writeByte(4);
       case Notes _ -> out.writeByte(20);
+      case Sessions sessions -> out.writeByte(23).writeLong(sessions.toCancel().orElse(-1));
       case Uses _ -> out.writeByte(21);
       case Withdrawal _ -> out.writeByte(22);
       case History history -> out.writeByte(2).writeList(history.ranges(), ChangeRange::write);
@@ -57,6 +63,7 @@ public sealed interface Question {
       case 3 -> new Difference(new RelationId(in.readInt()), in.readLong());
       case 4 -> new Samples();
       case 20 -> new Notes();
+      case 23 -> new Sessions(LongStream.of(in.readLong()).filter(id -> id >= 0).findFirst());
       case 21 -> new Uses();
       case 22 -> new Withdrawal();
       default -> throw new MalformedException("unknown question " + tag);

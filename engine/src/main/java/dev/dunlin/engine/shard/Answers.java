@@ -75,7 +75,7 @@ final class Answers {
                 List.of(Tagged.of(0, HotKeys.ofShard(samples.recent(version), rules.plan())));
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The hub has those.
-            case Question.Notes _ -> List.of();
+            case Question.Notes _, Question.Sessions _ -> List.of();
             case Question.History history -> history(history, rules, allowance);
             case Question.Difference difference -> difference(difference, version, rules);
           });

@@ -73,7 +73,7 @@ final class FreeSpace implements AutoCloseable {
                   freeBytes >> 20,
                   reserveBytes >> 20,
                   isLow
-                      ? "the cluster refuses writes. Free some room outside that folder, or drain this node"
+                      ? "the cluster refuses builds, and all writes but deletes. Delete rows, drop tables or views, free some room outside that folder, or drain this node"
                       : "writes are taken again"));
     }
   }

@@ -70,7 +70,7 @@ final class HeapWatch implements AutoCloseable {
         Math.max(REST_MIN.toNanos(), REST_FACTOR * (System.nanoTime() - startNanos)));
   }
 
-  private double usedShare() {
+  static double usedShare() {
     double share = 0;
     for (MemoryPoolMXBean pool : OLD_POOLS) {
       MemoryUsage usage = pool.getUsage();

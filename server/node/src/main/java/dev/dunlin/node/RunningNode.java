@@ -258,7 +258,10 @@ public final class RunningNode implements AutoCloseable {
       keep(hub);
       keep(sentry);
     }
-    Workers workers = keep(new Workers(options.cores(), guard));
+    Workers workers =
+        keep(
+            new Workers(
+                options.cores(), new Suspects(options.directory().resolve("suspects")), guard));
     Links.Limits limits = Links.Limits.within(memory);
     Links links = new Links(origin.address(), cluster, tls, hub, limits, new ToEngine(false));
     Links control = new Links(origin.address(), cluster, tls, sentry, limits, new ToEngine(true));

@@ -13,6 +13,9 @@ class ThreadHost extends MeterHost {
   /** Reading the CPU time is a system call, so between two readings elapsed time stands in. */
   private static final long READING_GAP_NANOS = 1_000_000;
 
+  /** Lets a test give a node a view that kills it, and a benchmark run without the clocks. */
+  static final boolean IS_METERING = !Boolean.getBoolean("dunlin.unmetered");
+
   private final Executor background;
   private long readAtNanos = System.nanoTime() - READING_GAP_NANOS;
   private long readNanos;
@@ -25,6 +28,9 @@ class ThreadHost extends MeterHost {
 
   @Override
   public final long cpuNanos() {
+    if (!IS_METERING) {
+      return 0;
+    }
     long now = System.nanoTime();
     if (now - readAtNanos >= READING_GAP_NANOS) {
       readAtNanos = now;

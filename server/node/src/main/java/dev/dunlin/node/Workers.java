@@ -4,6 +4,9 @@ import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.StatementMemory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,14 +22,24 @@ final class Workers implements AutoCloseable {
   /** The parts of the heap that one-off queries share, and that a view may fill in a burst. */
   private static final int STATEMENT_PART = 4;
 
-  private static final int VIEW_PART = 16;
+  private static final int VIEW_PART = 32;
+
+  /** An operator is a suspect once it has allocated this part of a heap that is this full. */
+  private static final int GLUTTON_PART = 8;
+
+  private static final double CROWDED_SHARE = 0.5;
+  private static final Duration PAUSE = Duration.ofMillis(50);
 
   private final Guard guard;
   private final Background background;
+  private final Suspects suspects;
+  private final List<WorkerHost> hosts = new CopyOnWriteArrayList<>();
+  private final Watcher watcher;
   private final List<ExecutorService> forShards;
   private final ExecutorService forQueries;
 
-  Workers(int cores, Guard guard) {
+  Workers(int cores, Suspects suspects, Guard guard) {
+    this.suspects = suspects;
     this.guard = guard;
     long heapBytes = Runtime.getRuntime().maxMemory();
     StatementMemory memory = new StatementMemory(heapBytes / STATEMENT_PART);
@@ -34,7 +47,12 @@ final class Workers implements AutoCloseable {
     ThreadFactory threads =
         hosted(
             patient("worker-"),
-            () -> new WorkerHost(memory, background, heapBytes / VIEW_PART / cores));
+            () -> {
+              WorkerHost host =
+                  new WorkerHost(memory, background, heapBytes / VIEW_PART / cores, suspects);
+              hosts.add(host);
+              return host;
+            });
     forShards =
         Stream.generate(() -> Executors.newSingleThreadExecutor(threads)).limit(cores).toList();
     forQueries =
@@ -43,6 +61,29 @@ final class Workers implements AutoCloseable {
             hosted(
                 Thread.ofPlatform().daemon().name("query-", 0).factory(),
                 () -> new ThreadHost(memory, background)));
+    watcher = new Watcher("suspects", guard, this::nameSuspects);
+  }
+
+  private Duration nameSuspects() {
+    Runtime runtime = Runtime.getRuntime();
+    Set<Integer> gluttons = new TreeSet<>();
+    hosts.forEach(
+        host -> host.glutton(runtime.maxMemory() / GLUTTON_PART).ifPresent(gluttons::add));
+    suspects.suspect(
+        !gluttons.isEmpty() && HeapWatch.usedShare() > CROWDED_SHARE ? gluttons : Set.of());
+    return PAUSE;
+  }
+
+  private static Executor blaming(Executor thread) {
+    return task ->
+        thread.execute(() -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error failure) {
+            ((WorkerHost) MeterHost.current()).failed(failure);
+            throw failure;
+          }
+        });
   }
 
   private static ThreadFactory hosted(ThreadFactory threads, Supplier<MeterHost> hosts) {
@@ -60,7 +101,7 @@ final class Workers implements AutoCloseable {
   }
 
   List<Executor> forShards() {
-    return forShards.stream().map(guard::over).toList();
+    return forShards.stream().map(guard::over).map(Workers::blaming).toList();
   }
 
   Executor forQueries() {
@@ -72,5 +113,6 @@ final class Workers implements AutoCloseable {
     forShards.forEach(ExecutorService::shutdown);
     forQueries.shutdown();
     background.close();
+    watcher.close();
   }
 }

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks who sends each request, and passes it to its endpoint. */
 public final class HttpServer {
+  private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
   private static final Pattern METHOD = Pattern.compile("[A-Z]{3}[A-Z ].*", Pattern.DOTALL);
   private static final Pattern ROWS = Pattern.compile("/v1/tables/(.+)/rows");
   private static final Pattern SUBSCRIBE = Pattern.compile("/v1/subscribe/(.+)");
@@ -82,8 +84,10 @@ public final class HttpServer {
       expect(exchange, HttpMethod.GET);
       new Events(exchange, sessions, subscribe.group(1)).stream();
     } else if (path.equals("/metrics")) {
-      exchange.respond(
-          HttpResponseStatus.OK, "text/plain; version=0.0.4; charset=utf-8", monitor.scrape());
+      exchange.respond(HttpResponseStatus.OK, METRICS_TYPE, monitor.scrape());
+    } else if (path.equals("/metrics/views")) {
+      principal.checkAdministers("to see the views' costs");
+      exchange.respond(HttpResponseStatus.OK, METRICS_TYPE, monitor.scrapeViews());
     } else if (!console.answer(exchange, principal)) {
       throw new SqlException(Failures.NO_SUCH_PATH, "there is no such path")
           .withDetail("Use /v1/sql, /v1/tables/NAME/rows or /v1/subscribe/NAME.");

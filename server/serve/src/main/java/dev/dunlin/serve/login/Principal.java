@@ -113,6 +113,11 @@ public final class Principal {
     return id;
   }
 
+  /** As far as this node knows now. It grants no right. */
+  public long knownId() {
+    return id;
+  }
+
   /** Throws if the user has been dropped or shut out, or has another password now. */
   public Permissions permissions() {
     identify();

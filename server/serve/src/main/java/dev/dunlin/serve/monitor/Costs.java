@@ -21,11 +21,13 @@ public final class Costs {
    * It is written as JSON.
    *
    * @param rowsPerSecond is null until there are two samples
+   * @param cpuMillis since the shards were loaded
    * @param shared how many of its operators other views use too
    */
   public record Cost(
       @Nullable Long rowsPerSecond,
       long bytes,
+      long cpuMillis,
       long lagVersions,
       List<Integer> operators,
       long shared) {}
@@ -65,6 +67,7 @@ public final class Costs {
         .forEach((view, operators) -> {
           double rows = 0;
           double bytes = 0;
+          double cpuNanos = 0;
           for (int number : operators) {
             double part = 1 / now.sampledShare() / (double) readers.getOrDefault(number, 1L);
             OperatorUse use = use(now, number);
@@ -74,12 +77,14 @@ public final class Costs {
                     ? 0
                     : part * (double) Math.max(0, use.rowCount() - use(before, number).rowCount());
             bytes += part * (double) use.bytes();
+            cpuNanos += part * (double) use.cpuNanos();
           }
           costs.put(
               view,
               new Cost(
                   before == null ? null : Math.round(rows / seconds),
                   Math.round(bytes),
+                  Math.round(cpuNanos / 1e6),
                   use(now, operators.getFirst()).lagEpochs(),
                   operators,
                   operators.stream()

@@ -28,6 +28,7 @@ public final class Monitor {
   private final Runtime runtime = Runtime.getRuntime();
   private final Database database;
   private final Traffic traffic;
+  private final ViewMetrics views;
   private final int cores;
   private final Deque<Vitals.Step> steps = new ArrayDeque<>();
   private Totals last;
@@ -37,6 +38,7 @@ public final class Monitor {
 
   public Monitor(Database inner, int cores) {
     this.cores = cores;
+    views = new ViewMetrics(inner);
     traffic = new Traffic(inner, registry);
     database = new MeteredDatabase(inner, traffic);
     last = totals();
@@ -65,8 +67,14 @@ public final class Monitor {
     return registry.scrape();
   }
 
+  /** The same for the cost of each view. */
+  public String scrapeViews() {
+    return views.scrape();
+  }
+
   /** Notes the node's load for the console, and returns when to call again. For one thread. */
   public Duration sample() {
+    views.logSuspensions();
     Totals now = totals();
     long nanos = Math.max(now.nanos - last.nanos, Vitals.STEP.toNanos());
     double minutes = (double) nanos / (double) TimeUnit.MINUTES.toNanos(1);

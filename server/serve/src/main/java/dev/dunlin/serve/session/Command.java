@@ -112,6 +112,7 @@ public sealed interface Command {
           session.runner().fields(statement),
           formats.of(statement),
           () -> {
+            session.show(parsed.text());
             session.versions().describeRequest(parsed.text(), values);
             return run(session, first, binding);
           });

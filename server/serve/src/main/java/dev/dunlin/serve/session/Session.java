@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** All that is remembered for one SQL client. Only its own thread may call, but for cancel. */
@@ -29,6 +30,7 @@ public final class Session implements AutoCloseable {
   private final int processId;
   private final Waiter waiter;
   private final Runner runner;
+  private final SessionActivity activity;
   private final Settings settings = new Settings();
   private final Versions versions = new Versions();
   private final DeferredWrites deferred = new DeferredWrites(this);
@@ -71,7 +73,14 @@ public final class Session implements AutoCloseable {
       ClientMemory memory,
       Replies replies,
       Attempt whileWaiting) {
-    this(database, principal, memory, replies, Optional.empty(), whileWaiting, 0);
+    this(
+        database,
+        principal,
+        memory,
+        replies,
+        Optional.empty(),
+        whileWaiting,
+        ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE));
   }
 
   private Session(
@@ -92,6 +101,7 @@ public final class Session implements AutoCloseable {
     portals = new Registry<>(memory, "cursor", "34000", "42P03", Portal::close);
     waiter = new Waiter(whileWaiting);
     runner = new Runner(this, memory);
+    activity = new SessionActivity(processId, waiter::cancel);
   }
 
   /** For replies that are sent as they come, and so can go on for ever. */
@@ -106,6 +116,8 @@ public final class Session implements AutoCloseable {
     login = new Login(user, parameters.getOrDefault("database", user));
     new SettingStatements(this).startUp(parameters);
     settings.keepAsDefaults();
+    identify();
+    database.localSessions().add(processId, activity);
     postgres.map(Postgres::backend).ifPresent(settings::report);
   }
 
@@ -114,6 +126,7 @@ public final class Session implements AutoCloseable {
     if (!transaction.inBlock()) {
       endTransaction(true);
     }
+    activity.rest(transaction.inBlock());
     Backend backend = backend();
     settings.report(backend);
     backend.readyForQuery(transaction.status());
@@ -197,6 +210,7 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
+    database.localSessions().remove(processId, activity);
     deferred.discard();
     portals.clear();
     statements.clear();
@@ -222,6 +236,16 @@ public final class Session implements AutoCloseable {
   /** Whether any of its statements has saved something. */
   public boolean hasWritten() {
     return versions.lastWrite() > 0;
+  }
+
+  /** Shows a statement as the one that is running. */
+  void show(String text) {
+    identify();
+    activity.begin(text);
+  }
+
+  private void identify() {
+    activity.identify(principal.knownId(), login, settings.get(Setting.APPLICATION_NAME));
   }
 
   void beginStatement() {

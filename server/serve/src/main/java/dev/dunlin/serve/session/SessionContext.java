@@ -13,6 +13,8 @@ import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.serve.kafka.Progress;
 import dev.dunlin.serve.login.Verifier;
+import dev.dunlin.serve.monitor.Costs;
+import dev.dunlin.serve.system.Backends;
 import dev.dunlin.serve.system.ConnectorListings;
 import dev.dunlin.serve.system.PostgresCatalog;
 import dev.dunlin.serve.system.SessionFacts;
@@ -138,6 +140,7 @@ final class SessionContext implements BindContext, Catalog {
             () -> VisibleCatalog.of(session.principal(), fetched()),
             session.database()::viewStates,
             () -> Waiter.outcome(session.database().hotKeys()),
+            () -> new Costs(session.database()).byView(),
             session.database().status())
         .find(schema, name)
         .or(() ->
@@ -168,7 +171,10 @@ final class SessionContext implements BindContext, Catalog {
             new SessionFacts(
                 new SettingStatements(session).all(),
                 session.statements().names(),
-                session.portals().names()));
+                session.portals().names()),
+        new Backends(
+            session.principal(),
+            toCancel -> Waiter.outcome(session.database().sessions(toCancel))));
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.dunlin.serve.system;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.TextFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +30,10 @@ final class CatalogRows {
             requireNonNull(layout.places().get(column), column),
             value instanceof Integer number ? (Object) number.longValue() : value);
     return this;
+  }
+
+  CatalogRows setTime(String column, long micros) {
+    return set(column, TextFormat.format(Type.TIMESTAMPTZ, micros));
   }
 
   /** Makes each of these columns true. */

@@ -38,6 +38,8 @@ record PgFunctions(PostgresCatalog of) {
     return Optional.ofNullable(
         switch (name) {
           case "format_type" -> new Routine(Sort.TEXT, PgFunctions::formatType);
+          case "pg_cancel_backend" ->
+              unary(Sort.BOOLEAN, id -> of.backends().cancel(Cells.number(id)));
           case "pg_get_expr" -> unary(Sort.TEXT, Cells::text);
           case "pg_get_userbyid" -> unary(Sort.TEXT, _ -> Describing.OWNER);
           case "pg_encoding_to_char" -> unary(Sort.TEXT, _ -> "UTF8");

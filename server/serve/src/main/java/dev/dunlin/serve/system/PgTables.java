@@ -30,6 +30,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
                   .set("nspname", schema.name())
                   .set("nspowner", OWNER_OID));
       case "pg_class" -> classes();
+      case "pg_stat_activity" -> of.backends().fill(rows);
       case "pg_attribute" -> attributes();
       case "pg_attrdef" -> of.relations(Relation.Kind.TABLE).forEach(this::defaults);
       case "pg_index" -> of.keyed().forEach(this::index);

@@ -1,6 +1,8 @@
 package dev.dunlin.serve.system;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
@@ -18,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's catalog, as it would be for our relations. It lasts for one statement. */
 public final class PostgresCatalog implements SystemCatalog {
+  /** An ordinary query holds each cell as a term of its plan. Past this many, it is interpreted. */
+  private static final int VIRTUAL_CELLS_MAX = 1_000_000;
+
   private final Supplier<Catalog> source;
+  private final Backends backends;
   private final Login login;
   private final Supplier<SessionFacts> session;
   private @Nullable Catalog catalog;
@@ -27,7 +33,9 @@ public final class PostgresCatalog implements SystemCatalog {
   record Check(Relation table, String name, String text) {}
 
   /** {@code source} is asked only if the statement needs to know of relations. */
-  public PostgresCatalog(Supplier<Catalog> source, Login login, Supplier<SessionFacts> session) {
+  public PostgresCatalog(
+      Supplier<Catalog> source, Login login, Supplier<SessionFacts> session, Backends backends) {
+    this.backends = backends;
     this.source = source;
     this.login = login;
     this.session = session;
@@ -57,14 +65,21 @@ public final class PostgresCatalog implements SystemCatalog {
     return table(schema, name)
         .filter(_ ->
             !schema.equals(Names.CATALOG_SCHEMA)
-                || List.of("pg_tables", "pg_views", "pg_matviews").contains(name))
+                || List.of("pg_tables", "pg_views", "pg_matviews", "pg_stat_activity")
+                    .contains(name))
         .map(table -> {
+          List<List<@Nullable Object>> rows = table.rows().get();
+          if (rows.size() > VIRTUAL_CELLS_MAX / table.columns().size()) {
+            return null;
+          }
           Listing listing =
               new Listing(
                   table.columns().stream()
                       .map(column -> new Field(column.name(), column.sort().outside(), true))
                       .toList());
-          table.rows().get().forEach(row -> listing.add(row.toArray()));
+          for (List<@Nullable Object> row : rows) {
+            listing.add(stored(table, row));
+          }
           return listing.toRelation();
         });
   }
@@ -113,6 +128,22 @@ public final class PostgresCatalog implements SystemCatalog {
       }
     }
     return checks;
+  }
+
+  Backends backends() {
+    return backends;
+  }
+
+  /** The catalog holds a time as its text. */
+  private static @Nullable Object[] stored(SystemCatalog.Table table, List<@Nullable Object> row) {
+    @Nullable Object[] cells = row.toArray();
+    for (int c = 0; c < cells.length; c++) {
+      if (cells[c] instanceof String text
+          && table.columns().get(c).sort().outside().equals(Type.TIMESTAMPTZ)) {
+        cells[c] = TextFormat.parse(Type.TIMESTAMPTZ, text);
+      }
+    }
+    return cells;
   }
 
   Login login() {

@@ -18,6 +18,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.serve.login.Principal;
+import dev.dunlin.serve.monitor.Costs;
 import dev.dunlin.sql.BindContext;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +37,7 @@ public record SystemTables(
     Supplier<Catalog> catalog,
     Supplier<List<ViewState>> viewStates,
     Supplier<List<HotKey>> hotKeys,
+    Supplier<Map<String, Costs.Cost>> costs,
     NodeStatus status) {
   /** These show each user only its part. Any other is for administrators. */
   private static final Set<String> FOR_ALL_USERS =
@@ -120,11 +122,12 @@ public record SystemTables(
     Listing rows =
         new Listing(
             "name, query_version:INTEGER, state, percent_built:INTEGER, reason, last_version:BIGINT,"
-                + " key, reads, sql, timezone");
+                + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT");
     Map<RelationId, Relation> relations = new LinkedHashMap<>();
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
     Permissions permissions = principal.permissions();
+    Map<String, Costs.Cost> costsByView = status.ready() ? costs.get() : Map.of();
     for (ViewState state :
         viewStates.get().stream().filter(one -> permissions.sees(one.view())).toList()) {
       relations.put(state.view().id(), state.view());
@@ -134,6 +137,8 @@ public record SystemTables(
       if (relation instanceof Relation.View view) {
         ViewState state = states.get(view.id());
         ViewState.Suspended suspended = state instanceof ViewState.Suspended each ? each : null;
+        Optional<Costs.Cost> cost =
+            Optional.ofNullable(state == null ? costsByView.get(view.name()) : null);
         rows.add(
             view.name(),
             view.queryVersion(),
@@ -150,7 +155,10 @@ public record SystemTables(
                 .map(Relation::name)
                 .collect(Collectors.joining(", ")),
             view.sql(),
-            Zones.name(view.text().zone()));
+            Zones.name(view.text().zone()),
+            cost.map(Costs.Cost::cpuMillis).orElse(null),
+            cost.map(Costs.Cost::bytes).orElse(null),
+            cost.map(Costs.Cost::lagVersions).orElse(null));
       }
     }
     return rows;

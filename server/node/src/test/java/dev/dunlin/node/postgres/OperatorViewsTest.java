@@ -1,0 +1,105 @@
+package dev.dunlin.node.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.node.TestCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator can see of other users' work, and can do about it and about a full disk. */
+@Timeout(120)
+class OperatorViewsTest {
+  private static final String ENDLESS = "SELECT sum(power(k + 2.0, 400.5) * 0) FROM t";
+
+  @Test
+  void anOperatorFindsAndCancelsWorkAndMakesRoom(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      try (Connection admin = cluster.connect(0);
+          Statement sql = admin.createStatement()) {
+        sql.execute("CREATE TABLE t (k INT PRIMARY KEY, g INT)");
+        sql.execute("CREATE MATERIALIZED VIEW v AS SELECT g, count(*) FROM t GROUP BY g");
+        sql.execute("INSERT INTO t SELECT i, i % 7 FROM generate_series(1, 60000) i");
+        cancelsOnAnotherNode(cluster, sql);
+        seesWhatAViewCosts(cluster, sql);
+        sql.execute(
+            "CREATE MATERIALIZED VIEW ratio AS SELECT k, 1 / (k - 7) AS x FROM t WHERE k < 9");
+        assertThatThrownBy(() -> column(sql, "SELECT * FROM ratio"))
+            .hasMessageContainingAll("division by zero", "(k, x)=(7, error)");
+      }
+      cluster.setDiskReserve(1, Long.MAX_VALUE / 2);
+      cluster.restart(1);
+      try (Connection admin = cluster.connect(0);
+          Statement sql = admin.createStatement()) {
+        makesRoomOnAFullDisk(sql);
+      }
+    }
+  }
+
+  private static void cancelsOnAnotherNode(TestCluster cluster, Statement sql) throws Exception {
+    try (Connection careless = cluster.connect(2)) {
+      FutureTask<List<String>> query =
+          new FutureTask<>(() -> column(careless.createStatement(), ENDLESS));
+      Thread.startVirtualThread(query);
+      String running = " FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'SELECT sum%'";
+      while (column(sql, "SELECT pid" + running + " AND query_start <= now()").isEmpty()) {
+        Thread.sleep(20);
+      }
+      assertThat(column(sql, "SELECT query" + running)).containsExactly(ENDLESS);
+      assertThat(column(sql, "SELECT pg_cancel_backend(pid)" + running)).containsExactly("t");
+      assertThatThrownBy(query::get).cause().hasFieldOrPropertyWithValue("SQLState", "57014");
+      assertThat(column(sql, "SELECT pg_cancel_backend(-5)")).containsExactly("f");
+    }
+  }
+
+  private static void seesWhatAViewCosts(TestCluster cluster, Statement sql) throws Exception {
+    String costs =
+        "SELECT name FROM dunlin.queries WHERE cpu_millis > 0 AND memory_bytes >= 0 AND lag_versions >= 0";
+    while (column(sql, costs).isEmpty()) {
+      Thread.sleep(100);
+    }
+    URI metrics = URI.create("http://127.0.0.1:" + cluster.port(1) + "/metrics/views");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      assertThat(
+              http.send(
+                      HttpRequest.newBuilder(metrics).build(), HttpResponse.BodyHandlers.ofString())
+                  .body())
+          .contains("dunlin_view_cpu_seconds{view=\"v\"}");
+    }
+  }
+
+  private static void makesRoomOnAFullDisk(Statement sql) throws Exception {
+    assertThatThrownBy(() -> sql.execute("INSERT INTO t VALUES (0, 0)"))
+        .hasFieldOrPropertyWithValue("SQLState", "53100");
+    assertThatThrownBy(() -> sql.execute("CREATE MATERIALIZED VIEW w AS SELECT k FROM t"))
+        .hasFieldOrPropertyWithValue("SQLState", "53100");
+    assertThat(sql.executeUpdate("DELETE FROM t WHERE k <= 100")).isEqualTo(100);
+    sql.execute("TRUNCATE t");
+    assertThat(column(sql, "SELECT count(*) FROM v")).containsExactly("0");
+    sql.execute("DROP TABLE t CASCADE");
+    assertThat(column(sql, "SELECT name FROM dunlin.queries")).isEmpty();
+  }
+
+  private static List<String> column(Statement sql, String query) throws SQLException {
+    List<String> cells = new ArrayList<>();
+    try (ResultSet rows = sql.executeQuery(query)) {
+      while (rows.next()) {
+        cells.add(rows.getString(1));
+      }
+    }
+    return cells;
+  }
+}
