@@ -52,7 +52,9 @@ final class Bulletin {
         changes.add(member.address() + " is draining");
       } else if (member.stopping() && !old.get().stopping()) {
         changes.add(member.address() + " is stopping");
-      }
+      } else if (member.slow() != old.get().slow()) {
+ changes.add(member.address() + (member.slow() ? " is slow" : " is no longer slow"));
+ }
     }
     before.roster.members().stream()
         .filter(member -> after.member(member.id()).isEmpty())

@@ -36,6 +36,7 @@ final class Evidence {
   private final Set<NodeId> drain = new TreeSet<>();
   private final Set<NodeId> stop = new TreeSet<>();
   private final Set<NodeId> remove = new TreeSet<>();
+  private final Map<NodeId, Boolean> slow = new TreeMap<>();
   private final List<Terms.Loss> losses = new ArrayList<>();
   private boolean renew;
 
@@ -55,6 +56,9 @@ final class Evidence {
     if (view.names(address, petition.process())) {
       seated.put(member.orElseThrow().id(), petition);
       petition.lost().forEach(peer -> losses.add(new Terms.Loss(member.get().id(), peer)));
+      if (petition.changesSlow()) {
+ slow.put(member.get().id(), !member.get().slow());
+ }
       if (petition.stopping()) {
         stop.add(member.get().id());
       }
@@ -141,6 +145,6 @@ final class Evidence {
     });
     OptionalLong commonEpoch =
         seated.values().stream().flatMapToLong(petition -> petition.commonEpoch().stream()).min();
-    return new Facts(started, down, drain, stop, remove, complete, warm, commonEpoch, renew);
+    return new Facts(started, down, drain, stop, remove, slow, complete, warm, commonEpoch, renew);
   }
 }

@@ -211,6 +211,11 @@ public final class Membership {
     petitioner.setHealthy(healthy);
   }
 
+  /** True while this node works so much slower than the others that it holds them up. */
+ public void setSlow(boolean slow) {
+ petitioner.setSlow(slow);
+ }
+
   /** Whether it has lately heard from, or reliably of, a majority. */
   public boolean isInTouch() {
     return contact != null && !isRemoved && contact.isInTouch();

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
  * @param sequence rises with each petition of the process
  * @param seat present if it asks to be named
  * @param stopping whether the process has been told to end
+ * @param changesSlow whether the roster is wrong about its being slow
  * @param renew whether it needs a new roster, even one with no change
  * @param lost the peers to or from which a message may be lost, or itself if all may be
  * @param commonEpoch as in {@link dev.dunlin.overlay.Facts}
@@ -24,6 +25,7 @@ record Petition(
     Optional<Seat> seat,
     boolean unhealthy,
     boolean stopping,
+ boolean changesSlow,
     boolean renew,
     List<NodeId> lost,
     List<Complaint> complaints,
@@ -50,7 +52,7 @@ record Petition(
   boolean isEmpty() {
     return !isPressing()
         && !unhealthy
-        && !stopping
+        && !stopping && !changesSlow
         && complete.isEmpty()
         && warm.isEmpty()
         && commonEpoch.isEmpty()
@@ -74,9 +76,7 @@ record Petition(
         number,
         seat,
         unhealthy,
-        stopping,
-        renew,
-        lost,
+        stopping, changesSlow, renew, lost,
         complaints,
         complete,
         warm,
@@ -92,7 +92,7 @@ record Petition(
             seat.stream().toList(),
             (it, list) -> list.writeString(it.machine()).writeString(it.zone()))
         .writeBoolean(unhealthy)
-        .writeBoolean(stopping)
+        .writeBoolean(stopping).writeBoolean(changesSlow)
         .writeBoolean(renew)
         .writeList(lost, (node, list) -> list.writeInt(node.number()))
         .writeList(
@@ -109,9 +109,7 @@ record Petition(
         in.readLong(),
         in.readLong(),
         in.readList(list -> new Seat(list.readString(), list.readString())).stream().findFirst(),
-        in.readBoolean(),
-        in.readBoolean(),
-        in.readBoolean(),
+        in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readBoolean(),
         in.readList(list -> new NodeId(list.readInt())),
         in.readList(
             list -> new Complaint(new NodeId(list.readInt()), list.readEnum(Trouble.class))),

@@ -35,6 +35,7 @@ final class Petitioner {
   private OptionalLong commonEpoch = OptionalLong.empty();
   private boolean healthy = true;
   private boolean stopping;
+ private boolean slow;
   private long sequence;
   private @Nullable Petition sent;
   private long sentMillis;
@@ -64,6 +65,10 @@ final class Petitioner {
   void setHealthy(boolean isHealthy) {
     healthy = isHealthy;
   }
+
+  void setSlow(boolean isSlow) {
+ slow = isSlow;
+ }
 
   void stop() {
     stopping = true;
@@ -143,6 +148,7 @@ final class Petitioner {
             : Optional.empty(),
         !healthy,
         stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
+ view.seat.filter(seat -> seat.slow() != slow).isPresent(),
         needsSuccessor || !lost.isEmpty(),
         lost,
         watch.complaints(),

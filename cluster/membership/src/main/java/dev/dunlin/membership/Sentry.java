@@ -125,6 +125,10 @@ public final class Sentry {
     loop.execute(() -> membership.setHealthy(healthy));
   }
 
+  public void setSlow(boolean slow) {
+ loop.execute(() -> membership.setSlow(slow));
+ }
+
   public void drain(NodeId node) {
     loop.execute(() -> membership.drain(node));
   }

@@ -13,17 +13,28 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the next steps towards even loads, empty draining nodes, and no owner that is stopping. A
+ * Takes the next steps towards even loads, empty draining nodes, no owner that is stopping, and one shard at most on a slow one. A
  * step is taken only if it narrows a gap in the weight that two nodes have, so the steps come to an
- * end. A shard changes one replica at a time, and changes its owner only once the successor has its
- * state in memory.
+ * end. A shard changes one replica at a time, and changes its owner only once the successor is ready.
  */
 final class Balance {
+  /**
+   * Every version waits while a new owner replays. So one roster gives a node one shard, or one for
+   * each this many that it has.
+   */
+  private static final int OWNED_FOR_EACH_MOVE = 8;
+
   private final Draft draft;
   private final Set<Facts.Replica> warm;
   private final Set<NodeId> interrupted;
   private final List<NodeId> takers;
   private final int totalWeight;
+
+  /** The takers that are not slow. */
+  private final List<NodeId> heirs;
+
+  /** How many more shards this roster may give each node. */
+  private final Map<NodeId, Integer> movesLeft = new HashMap<>();
 
   /** What each node will own once the moves under way are done. */
   private final Map<NodeId, Integer> willOwn;
@@ -41,22 +52,18 @@ final class Balance {
     takers = draft.takers();
     totalWeight = draft.totalWeight();
     willOwn = draft.owned();
+    heirs = takers.stream().filter(node -> !draft.isSlow(node)).toList();
+    draft.groups.forEach(group -> movesLeft.merge(group.owner(), 1, Integer::sum));
+    movesLeft.replaceAll((_, owned) -> Math.max(1, owned / OWNED_FOR_EACH_MOVE));
   }
 
   /** Returns the groups whose owner is to change. */
   Set<Draft.Group> run() {
-    if (takers.size() < Founding.GROUP_SIZE) {
+    if (takers.size() < Founding.GROUP_SIZE || heirs.isEmpty()) {
       return moving;
     }
     List<Draft.Group> free = draft.groups.stream().filter(group -> !group.splitting).toList();
-    // Each roster holds everyone up for a moment, so a leaving owner's shards all go in one.
-    Set<NodeId> waiting =
-        free.stream()
-            .filter(group -> draft.isLeaving(group.owner()))
-            .filter(group -> group.successor != null && !isReady(group, group.successor))
-            .map(Draft.Group::owner)
-            .collect(Collectors.toSet());
-    free.forEach(group -> goOnWithMove(group, waiting.contains(group.owner())));
+    free.forEach(this::goOnWithMove);
     free.forEach(this::moveOwnerWithinGroup);
     free.forEach(this::moveOwnerElsewhere);
     free.forEach(this::moveReplica);
@@ -67,26 +74,39 @@ final class Balance {
   }
 
   private boolean gains(Draft.Group group, NodeId heir) {
-    return !draft.isLeaving(heir)
-        && (draft.isLeaving(group.owner())
-            || evensOut(group, willOwn(group.owner()), willOwn(heir), totalWeight));
+    NodeId owner = group.owner();
+    if (draft.isLeaving(heir) || draft.isLeaving(owner)) {
+      return !draft.isLeaving(heir) && !(draft.isSlow(heir) && hasBetterFollower(group));
+    }
+    if (draft.isSlow(heir) || draft.isSlow(owner)) {
+      // With one shard it still serves its clients, and can tell when it is quick again.
+      return !draft.isSlow(heir) && willOwn(owner) > group.weight;
+    }
+    int left = totalWeight - (takers.size() - heirs.size());
+    return evensOut(group, willOwn(owner), willOwn(heir), left, heirs.size());
+  }
+
+  private boolean hasBetterFollower(Draft.Group group) {
+    return group.followers().stream().anyMatch(heirs::contains);
   }
 
   /** A step from under the mean, or to over it, would only have to be undone. */
-  private boolean evensOut(Draft.Group group, int giver, int taker, int total) {
+  private static boolean evensOut(Draft.Group group, int giver, int taker, int total, int nodes) {
     return giver - taker > group.weight
-        && (long) giver * takers.size() > total
-        && (taker + group.weight - 1L) * takers.size() < total;
+        && (long) giver * nodes > total
+        && (taker + group.weight - 1L) * nodes < total;
   }
 
-  private void goOnWithMove(Draft.Group group, boolean mustWait) {
+  private void goOnWithMove(Draft.Group group) {
     NodeId heir = group.successor;
     if (heir == null) {
       return;
     }
     if (gains(group, heir)) {
       plan(group, heir);
-      if (!mustWait && isReady(group, heir)) {
+      // A slow owner holds the versions up for longer than any replay does.
+ if (isReady(group, heir) && (movesLeft.getOrDefault(heir, 1) > 0 || draft.isSlow(group.owner()))) {
+ movesLeft.put(heir, movesLeft.getOrDefault(heir, 1) - 1);
         group.makeOwner(heir);
       }
     } else if (!draft.wantsStandby() || draft.isLeaving(heir)) {
@@ -158,12 +178,12 @@ final class Balance {
   }
 
   private boolean evensOutKept(Draft.Group group, NodeId giver, NodeId taker) {
-    return evensOut(group, draft.kept(giver), draft.kept(taker), Founding.GROUP_SIZE * totalWeight);
+    return evensOut(group, draft.kept(giver), draft.kept(taker), Founding.GROUP_SIZE * totalWeight, takers.size());
   }
 
   private NodeId owningLeast() {
     if (owningLeast == null) {
-      owningLeast = Collections.min(takers, Comparator.comparingInt(this::willOwn));
+      owningLeast = Collections.min(heirs, Comparator.comparingInt(this::willOwn));
     }
     return owningLeast;
   }

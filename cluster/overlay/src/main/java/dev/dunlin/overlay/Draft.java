@@ -144,6 +144,10 @@ final class Draft {
     return member(node).isLeaving();
   }
 
+  boolean isSlow(NodeId node) {
+ return member(node).slow();
+ }
+
   /** The members that may be given more. */
   List<NodeId> takers() {
     return members.values().stream().filter(Member::isTaker).map(Member::id).toList();

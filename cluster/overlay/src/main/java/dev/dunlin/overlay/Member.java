@@ -10,6 +10,7 @@ import dev.dunlin.core.NodeId;
  * @param process the run of the node that may act under this roster, or {@link #DOWN}
  * @param draining whether its shards are being moved away, after which it leaves
  * @param stopping whether this process is handing over what it owns, after which it ends
+ * @param slow whether this process has found that it holds the others up. It is left one shard
  */
 public record Member(
     NodeId id,
@@ -18,12 +19,25 @@ public record Member(
     String zone,
     long process,
     boolean draining,
-    boolean stopping) {
+    boolean stopping,
+    boolean slow) {
   public static final long DOWN = 0;
 
   /** A member that has not started yet. */
   public Member(NodeId id, String address, String machine, String zone) {
     this(id, address, machine, zone, DOWN, false, false);
+  }
+
+  /** A member that is not slow. */
+  public Member(
+      NodeId id,
+      String address,
+      String machine,
+      String zone,
+      long process,
+      boolean draining,
+      boolean stopping) {
+    this(id, address, machine, zone, process, draining, stopping, false);
   }
 
   public boolean isUp() {

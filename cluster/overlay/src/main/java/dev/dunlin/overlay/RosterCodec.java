@@ -45,7 +45,7 @@ public final class RosterCodec {
     return new Roster(
         in.readLong(),
         in.readLong(),
-        in.readList(RosterCodec::readMember),
+        in.readList(each -> readMember(each, isReleased)),
         in.readList(each -> readShard(each, isReleased)),
         in.readInt(),
         in.readBoolean(),
@@ -71,10 +71,11 @@ public final class RosterCodec {
         .writeString(member.zone())
         .writeLong(member.process())
         .writeBoolean(member.draining())
-        .writeBoolean(member.stopping());
+        .writeBoolean(member.stopping())
+        .writeBoolean(member.slow());
   }
 
-  private static Member readMember(WireReader in) {
+  private static Member readMember(WireReader in, boolean isReleased) {
     return new Member(
         new NodeId(in.readInt()),
         in.readString(),
@@ -82,7 +83,8 @@ public final class RosterCodec {
         in.readString(),
         in.readLong(),
         in.readBoolean(),
-        in.readBoolean());
+        in.readBoolean(),
+        !isReleased && in.readBoolean());
   }
 
   private static void writeShard(Shard shard, WireWriter out) {

@@ -1,4 +1,6 @@
 package dev.dunlin.overlay;
+import java.util.ArrayList;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -175,6 +177,38 @@ class PlacementTest {
     }
   }
 
+  @Test
+  void aNodeThatReturnsGetsItsShardsOneAtATime() {
+    NodeId returned = new NodeId(2);
+    Roster roster = settle(next(founded(5, 8, 5, false), Set.of(returned), List.of()));
+    roster = next(roster, Set.of(), List.of(start(2, 5)));
+    List<Integer> owned = new ArrayList<>();
+    for (Optional<Roster> step = Optional.of(roster);
+        step.isPresent();
+        step = Placement.next(step.get(), reports(step.get()))) {
+      owned.add(new Ring(step.get()).ownedBy(returned).size());
+    }
+    assertThat(owned.stream().distinct()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+  }
+
+  @Test
+  void aSlowNodeIsLeftOneShardAndGetsItsShareBackOnceItIsQuick() {
+    for (int nodes : List.of(3, 5, 20)) {
+      NodeId slow = new NodeId(1);
+      Roster roster = marked(founded(nodes, 8, nodes, false), slow, true);
+      Ring ring = new Ring(roster);
+      assertThat(ring.ownedBy(slow)).hasSize(1);
+      assertThat(roster.members())
+          .allMatch(member -> ring.ownedBy(member.id()).size() <= Math.ceilDiv(8 * nodes - 1, nodes - 1));
+      assertEven(marked(roster, slow, false));
+    }
+  }
+
+  private static Roster marked(Roster roster, NodeId node, boolean slow) {
+    Facts facts = new Facts(List.of(), Set.of(), Set.of(), Set.of(), Set.of(), Map.of(node, slow), Set.of(), Set.of(), OptionalLong.empty(), false);
+    return settle(Placement.next(roster, facts).orElseThrow());
+  }
+
   /** In rings. */
   private static double copiesMade(Roster before, Roster after) {
     Ring ring = new Ring(before);
@@ -239,7 +273,7 @@ class PlacementTest {
                 Set.of(),
                 Set.of(),
                 Set.of(),
-                Set.of(),
+                Map.of(), Set.of(),
                 Set.of(),
                 OptionalLong.empty(),
                 true))
@@ -254,7 +288,7 @@ class PlacementTest {
             leaving,
             Set.of(),
             Set.of(),
-            Set.of(),
+            Map.of(), Set.of(),
             Set.of(),
             OptionalLong.empty(),
             false);
@@ -271,7 +305,7 @@ class PlacementTest {
                 Set.of(),
                 Set.of(),
                 gone,
-                Set.of(),
+                Map.of(), Set.of(),
                 Set.of(),
                 OptionalLong.empty(),
                 false))
@@ -307,7 +341,7 @@ class PlacementTest {
         Set.of(),
         Set.of(),
         Set.of(),
-        complete,
+        Map.of(), complete,
         warm,
         OptionalLong.empty(),
         false);

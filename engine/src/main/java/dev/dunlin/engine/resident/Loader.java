@@ -2,10 +2,14 @@ package dev.dunlin.engine.resident;
 
 import dev.dunlin.checkpoint.Checkpoints;
 import dev.dunlin.checkpoint.Sieve;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.segment.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /** Opens residents from their checkpoints, and first the ledger, whose rules say what rows mean. */
@@ -22,6 +26,9 @@ final class Loader {
   private final Archive archive;
   private final Loop hub;
   private final Listener listener;
+
+  /** What waits for the ledger that is being prepared. Empty if none is. */
+  private final List<Runnable> afterPreparing = new ArrayList<>();
 
   Loader(Ledger ledger, Archive archive, Loop hub, Listener listener) {
     this.ledger = ledger;
@@ -70,12 +77,39 @@ final class Loader {
         Ledger::isOfNotices,
         new Reading<>(
             resident,
-            notices -> {
-              ledger.catchUp(notices, cut);
-              goOn(resident);
-            },
+            notices -> catchUp(resident, notices, cut),
             _ -> {},
             () -> listener.overtaken(resident)));
+  }
+
+  /** A node that has just started follows others' logs already, so its hub must not stall. */
+  private void catchUp(Resident resident, SortedMap<Long, List<Batch>> notices, long cut) {
+    Runnable finish =
+        () -> {
+          if (!resident.abandoned) {
+            ledger.catchUp(notices, cut);
+            goOn(resident);
+          }
+        };
+    if (!ledger.isBlank()) {
+      finish.run();
+      return;
+    }
+    afterPreparing.add(finish);
+    if (afterPreparing.size() == 1) {
+      resident.thread.execute(() -> {
+        Runnable takeOver = ledger.prepareCatchUp(notices, cut);
+        hub.execute(() -> {
+          // The roster that abandoned it may have begun another history.
+          if (!resident.abandoned) {
+            takeOver.run();
+          }
+          List<Runnable> waited = List.copyOf(afterPreparing);
+          afterPreparing.clear();
+          waited.forEach(Runnable::run);
+        });
+      });
+    }
   }
 
   private void open(Resident resident, long cut, Rules rules) {

@@ -35,12 +35,13 @@ public final class Ledger {
   /** Other stores have their kind in the top byte. */
   private static final long NOTICE_STORES = 1L << 56;
 
-  private final Rulebook rulebook;
+  private final Rulebook.Listener listener;
   private final NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
   private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
   private final TreeSet<Long> cuts = new TreeSet<>();
   private final NavigableMap<Long, Bytes> recapsByEpoch = new TreeMap<>();
   private final long recapBytesMin;
+  private Rulebook rulebook;
   private long recapBytes;
   private long lastingBytes;
   private long current = 1;
@@ -48,6 +49,7 @@ public final class Ledger {
 
   public Ledger(Rulebook.Listener listener, long recapBytesMin) {
     this.recapBytesMin = recapBytesMin;
+    this.listener = listener;
     rulebook = new Rulebook(listener);
     rulesFrom.put(0L, new Era(rulebook.rules(), List.of()));
   }
@@ -152,6 +154,40 @@ public final class Ledger {
     return Stream.concat(
             minutes.run(PASSING_STORE).stream(), lasting.run(lastingStore(rules)).stream())
         .toList();
+  }
+
+  /** Whether it has applied nothing yet. */
+  public boolean isBlank() {
+    return current == 1;
+  }
+
+  /**
+   * Does the work of {@link #catchUp} for a blank ledger, on any thread: planning thousands of
+   * views takes seconds. Running the result takes it over, unless this ledger is no longer blank.
+   */
+  public Runnable prepareCatchUp(SortedMap<Long, List<Batch>> stores, long cut) {
+    HeldEvents events = new HeldEvents();
+    Ledger prepared = new Ledger(events, recapBytesMin);
+    prepared.catchUp(stores, cut);
+    return () -> {
+      if (isBlank()) {
+        takeOver(prepared);
+        events.release(listener);
+      }
+    };
+  }
+
+  private void takeOver(Ledger other) {
+    rulebook = other.rulebook;
+    rulesFrom.clear();
+    rulesFrom.putAll(other.rulesFrom);
+    noticesByEpoch.putAll(other.noticesByEpoch);
+    cuts.addAll(other.cuts);
+    recapsByEpoch.putAll(other.recapsByEpoch);
+    recapBytes = other.recapBytes;
+    lastingBytes = other.lastingBytes;
+    current = other.current;
+    safeCut = Math.max(safeCut, other.safeCut);
   }
 
   /** Takes the rows of all stores of notices at a safe cut, and applies what is news. */
