@@ -53,8 +53,8 @@ final class Bulletin {
       } else if (member.stopping() && !old.get().stopping()) {
         changes.add(member.address() + " is stopping");
       } else if (member.slow() != old.get().slow()) {
- changes.add(member.address() + (member.slow() ? " is slow" : " is no longer slow"));
- }
+        changes.add(member.address() + (member.slow() ? " is slow" : " is no longer slow"));
+      }
     }
     before.roster.members().stream()
         .filter(member -> after.member(member.id()).isEmpty())

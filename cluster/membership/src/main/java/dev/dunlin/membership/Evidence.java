@@ -57,8 +57,8 @@ final class Evidence {
       seated.put(member.orElseThrow().id(), petition);
       petition.lost().forEach(peer -> losses.add(new Terms.Loss(member.get().id(), peer)));
       if (petition.changesSlow()) {
- slow.put(member.get().id(), !member.get().slow());
- }
+        slow.put(member.get().id(), !member.get().slow());
+      }
       if (petition.stopping()) {
         stop.add(member.get().id());
       }

@@ -212,9 +212,9 @@ public final class Membership {
   }
 
   /** True while this node works so much slower than the others that it holds them up. */
- public void setSlow(boolean slow) {
- petitioner.setSlow(slow);
- }
+  public void setSlow(boolean slow) {
+    petitioner.setSlow(slow);
+  }
 
   /** Whether it has lately heard from, or reliably of, a majority. */
   public boolean isInTouch() {

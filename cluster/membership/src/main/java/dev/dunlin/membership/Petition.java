@@ -25,7 +25,7 @@ record Petition(
     Optional<Seat> seat,
     boolean unhealthy,
     boolean stopping,
- boolean changesSlow,
+    boolean changesSlow,
     boolean renew,
     List<NodeId> lost,
     List<Complaint> complaints,
@@ -52,7 +52,8 @@ record Petition(
   boolean isEmpty() {
     return !isPressing()
         && !unhealthy
-        && !stopping && !changesSlow
+        && !stopping
+        && !changesSlow
         && complete.isEmpty()
         && warm.isEmpty()
         && commonEpoch.isEmpty()
@@ -76,7 +77,10 @@ record Petition(
         number,
         seat,
         unhealthy,
-        stopping, changesSlow, renew, lost,
+        stopping,
+        changesSlow,
+        renew,
+        lost,
         complaints,
         complete,
         warm,
@@ -92,7 +96,8 @@ record Petition(
             seat.stream().toList(),
             (it, list) -> list.writeString(it.machine()).writeString(it.zone()))
         .writeBoolean(unhealthy)
-        .writeBoolean(stopping).writeBoolean(changesSlow)
+        .writeBoolean(stopping)
+        .writeBoolean(changesSlow)
         .writeBoolean(renew)
         .writeList(lost, (node, list) -> list.writeInt(node.number()))
         .writeList(
@@ -109,7 +114,10 @@ record Petition(
         in.readLong(),
         in.readLong(),
         in.readList(list -> new Seat(list.readString(), list.readString())).stream().findFirst(),
-        in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean(),
         in.readList(list -> new NodeId(list.readInt())),
         in.readList(
             list -> new Complaint(new NodeId(list.readInt()), list.readEnum(Trouble.class))),

@@ -35,7 +35,7 @@ final class Petitioner {
   private OptionalLong commonEpoch = OptionalLong.empty();
   private boolean healthy = true;
   private boolean stopping;
- private boolean slow;
+  private boolean slow;
   private long sequence;
   private @Nullable Petition sent;
   private long sentMillis;
@@ -67,8 +67,8 @@ final class Petitioner {
   }
 
   void setSlow(boolean isSlow) {
- slow = isSlow;
- }
+    slow = isSlow;
+  }
 
   void stop() {
     stopping = true;
@@ -148,7 +148,7 @@ final class Petitioner {
             : Optional.empty(),
         !healthy,
         stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
- view.seat.filter(seat -> seat.slow() != slow).isPresent(),
+        view.seat.filter(seat -> seat.slow() != slow).isPresent(),
         needsSuccessor || !lost.isEmpty(),
         lost,
         watch.complaints(),

@@ -126,8 +126,8 @@ public final class Sentry {
   }
 
   public void setSlow(boolean slow) {
- loop.execute(() -> membership.setSlow(slow));
- }
+    loop.execute(() -> membership.setSlow(slow));
+  }
 
   public void drain(NodeId node) {
     loop.execute(() -> membership.drain(node));

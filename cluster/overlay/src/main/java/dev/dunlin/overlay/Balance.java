@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the next steps towards even loads, empty draining nodes, no owner that is stopping, and one shard at most on a slow one. A
- * step is taken only if it narrows a gap in the weight that two nodes have, so the steps come to an
- * end. A shard changes one replica at a time, and changes its owner only once the successor is ready.
+ * Takes the next steps towards even loads, empty draining nodes, no owner that is stopping, and one
+ * shard at most on a slow one. A step is taken only if it narrows a gap in the weight that two
+ * nodes have, so the steps come to an end. A shard changes one replica at a time, and changes its
+ * owner only once the successor is ready.
  */
 final class Balance {
   /**
@@ -105,8 +105,9 @@ final class Balance {
     if (gains(group, heir)) {
       plan(group, heir);
       // A slow owner holds the versions up for longer than any replay does.
- if (isReady(group, heir) && (movesLeft.getOrDefault(heir, 1) > 0 || draft.isSlow(group.owner()))) {
- movesLeft.put(heir, movesLeft.getOrDefault(heir, 1) - 1);
+      if (isReady(group, heir)
+          && (movesLeft.getOrDefault(heir, 1) > 0 || draft.isSlow(group.owner()))) {
+        movesLeft.put(heir, movesLeft.getOrDefault(heir, 1) - 1);
         group.makeOwner(heir);
       }
     } else if (!draft.wantsStandby() || draft.isLeaving(heir)) {
@@ -178,7 +179,12 @@ final class Balance {
   }
 
   private boolean evensOutKept(Draft.Group group, NodeId giver, NodeId taker) {
-    return evensOut(group, draft.kept(giver), draft.kept(taker), Founding.GROUP_SIZE * totalWeight, takers.size());
+    return evensOut(
+        group,
+        draft.kept(giver),
+        draft.kept(taker),
+        Founding.GROUP_SIZE * totalWeight,
+        takers.size());
   }
 
   private NodeId owningLeast() {

@@ -145,8 +145,8 @@ final class Draft {
   }
 
   boolean isSlow(NodeId node) {
- return member(node).slow();
- }
+    return member(node).slow();
+  }
 
   /** The members that may be given more. */
   List<NodeId> takers() {

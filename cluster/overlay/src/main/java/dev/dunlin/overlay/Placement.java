@@ -85,7 +85,7 @@ public final class Placement {
             facts.down().contains(id) ? Member.DOWN : member.process(),
             member.draining() || facts.drain().contains(id),
             !facts.down().contains(id) && (member.stopping() || facts.stop().contains(id)),
- !facts.down().contains(id) && facts.slow().getOrDefault(id, member.slow())));
+            !facts.down().contains(id) && facts.slow().getOrDefault(id, member.slow())));
     for (Facts.Started started : facts.started()) {
       Optional<Member> known =
           draft.members.values().stream()

@@ -84,7 +84,8 @@ final class Repair {
         .min(
             Comparator.<NodeId, Boolean>comparing(node -> !group.complete.contains(node))
                 .thenComparing(node -> !node.equals(group.successor))
-                .thenComparing(draft::isLeaving).thenComparing(draft::isSlow)
+                .thenComparing(draft::isLeaving)
+                .thenComparing(draft::isSlow)
                 .thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {
           group.makeOwner(heir);

@@ -1,12 +1,12 @@
 package dev.dunlin.overlay;
-import java.util.ArrayList;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.NodeId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -199,13 +199,25 @@ class PlacementTest {
       Ring ring = new Ring(roster);
       assertThat(ring.ownedBy(slow)).hasSize(1);
       assertThat(roster.members())
-          .allMatch(member -> ring.ownedBy(member.id()).size() <= Math.ceilDiv(8 * nodes - 1, nodes - 1));
+          .allMatch(
+              member -> ring.ownedBy(member.id()).size() <= Math.ceilDiv(8 * nodes - 1, nodes - 1));
       assertEven(marked(roster, slow, false));
     }
   }
 
   private static Roster marked(Roster roster, NodeId node, boolean slow) {
-    Facts facts = new Facts(List.of(), Set.of(), Set.of(), Set.of(), Set.of(), Map.of(node, slow), Set.of(), Set.of(), OptionalLong.empty(), false);
+    Facts facts =
+        new Facts(
+            List.of(),
+            Set.of(),
+            Set.of(),
+            Set.of(),
+            Set.of(),
+            Map.of(node, slow),
+            Set.of(),
+            Set.of(),
+            OptionalLong.empty(),
+            false);
     return settle(Placement.next(roster, facts).orElseThrow());
   }
 
@@ -273,7 +285,8 @@ class PlacementTest {
                 Set.of(),
                 Set.of(),
                 Set.of(),
-                Map.of(), Set.of(),
+                Map.of(),
+                Set.of(),
                 Set.of(),
                 OptionalLong.empty(),
                 true))
@@ -288,7 +301,8 @@ class PlacementTest {
             leaving,
             Set.of(),
             Set.of(),
-            Map.of(), Set.of(),
+            Map.of(),
+            Set.of(),
             Set.of(),
             OptionalLong.empty(),
             false);
@@ -305,7 +319,8 @@ class PlacementTest {
                 Set.of(),
                 Set.of(),
                 gone,
-                Map.of(), Set.of(),
+                Map.of(),
+                Set.of(),
                 Set.of(),
                 OptionalLong.empty(),
                 false))
@@ -341,7 +356,8 @@ class PlacementTest {
         Set.of(),
         Set.of(),
         Set.of(),
-        Map.of(), complete,
+        Map.of(),
+        complete,
         warm,
         OptionalLong.empty(),
         false);

@@ -1,0 +1,100 @@
+package dev.dunlin.engine.epoch;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Finds whether this node holds the cluster up by being slow. Every epoch waits for it then.
+ *
+ * <p>A node's <em>cost</em> is the time that its workers spend on a part of the ring, going by its
+ * median shard, so that a hot key does not count. Barriers carry all nodes' costs. A node is slow
+ * if its workers are busy and its cost is far above the usual one. Overload makes all nodes busy,
+ * and none slow.
+ */
+public final class Straggling {
+  /** How long each measurement takes. */
+  public static final long WINDOW_MILLIS = 1_500;
+
+  /**
+   * Costs are in steps of a logarithm, so that the trees fold those of many nodes to a few rows.
+   */
+  private static final double STEPS_PER_DOUBLING = 4;
+
+  /** Twice the usual cost. */
+  private static final long SLOW_STEPS_MIN = 4;
+
+  /** About 1.4 times the usual cost. */
+  private static final long QUICK_STEPS_MAX = 2;
+
+  private static final double BUSY_PART_MIN = 0.7;
+  private static final int WINDOWS_TO_SLOW = 3;
+  private static final int WINDOWS_TO_QUICK = 10;
+
+  /** Less work than this in a window is too little to compare. */
+  private static final long WORK_MILLIS_MIN = 30;
+
+  /** What a worker did for one shard in a window. {@code share} is the shard's part of the ring. */
+  public record Work(long millis, double share) {}
+
+  private final int workerCount;
+  private final Consumer<Boolean> setSlow;
+  private OptionalLong cost = OptionalLong.empty();
+  private OptionalLong usualCost = OptionalLong.empty();
+  private boolean isSlow;
+  private int windowsInARow;
+
+  public Straggling(int workerCount, Consumer<Boolean> setSlow) {
+    this.workerCount = workerCount;
+    this.setSlow = setSlow;
+  }
+
+  /** Takes the work on each owned shard in a window of this length. */
+  public void measured(List<Work> shards, long windowMillis) {
+    double[] costs =
+        shards.stream()
+            .mapToDouble(work -> (double) Math.max(WORK_MILLIS_MIN, work.millis()) / work.share())
+            .sorted()
+            .toArray();
+    cost =
+        costs.length == 0
+            ? OptionalLong.empty()
+            : OptionalLong.of(steps(costs[(costs.length - 1) / 2] / (double) windowMillis));
+    long excess =
+        cost.isPresent() && usualCost.isPresent() ? cost.getAsLong() - usualCost.getAsLong() : 0;
+    boolean isBusy =
+        (double) shards.stream().mapToLong(Work::millis).sum()
+            >= BUSY_PART_MIN * (double) windowMillis * Math.min(workerCount, shards.size());
+    boolean isOtherwise = isSlow ? excess <= QUICK_STEPS_MAX : isBusy && excess >= SLOW_STEPS_MIN;
+    windowsInARow = isOtherwise ? windowsInARow + 1 : 0;
+    if (windowsInARow >= (isSlow ? WINDOWS_TO_QUICK : WINDOWS_TO_SLOW)) {
+      windowsInARow = 0;
+      isSlow = !isSlow;
+      setSlow.accept(isSlow);
+    }
+  }
+
+  /** What to tell the others, if it has been measured. */
+  OptionalLong cost() {
+    return cost;
+  }
+
+  /** Takes how many nodes have each cost. */
+  void heard(NavigableMap<Long, Long> nodesByCost) {
+    long count = nodesByCost.values().stream().mapToLong(Long::longValue).sum();
+    long passed = 0;
+    for (Map.Entry<Long, Long> entry : nodesByCost.entrySet()) {
+      passed += entry.getValue();
+      if (2 * passed > count) {
+        usualCost = OptionalLong.of(entry.getKey());
+        return;
+      }
+    }
+  }
+
+  private static long steps(double cost) {
+    return Math.round(STEPS_PER_DOUBLING * StrictMath.log(cost) / StrictMath.log(2));
+  }
+}
