@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,13 +109,25 @@ public final class Batch {
 
   /** The rows from {@code from} up to {@code to - 1}. */
   public Batch slice(int from, int to) {
-    return to - from == size() ? this : gather(IntStream.range(from, to).toArray(), 0, to - from);
+    if (to - from == size()) {
+      return this;
+    }
+    List<Column> parts = new ArrayList<>(columns.size());
+    for (Column column : columns) {
+      parts.add(column.slice(from, to));
+    }
+    return new Batch(parts, Arrays.copyOfRange(weights, from, to));
   }
 
   /** The rows whose numbers pass a test. */
   public Batch where(IntPredicate test) {
-    int[] kept = IntStream.range(0, size()).filter(test).toArray();
-    return kept.length == size() ? this : gather(kept, 0, kept.length);
+    int[] kept = new int[size()];
+    int count = 0;
+    for (int row = 0; row < kept.length; row++) {
+      kept[count] = row;
+      count += test.test(row) ? 1 : 0;
+    }
+    return count == kept.length ? this : gather(kept, 0, count);
   }
 
   public boolean hasDeletes() {

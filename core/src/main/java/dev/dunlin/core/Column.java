@@ -1,5 +1,6 @@
 package dev.dunlin.core;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,16 @@ public sealed interface Column permits LongColumn, ObjectColumn {
 
   /** The cells at {@code rows[from]} up to {@code rows[to - 1]}. */
   Column gather(int[] rows, int from, int to);
+
+  /** The cells from {@code from} up to {@code to - 1}. */
+  default Column slice(int from, int to) {
+    byte[] marks = Marks.slice(marks(), from, to);
+    return switch (this) {
+      case LongColumn longs -> new LongColumn(Arrays.copyOfRange(longs.values(), from, to), marks);
+      case ObjectColumn objects ->
+          new ObjectColumn(Arrays.copyOfRange(objects.values(), from, to), marks);
+    };
+  }
 
   /** Whether two cells are the same, bit for bit. NULL is the same as NULL. */
   boolean sameCell(int row, Column other, int otherRow);

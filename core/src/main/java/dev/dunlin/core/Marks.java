@@ -1,5 +1,6 @@
 package dev.dunlin.core;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +105,15 @@ public final class Marks {
   public static SqlException exception(byte errorMark) {
     String[] error = ERRORS[errorMark - FIRST_ERROR];
     return new SqlException(error[0], error[1]);
+  }
+
+  static byte @Nullable [] slice(byte @Nullable [] marks, int from, int to) {
+    for (int row = from; marks != null && row < to; row++) {
+      if (marks[row] != VALUE) {
+        return Arrays.copyOfRange(marks, from, to);
+      }
+    }
+    return null;
   }
 
   static byte @Nullable [] gather(byte @Nullable [] marks, int[] rows, int from, int to) {

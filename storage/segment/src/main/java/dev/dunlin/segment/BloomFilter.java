@@ -1,17 +1,19 @@
 package dev.dunlin.segment;
 
 import dev.dunlin.core.Hashing;
-import java.util.Arrays;
 
 /**
- * A blocked Bloom filter at two bytes an entry, which is wrong about once in a thousand. An entry,
- * or <em>probe</em>, is a well-mixed hash, and has all its bits in one cache line.
+ * A blocked Bloom filter at two bytes an entry, which is wrong about once in 700. An entry, or
+ * <em>probe</em>, is a well-mixed hash, and has two bits in each of four neighbouring words.
  */
 final class BloomFilter {
-  private static final int LINE_WORDS = 8;
-  private static final int LINE_ENTRIES = 32;
+  private static final int LINE_WORDS = 4;
+  private static final int LINE_ENTRIES = 16;
   private static final int BIT_CHOICE_BITS = 6;
-  private static final int LINE_CHOICE_BITS = Long.SIZE - LINE_WORDS * BIT_CHOICE_BITS;
+  private static final int LINE_CHOICE_BITS = Long.SIZE - 2 * LINE_WORDS * BIT_CHOICE_BITS;
+
+  /** A filter that rules nothing out. */
+  static final long[] FULL = {-1, -1, -1, -1};
 
   private BloomFilter() {}
 
@@ -24,36 +26,54 @@ final class BloomFilter {
     return Hashing.combine(keyHash, position + 1);
   }
 
-  /** A filter that rules nothing out. */
-  static long[] full() {
-    long[] words = new long[LINE_WORDS];
-    Arrays.fill(words, -1);
-    return words;
-  }
-
   static long[] of(long[] probes, int count) {
     long[] words = new long[Math.ceilDiv(count, LINE_ENTRIES) * LINE_WORDS];
     for (int i = 0; i < count; i++) {
-      int line = lineOf(words, probes[i]);
+      int line = lineOf(probes[i], words.length);
       for (int word = 0; word < LINE_WORDS; word++) {
-        words[line + word] |= 1L << (probes[i] >>> (BIT_CHOICE_BITS * word));
+        words[line + word] |= bitsOf(probes[i], word);
       }
     }
     return words;
   }
 
-  /** 1 or 0. No branch depends on the filter's bits, so the cache misses of many calls overlap. */
-  static int mayHave(long[] words, long probe) {
-    int line = lineOf(words, probe);
-    long all = 1;
-    for (int word = 0; word < LINE_WORDS; word++) {
-      all &= words[line + word] >>> (probe >>> (BIT_CHOICE_BITS * word));
-    }
-    return (int) all;
+  /** Where a probe's words start in a filter of this length. */
+  static int lineOf(long probe, int wordCount) {
+    long choice = probe >>> (Long.SIZE - LINE_CHOICE_BITS);
+    return (int) ((choice * (wordCount / LINE_WORDS)) >>> LINE_CHOICE_BITS) * LINE_WORDS;
   }
 
-  private static int lineOf(long[] words, long probe) {
-    long choice = probe >>> (Long.SIZE - LINE_CHOICE_BITS);
-    return (int) ((choice * (words.length / LINE_WORDS)) >>> LINE_CHOICE_BITS) * LINE_WORDS;
+  private static long bitsOf(long probe, int word) {
+    long choices = probe >>> (2 * BIT_CHOICE_BITS * word);
+    return 1L << choices | 1L << (choices >>> BIT_CHOICE_BITS);
+  }
+
+  /** Some probes, with their bits worked out once for all the filters that they are to ask. */
+  static final class Probes {
+    final long[] probes;
+    private final long[] bits;
+
+    Probes(long[] probes) {
+      this.probes = probes;
+      bits = new long[probes.length * LINE_WORDS];
+      for (int i = 0; i < probes.length; i++) {
+        for (int word = 0; word < LINE_WORDS; word++) {
+          bits[i * LINE_WORDS + word] = bitsOf(probes[i], word);
+        }
+      }
+    }
+
+    /**
+     * 1 or 0. No branch depends on the filter's bits, so the cache misses of many calls overlap.
+     */
+    int mayBeIn(long[] words, int line, int probe) {
+      int at = probe * LINE_WORDS;
+      long missing =
+          (bits[at] & ~words[line])
+              | (bits[at + 1] & ~words[line + 1])
+              | (bits[at + 2] & ~words[line + 2])
+              | (bits[at + 3] & ~words[line + 3]);
+      return (int) (~(missing | -missing) >>> (Long.SIZE - 1));
+    }
   }
 }

@@ -11,9 +11,17 @@ import java.util.Arrays;
 final class HashChains {
   static final int NONE = -1;
 
+  private static final long EMPTY = 0xFFFF_FFFFL;
+
   private long[] hashes = new long[0];
   private int[] next = new int[0];
-  private int[] heads = {NONE};
+
+  /**
+   * For each bucket, its last row, and in the high half one bit for each of its hashes. So a hash
+   * that is absent seldom costs a walk.
+   */
+  private long[] heads = {EMPTY};
+
   private int shift = Integer.SIZE;
   private int size;
 
@@ -28,8 +36,8 @@ final class HashChains {
       int capacity = Integer.highestOneBit(size + more.length) * 2;
       hashes = Arrays.copyOf(hashes, capacity);
       next = new int[capacity];
-      heads = new int[capacity];
-      Arrays.fill(heads, NONE);
+      heads = new long[capacity];
+      Arrays.fill(heads, EMPTY);
       shift = Integer.SIZE - Integer.numberOfTrailingZeros(capacity);
       linked = 0;
     }
@@ -37,14 +45,15 @@ final class HashChains {
     size += more.length;
     for (int row = linked; row < size; row++) {
       int bucket = bucketOf(hashes[row]);
-      next[row] = heads[bucket];
-      heads[bucket] = row;
+      next[row] = (int) heads[bucket];
+      heads[bucket] = (heads[bucket] & ~EMPTY) | bitOf(hashes[row]) | row;
     }
   }
 
   /** The last row with a hash, or {@link #NONE}. */
   int first(long hash) {
-    return skipTo(hash, heads[bucketOf(hash)]);
+    long head = heads[bucketOf(hash)];
+    return (head & bitOf(hash)) == 0 ? NONE : skipTo(hash, (int) head);
   }
 
   /** The one before it with the same hash, or {@link #NONE}. */
@@ -55,7 +64,7 @@ final class HashChains {
   /** Adds the rows whose points are between two, both included. */
   void between(long firstPoint, long lastPoint, IntArrayList into) {
     for (int bucket = bucketOf(firstPoint); bucket <= bucketOf(lastPoint); bucket++) {
-      for (int row = heads[bucket]; row != NONE; row = next[row]) {
+      for (int row = (int) heads[bucket]; row != NONE; row = next[row]) {
         long point = hashes[row] & (Arc.TURN - 1);
         if (firstPoint <= point && point <= lastPoint) {
           into.add(row);
@@ -70,6 +79,10 @@ final class HashChains {
       row = next[row];
     }
     return row;
+  }
+
+  private static long bitOf(long hash) {
+    return 1L << (Integer.SIZE | (int) hash);
   }
 
   private int bucketOf(long hash) {

@@ -27,7 +27,7 @@ record Page(long[] firsts, long[] offsets, long[] filter) {
         ByteBuffer.wrap(in.readBytes()).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     long[] filter = new long[words.remaining()];
     words.get(filter);
-    return new Page(firsts, offsets, filter.length == 0 ? BloomFilter.full() : filter);
+    return new Page(firsts, offsets, filter.length == 0 ? BloomFilter.FULL : filter);
   }
 
   void write(WireWriter out) {

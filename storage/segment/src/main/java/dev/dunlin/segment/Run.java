@@ -17,6 +17,11 @@ final class Run {
   private final PageCache cache;
   private @Nullable Footer footer;
   private @Nullable Page[] pages = new Page[0];
+
+  /** Those of the pages, where they are quickest to reach, and last one that rules nothing out. */
+  private long[] @Nullable [] filters = new long[0][];
+
+  private int[] filterLengths = new int[0];
   private long cachedBytes;
   private int evictionHand;
 
@@ -44,15 +49,28 @@ final class Run {
   int filter(Targets targets, int[] passed) {
     long[] firsts = footer().firsts();
     long[] starts = targets.starts();
-    long[] probes = targets.probes(info.layout());
+    BloomFilter.Probes probes = targets.probes(info.layout());
     long span = targets.span();
+    // Finding the pages takes branches that cannot be foreseen. So that comes first, for all
+    // targets,
+    // and leaves a loop in which nothing waits for the cache miss before it.
     int page = 0;
-    int count = 0;
     for (int rank = 0; rank < starts.length; rank++) {
       page = lastBelow(firsts, page, starts[rank]);
       boolean reachesNext = page + 1 < firsts.length && firsts[page + 1] < starts[rank] + span;
+      passed[rank] = reachesNext ? firsts.length : page;
+    }
+    int count = 0;
+    for (int rank = 0; rank < starts.length; rank++) {
+      int number = passed[rank];
+      long[] words = filters[number];
+      if (words == null) {
+        words = load(number).filter();
+      }
       passed[count] = rank;
-      count += reachesNext ? 1 : BloomFilter.mayHave(page(page).filter(), probes[rank]);
+      count +=
+          probes.mayBeIn(
+              words, BloomFilter.lineOf(probes.probes[rank], filterLengths[number]), rank);
     }
     return count;
   }
@@ -108,6 +126,7 @@ final class Run {
       Page page = pages[evictionHand];
       if (page != null) {
         pages[evictionHand] = null;
+        filters[evictionHand] = null;
         cachedBytes -= page.heapBytes();
         cache.changed(this, -page.heapBytes());
       }
@@ -130,6 +149,9 @@ final class Run {
               ? Footer.ONE_BLOCK
               : Footer.read(Checksummed.read(source, offset + info.length() - length, length));
       pages = new Page[footer.firsts().length];
+      filters = new long[pages.length + 1][];
+      filterLengths = new int[pages.length + 1];
+      keepFilter(pages.length, BloomFilter.FULL);
     }
     return footer;
   }
@@ -148,9 +170,15 @@ final class Run {
                     source, offset + footer().offsets()[number], (int) footer().lengths()[number]));
     cache.makeRoom();
     pages[number] = page;
+    keepFilter(number, page.filter());
     cachedBytes += page.heapBytes();
     cache.changed(this, page.heapBytes());
     return page;
+  }
+
+  private void keepFilter(int number, long[] words) {
+    filters[number] = words;
+    filterLengths[number] = words.length;
   }
 
   /**

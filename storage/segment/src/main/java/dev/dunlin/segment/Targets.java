@@ -7,6 +7,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The keys, or whole rows, that one lookup wants. Each has a <em>rank</em>, by its position. */
@@ -21,8 +22,8 @@ final class Targets {
   private final int[] order;
   private final long[] starts;
   private final long[] keyHashes;
-  private long @Nullable [] keyProbes;
-  private long @Nullable [] rowProbes;
+  private BloomFilter.@Nullable Probes keyProbes;
+  private BloomFilter.@Nullable Probes rowProbes;
 
   private Targets(
       Layout layout,
@@ -75,19 +76,23 @@ final class Targets {
   }
 
   /** What to ask the filters of a run that was written with some layout. */
-  long[] probes(Layout written) {
+  BloomFilter.Probes probes(Layout written) {
     if (areRows && written.lookups() == Layout.Lookups.ROWS) {
       if (rowProbes == null) {
-        rowProbes = new long[size()];
-        Arrays.setAll(rowProbes, rank -> BloomFilter.probeOfRow(keyHashes[rank], starts[rank]));
+        rowProbes = probes(rank -> BloomFilter.probeOfRow(keyHashes[rank], starts[rank]));
       }
       return rowProbes;
     }
     if (keyProbes == null) {
-      keyProbes = new long[size()];
-      Arrays.setAll(keyProbes, rank -> BloomFilter.probeOfKey(keyHashes[rank]));
+      keyProbes = probes(rank -> BloomFilter.probeOfKey(keyHashes[rank]));
     }
     return keyProbes;
+  }
+
+  private BloomFilter.Probes probes(IntToLongFunction ofRank) {
+    long[] probes = new long[size()];
+    Arrays.setAll(probes, ofRank);
+    return new BloomFilter.Probes(probes);
   }
 
   boolean matches(int rank, Batch stored, int row) {
