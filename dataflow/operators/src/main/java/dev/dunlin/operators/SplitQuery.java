@@ -76,6 +76,26 @@ public final class SplitQuery {
     return split.fragments().stream().map(this::lessOverlaid).toList();
   }
 
+  /**
+   * Whether the answer is the fragment's rows in any order, so that it can be finished in parts.
+   */
+  public boolean canFinishInParts() {
+    return order.isEmpty()
+        && query.offset() == 0
+        && query.limit() == Long.MAX_VALUE
+        && query.overlays().isEmpty()
+        && isUnionOfScans(split.rest());
+  }
+
+  private static boolean isUnionOfScans(Rel rel) {
+    return switch (rel) {
+      case Rel.Scan _ -> true;
+      case Rel.Project _, Rel.Union _ ->
+          Rels.inputs(rel).stream().allMatch(SplitQuery::isUnionOfScans);
+      default -> false;
+    };
+  }
+
   private Rel lessOverlaid(Rel rel) {
     if (rel instanceof Rel.Scan scan) {
       Overlay overlay = query.overlays().get(scan.relation());

@@ -99,6 +99,11 @@ public interface Database {
    */
   CompletableFuture<Answer> read(Query query, long versionMin, boolean latest);
 
+  /** The same, but rows that are in no order may come with a spool, and then have no limit. */
+  default CompletableFuture<Answer> readAnySize(Query query, long versionMin, boolean latest) {
+    return read(query, versionMin, latest);
+  }
+
   /**
    * Follows a table or view: from a snapshot, from the changes {@code after} a version, or with
    * neither from now. No version below {@code versionMin} is given as the snapshot.
@@ -192,6 +197,11 @@ public interface Database {
    * A result, in order, with each row of weight 1 and no cell an error.
    *
    * @param stale whether the cluster could not reach, in time, a version with every saved write
+   * @param more further rows. The caller must close it
    */
-  record Answer(long version, boolean stale, Batch rows) {}
+  record Answer(long version, boolean stale, Batch rows, Optional<Spool> more) {
+    public Answer(long version, boolean stale, Batch rows) {
+      this(version, stale, rows, Optional.empty());
+    }
+  }
 }

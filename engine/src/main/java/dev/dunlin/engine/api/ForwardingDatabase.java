@@ -94,6 +94,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public CompletableFuture<Answer> readAnySize(Query query, long versionMin, boolean latest) {
+    return inner.readAnySize(query, versionMin, latest);
+  }
+
+  @Override
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     return inner.subscribe(relation, after, snapshot, versionMin);

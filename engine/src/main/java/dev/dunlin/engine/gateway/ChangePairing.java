@@ -22,6 +22,7 @@ final class ChangePairing {
 
   private final int queryVersion;
   private final long version;
+  private final boolean endsVersion;
   private final Batch rows;
   private final List<ChangeOp> ops = new ArrayList<>();
   private final int[] picked;
@@ -31,9 +32,18 @@ final class ChangePairing {
 
   private long copiesGiven;
 
-  /** {@code removal} is what to call a row that goes. */
+  /**
+   * {@code removal} is what to call a row that goes. Unless it {@code endsVersion}, more rows
+   * follow.
+   */
   ChangePairing(
-      Relation relation, long version, int queryVersion, List<Batch> parts, ChangeOp removal) {
+      Relation relation,
+      long version,
+      int queryVersion,
+      List<Batch> parts,
+      ChangeOp removal,
+      boolean endsVersion) {
+    this.endsVersion = endsVersion;
     this.queryVersion = queryVersion;
     this.version = version;
     rows =
@@ -61,7 +71,15 @@ final class ChangePairing {
       }
     }
     return new Changes(
-        version, queryVersion, partOps, rows.gather(part, 0, partOps.size()), done == ops.size());
+        version,
+        queryVersion,
+        partOps,
+        rows.gather(part, 0, partOps.size()),
+        endsVersion && isDone());
+  }
+
+  boolean isDone() {
+    return done == ops.size();
   }
 
   private void pair(Optional<List<Integer>> key, ChangeOp removal) {

@@ -1,8 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.dunlin.engine.rules.Rules;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Loop;
@@ -11,7 +8,11 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.Spool;
+import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Ring;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +29,7 @@ final class Desk {
 
   private static final long SHARED_TASK_BYTES = 256 << 10;
 
-/** This node as a member. Any thread may read it. */
+  /** This node as a member. Any thread may read it. */
   record Place(NodeId self, Ring ring) {}
 
   /** A cluster that takes no writes, as some shard lacks replicas, but has this version to read. */
@@ -37,6 +38,7 @@ final class Desk {
   final Loop hub;
   final Executor queries;
   final Memory memory;
+  private final Environment environment;
 
   /** Starts at random, so that an answer meant for an earlier process matches nothing. */
   private final AtomicLong tickets;
@@ -61,6 +63,7 @@ final class Desk {
     hub = environment.hub();
     queries = environment.queries();
     memory = environment.memory();
+    this.environment = environment;
     tickets = new AtomicLong(environment.random().nextLong() >>> 2);
   }
 
@@ -80,6 +83,10 @@ final class Desk {
 
   void setPlace(Place newest) {
     place = newest;
+  }
+
+  Spool newSpool() {
+    return new Spool(environment.disks().cold());
   }
 
   long nowMillis() {
@@ -124,8 +131,8 @@ final class Desk {
   }
 
   /**
-   * Runs a task off the hub, once this turn of the hub is over. An epoch has a small task for each of
-   * thousands of subscribers, so these share a thread's wake-up. Call on the hub.
+   * Runs a task off the hub, once this turn of the hub is over. An epoch has a small task for each
+   * of thousands of subscribers, so these share a thread's wake-up. Call on the hub.
    */
   void computeSoon(Runnable task, long bytes) {
     if (smallTasks.isEmpty()) {

@@ -103,7 +103,7 @@ public final class Gateway implements Database {
     Query nothing =
         new Query(new Rel.Values(List.of(), List.of()), List.of(), List.of(), 0, Long.MAX_VALUE);
     CompletableFuture<Answer> answered = new CompletableFuture<>();
-    desk.hub.execute(() -> reads.start(nothing, 0, true, answered));
+    desk.hub.execute(() -> reads.start(nothing, 0, true, false, answered));
     return answered.thenApply(_ -> catalog());
   }
 
@@ -188,6 +188,16 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
+    return read(query, versionMin, latest, false);
+  }
+
+  @Override
+  public CompletableFuture<Answer> readAnySize(Query query, long versionMin, boolean latest) {
+    return read(query, versionMin, latest, true);
+  }
+
+  private CompletableFuture<Answer> read(
+      Query query, long versionMin, boolean latest, boolean anySize) {
     return request(result -> {
       if (Rels.relations(query.rows()).isEmpty()) {
         long version = Math.max(finished, versionMin);
@@ -200,7 +210,7 @@ public final class Gateway implements Database {
                     Reads.finish(
                         Reads.split(query, version, CatalogVersion.EMPTY::require), List.of())));
       } else {
-        desk.hub.execute(() -> reads.start(query, versionMin, latest, result));
+        desk.hub.execute(() -> reads.start(query, versionMin, latest, anySize, result));
       }
     });
   }

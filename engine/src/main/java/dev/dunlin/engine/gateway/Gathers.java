@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
@@ -10,15 +12,20 @@ import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Violations;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * answers.
  */
 final class Gathers {
+
+  /** Puts away the parts of an answer that is too large to hold. */
+  interface Overflow {
+    /** Called on the hub. The shard goes on once the future has completed, on any thread. */
+    CompletableFuture<?> take(List<Tagged> part);
+  }
 
   /** One question under way. */
   static final class Gather {
@@ -37,6 +50,9 @@ final class Gathers {
     private final Consumer<SqlException> failed;
     private final Map<ShardId, List<Tagged>> answers = new TreeMap<>();
     private final Allowance allowance;
+
+    private final Map<ShardId, Integer> partsReceived = new HashMap<>();
+    private @Nullable Overflow overflow;
 
     /** How many shards it was last sent to. */
     private int askedCount;
@@ -54,6 +70,7 @@ final class Gathers {
       this.question = question;
       this.homes = homes;
       this.askedAtMillis = askedAtMillis;
+
       this.done = done;
       this.failed = failed;
     }
@@ -61,6 +78,8 @@ final class Gathers {
 
   /** So many questions of reads and subscribers may be under way. The rest wait. */
   private static final int OPEN_MAX = 128;
+
+  private static final long PART_BYTES_MAX = 8 << 20;
 
   private static final long LONG_MILLIS = 200;
 
@@ -116,6 +135,25 @@ final class Gathers {
     return ticket;
   }
 
+  /** Asks for rows of any size. {@code done} gets those that did not go to {@code overflow}. */
+  long askInParts(
+      long version,
+      List<Rel> fragments,
+      Optional<LongColumn> homes,
+      Overflow overflow,
+      Consumer<List<Tagged>> done,
+      Consumer<SqlException> failed) {
+    // Each shard may have a part on its way, or hold its last.
+    long partBytes =
+        Math.clamp(
+            desk.memory.answerBytesMax() / 4 / desk.place().ring().roster().shards().size(),
+            1,
+            PART_BYTES_MAX);
+    long ticket = ask(version, new Question.Rows(fragments, partBytes), homes, done, failed);
+    requireNonNull(open.get(ticket)).overflow = overflow;
+    return ticket;
+  }
+
   /** Forgets a question, and says whether it was still open. */
   boolean cancel(long ticket) {
     return withdraw(ticket) != null;
@@ -123,20 +161,33 @@ final class Gathers {
 
   /**
    * A version is the same under every roster, so the answers that have come still count, unless
-   * their shard has split.
+   * their shard has split. Only the others are asked again. A shard cannot go on from a part, so
+   * such a question fails as one would whose version is gone, and its asker starts afresh.
    */
   void resend() {
-    open.values()
-        .forEach(
-            gather -> gather.answers.keySet().removeIf(shard -> !desk.place().ring().has(shard)));
-    open.forEach(this::send);
+    for (long ticket : List.copyOf(open.keySet())) {
+      Gather gather = open.get(ticket);
+      if (gather != null && !gather.partsReceived.isEmpty()) {
+        failed(ticket, Violations.notKept(gather.version));
+      } else if (gather != null) {
+        gather.answers.keySet().removeIf(shard -> !desk.place().ring().has(shard));
+        send(ticket, gather);
+      }
+    }
   }
 
   void answered(Message.Answered answer) {
     Gather gather = open.get(answer.ticket());
-    if (gather == null || gather.answers.putIfAbsent(answer.shard(), answer.rows()) != null) {
+    if (gather == null
+        || gather.answers.containsKey(answer.shard())
+        || answer.part() != gather.partsReceived.getOrDefault(answer.shard(), 0)) {
       return;
     }
+    if (!answer.isLast()) {
+      putAway(answer, gather);
+      return;
+    }
+    gather.answers.put(answer.shard(), answer.rows());
     try {
       for (Tagged rows : answer.rows()) {
         heldBytes.addAndGet(rows.heapBytes());
@@ -150,6 +201,36 @@ final class Gathers {
       close(answer.ticket());
       gather.done.accept(Tagged.once(gather.answers.values()));
     }
+  }
+
+  private void putAway(Message.Answered part, Gather gather) {
+    int count = gather.partsReceived.merge(part.shard(), 1, Integer::sum);
+
+    CompletableFuture<?> taken = requireNonNull(gather.overflow).take(part.rows());
+    hold(part.rows(), taken);
+    var _ =
+        taken.whenCompleteAsync(
+            (_, failure) -> {
+              Cluster cluster = desk.readable();
+              if (failure != null) {
+                failed(
+                    part.ticket(),
+                    SqlException.of(
+                        (RuntimeException)
+                            (failure instanceof CompletionException
+                                ? requireNonNull(failure.getCause())
+                                : failure)));
+              } else if (cluster != null && open.containsKey(part.ticket())) {
+                Message.Ask more =
+                    new Message.Ask(
+                        desk.place().self(),
+                        part.ticket(),
+                        gather.version,
+                        new Question.More(count));
+                cluster.sendToOwner(part.shard(), new Message.AskOne(part.shard(), more));
+              }
+            },
+            desk.hub);
   }
 
   void failed(long ticket, SqlException error) {
@@ -202,18 +283,31 @@ final class Gathers {
       Message.Ask ask = new Message.Ask(desk.place().self(), ticket, gather.version, question);
       Ring ring = desk.place().ring();
       List<Shard> shards = ring.roster().shards();
-      if (gather.homes.isEmpty()) {
+      if (gather.homes.isEmpty() && (gather.answers.isEmpty() || !goesToWorkers(question))) {
         gather.askedCount = shards.size();
         cluster.broadcast(ask);
         return;
       }
       int[] asked =
-          Arrays.stream(gather.homes.get().values()).mapToInt(ring::indexOf).distinct().toArray();
+          gather
+              .homes
+              .map(homes -> Arrays.stream(homes.values()).mapToInt(ring::indexOf).distinct())
+              .orElseGet(() -> IntStream.range(0, shards.size()))
+              .toArray();
       gather.askedCount = asked.length;
       for (int index : asked) {
-        cluster.sendToOwner(
-            shards.get(index).id(), new Message.AskOne(shards.get(index).id(), ask));
+        ShardId shard = shards.get(index).id();
+        if (!gather.answers.containsKey(shard)) {
+          cluster.sendToOwner(shard, new Message.AskOne(shard, ask));
+        }
       }
     }
+  }
+
+  /** The hub answers some other questions for all its shards at once. */
+  private static boolean goesToWorkers(Question question) {
+    return question instanceof Question.Rows
+        || question instanceof Question.History
+        || question instanceof Question.Withdrawal;
   }
 }

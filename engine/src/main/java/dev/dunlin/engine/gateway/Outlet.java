@@ -1,8 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.function.Consumer;
-import dev.dunlin.engine.message.Tagged;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -11,14 +8,16 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +45,14 @@ final class Outlet implements Subscription {
 
   private final Relation relation;
   private final Batch noRows;
-private final Desk desk;
+  private final Desk desk;
   private final Deque<Version> versions = new ArrayDeque<>();
 
   /** The version that has been read in part. */
   private @Nullable ChangePairing begun;
+
+  /** The rest of the first version, if that is a snapshot which was too large to hold. */
+  private @Nullable Spool spool;
 
   private @Nullable CompletableFuture<Changes> reader;
   private @Nullable SqlException end;
@@ -64,7 +66,7 @@ private final Desk desk;
   Outlet(Relation relation, Desk desk) {
     this.relation = relation;
     this.desk = desk;
-noRows = Batch.empty(relation.types());
+    noRows = Batch.empty(relation.types());
   }
 
   @Override
@@ -97,6 +99,19 @@ noRows = Batch.empty(relation.types());
     return fetchedBytes;
   }
 
+  synchronized boolean hasRoomForFetch() {
+    return spool == null && fetchedBytes <= bytesMax();
+  }
+
+  /** The version that is added next, which is the first, has these rows too. */
+  synchronized void precedeWith(Spool rows) {
+    if (end == null && rows.hasNext()) {
+      spool = rows;
+    } else {
+      rows.close();
+    }
+  }
+
   /** Counts as held until that version has been read. */
   synchronized void fetched(long through, long heapBytes) {
     fetchedThrough = through;
@@ -104,11 +119,7 @@ noRows = Batch.empty(relation.types());
   }
 
   synchronized void add(
-      long version,
-      int queryVersion,
-      Cause cause,
-      @Nullable List<Tagged> rows,
-      long rowBytes) {
+      long version, int queryVersion, Cause cause, @Nullable List<Tagged> rows, long rowBytes) {
     if (end != null) {
       return;
     }
@@ -116,7 +127,10 @@ noRows = Batch.empty(relation.types());
     if (!versions.isEmpty() && versions.getLast().rows() == null) {
       versions.removeLast();
     }
-    boolean expires = rows != null && cause == Cause.INPUTS && desk.rules().catalog().tableDates().isForExpiry(version);
+    boolean expires =
+        rows != null
+            && cause == Cause.INPUTS
+            && desk.rules().catalog().tableDates().isForExpiry(version);
     versions.add(
         new Version(
             version,
@@ -126,8 +140,8 @@ noRows = Batch.empty(relation.types());
             rows,
             rowBytes));
     bytes += rowBytes;
-// What was fetched counts no bytes here, and may be large.
-serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, rowBytes));
+    // What was fetched counts no bytes here, and may be large.
+    serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, rowBytes));
   }
 
   /** Fails the subscriber once it has read what is waiting. */
@@ -142,6 +156,7 @@ serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, row
   synchronized void cutOff(SqlException reason) {
     versions.clear();
     bytes = 0;
+    closeSpool();
     end(reason);
   }
 
@@ -167,14 +182,21 @@ serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, row
       waiting.complete(nextPart(begun));
     } else if (versions.isEmpty()) {
       waiting.completeExceptionally(requireNonNull(end));
+    } else if (spool != null && spool.hasNext()) {
+      Spool source = spool;
+      Version snapshot = versions.getFirst();
+      desk.compute(waiting, () -> pair(snapshot, List.of(source.next()), false));
     } else {
+      closeSpool();
       Version version = versions.removeFirst();
       bytes -= version.bytes();
       List<Tagged> rows = version.rows();
       if (rows == null) {
         waiting.complete(progress(version));
       } else {
-        Runnable pairing = Desk.completing(waiting, () -> pair(version, rows.stream().map(Tagged::rows).toList()));
+        Runnable pairing =
+            Desk.completing(
+                waiting, () -> pair(version, rows.stream().map(Tagged::rows).toList(), true));
         tasks.accept(pairing);
       }
     }
@@ -187,7 +209,14 @@ serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, row
     return new Changes(version.number(), version.queryVersion(), List.of(), noRows, true);
   }
 
-  private Changes pair(Version version, List<Batch> rows) {
+  private void closeSpool() {
+    if (spool != null) {
+      spool.close();
+      spool = null;
+    }
+  }
+
+  private Changes pair(Version version, List<Batch> rows, boolean endsVersion) {
     if (rows.stream().anyMatch(Suspension::isSignIn)) {
       SqlException reason =
           version.cause() == Cause.SWITCH
@@ -203,7 +232,12 @@ serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, row
             : rows;
     return nextPart(
         new ChangePairing(
-            relation, version.number(), version.queryVersion(), fitted, version.removal()));
+            relation,
+            version.number(),
+            version.queryVersion(),
+            fitted,
+            version.removal(),
+            endsVersion));
   }
 
   private SqlException differenceTooLarge(long version) {
@@ -216,7 +250,7 @@ serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, row
 
   private synchronized Changes nextPart(ChangePairing pairing) {
     Changes part = pairing.next();
-    begun = part.complete() ? null : pairing;
+    begun = pairing.isDone() ? null : pairing;
     if (part.complete() && part.version() >= fetchedThrough) {
       fetchedBytes = 0;
     }

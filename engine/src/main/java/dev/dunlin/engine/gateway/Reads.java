@@ -1,12 +1,15 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -25,8 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One-off queries: picks a version, runs the query's fragments on the shards, and finishes it here.
@@ -43,6 +48,7 @@ final class Reads {
   private static final class Read {
     final Query query;
     final boolean latest;
+    final boolean anySize;
     final long startedAtMillis;
     final CompletableFuture<Database.Answer> result;
     final Claim claim;
@@ -53,17 +59,33 @@ final class Reads {
 
     long wantedAtMillis;
 
+    /** When it began, or a part of its answer last came. */
+    long movedAtMillis;
+
+    /** The parts that have come, until they are the client's. */
+    @Nullable Spool spool;
+
+    void dropParts() {
+      if (spool != null) {
+        spool.close();
+      }
+      spool = null;
+    }
+
     Read(
         Query query,
         long versionMin,
         boolean latest,
+        boolean anySize,
         long startedAtMillis,
         CompletableFuture<Database.Answer> result) {
       this.query = query;
       this.versionMin = versionMin;
       claim = new Claim(versionMin);
       this.latest = latest;
+      this.anySize = anySize;
       this.startedAtMillis = startedAtMillis;
+      movedAtMillis = startedAtMillis;
       this.result = result;
     }
   }
@@ -73,14 +95,22 @@ final class Reads {
   private final List<Read> waiting = new ArrayList<>();
   private final Map<Read, Long> asked = new LinkedHashMap<>();
 
+  /** Whether the reads that were asked before this outage have been taken back. */
+  private boolean isRecalled;
+
   Reads(Desk desk, Gathers gathers) {
     this.desk = desk;
     this.gathers = gathers;
   }
 
+  /** If {@code anySize}, an answer that is too large for memory may come with a spool. */
   void start(
-      Query query, long versionMin, boolean latest, CompletableFuture<Database.Answer> result) {
-    Read read = new Read(query, versionMin, latest, desk.nowMillis(), result);
+      Query query,
+      long versionMin,
+      boolean latest,
+      boolean anySize,
+      CompletableFuture<Database.Answer> result) {
+    Read read = new Read(query, versionMin, latest, anySize, desk.nowMillis(), result);
     if (!leaves(read)) {
       waiting.add(read);
     }
@@ -88,12 +118,18 @@ final class Reads {
 
   /** Starts the reads whose version has come, and ends those that have waited too long. */
   void advance() {
+    if (desk.cluster() == null
+        && (desk.standstill != null || desk.obstacle != null)
+        && !isRecalled) {
+      recallAsked();
+    }
     waiting.removeIf(this::leaves);
     asked
         .entrySet()
         .removeIf(entry -> {
           Read read = entry.getKey();
           if ((read.result.isDone() || isOverdue(read)) && gathers.cancel(entry.getValue())) {
+            read.dropParts();
             read.result.completeExceptionally(Desk.unavailable());
           }
           return read.result.isDone();
@@ -101,16 +137,32 @@ final class Reads {
   }
 
   /**
-   * Reads choose their version afresh. A restored shard does not have the old one, and if this node
-   * had been voted out, that one may lack writes that were saved before the read began.
+   * The outage may last, so reads that have been asked must fail in time, or take an old version.
    */
-  void startOver() {
+  private void recallAsked() {
+    isRecalled = true;
     asked.forEach((read, ticket) -> {
       if (gathers.cancel(ticket)) {
-        waiting.add(read);
+        retry(read);
       }
     });
     asked.clear();
+  }
+
+  private void retry(Read read) {
+    read.dropParts();
+    read.versionWanted = 0;
+    waiting.add(read);
+  }
+
+  /**
+   * Reads that wait choose their version afresh: if this node had been voted out, the old one may
+   * lack writes that were saved before they began. Those that have been asked go on, since this
+   * node finished their versions while it was still a member.
+   */
+  void startOver() {
+    isRecalled = false;
+
     for (Read read : waiting) {
       read.versionWanted = 0;
       read.claim.reset();
@@ -118,7 +170,7 @@ final class Reads {
   }
 
   private boolean isOverdue(Read read) {
-    return desk.nowMillis() - read.startedAtMillis > ANSWER_WAIT_MILLIS;
+    return desk.nowMillis() - read.movedAtMillis > ANSWER_WAIT_MILLIS;
   }
 
   private boolean leaves(Read read) {
@@ -208,29 +260,54 @@ final class Reads {
 
   private void ask(Read read, long version, boolean stale, Rules rules) {
     SplitQuery split = split(read.query, version, rules.catalog()::require);
+    Optional<LongColumn> homes = Lookup.homes(split.fragments(), rules);
+    Consumer<List<Tagged>> done =
+        parts -> {
+          Optional<Spool> spool = Optional.ofNullable(read.spool);
+          read.spool = null;
+          spool.ifPresent(more -> closeIfUnwanted(more, read.result));
+          gathers.hold(parts, read.result);
+          desk.queries.execute(
+              new LastStep<>(
+                  parts,
+                  () -> new Database.Answer(version, stale, finish(split, parts), spool),
+                  read.result));
+        };
+    Consumer<SqlException> failed = error -> failed(read, error);
     asked.put(
         read,
-        gathers.ask(
-            version,
-            new Question.Rows(split.fragments()),
-            Lookup.homes(split.fragments(), rules),
-            parts -> {
-              gathers.hold(parts, read.result);
-              desk.queries.execute(
-                  new LastStep<>(
-                      parts,
-                      () -> new Database.Answer(version, stale, finish(split, parts)),
-                      read.result));
-            },
-            error -> failed(read, error)));
+        read.anySize && !stale && split.canFinishInParts()
+            ? gathers.askInParts(
+                version, split.fragments(), homes, part -> putAway(read, split, part), done, failed)
+            : gathers.ask(version, new Question.Rows(split.fragments()), homes, done, failed));
+  }
+
+  /** A part is finished first, so that any error in its rows comes before the client has a row. */
+  private CompletableFuture<?> putAway(Read read, SplitQuery split, List<Tagged> part) {
+    Spool spool = read.spool == null ? desk.newSpool() : read.spool;
+    read.spool = spool;
+    read.movedAtMillis = desk.nowMillis();
+    CompletableFuture<Batch> finished = new CompletableFuture<>();
+    desk.queries.execute(new LastStep<>(part, () -> finish(split, part), finished));
+    return finished.thenAccept(rows -> spool.add(BatchCodec.encode(rows)));
+  }
+
+  private static void closeIfUnwanted(Spool spool, CompletableFuture<?> result) {
+    var _ =
+        result.whenComplete((_, failure) -> {
+          if (failure != null) {
+            spool.close();
+          }
+        });
   }
 
   /** A shard that is short of memory keeps versions only briefly. A newer one will do as well. */
   private void failed(Read read, SqlException error) {
     if (error.state().equals(SqlState.VERSION_TOO_OLD)) {
       asked.remove(read);
-      waiting.add(read);
+      retry(read);
     } else {
+      read.dropParts();
       read.result.completeExceptionally(error);
     }
   }

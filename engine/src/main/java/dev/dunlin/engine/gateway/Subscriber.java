@@ -1,13 +1,11 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.message.ChangeRange;
-
 import static dev.dunlin.core.Invariants.check;
 
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Spool;
+import dev.dunlin.engine.message.ChangeRange;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.plan.QueryVersions;
@@ -19,15 +17,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins one subscriber to its relation's feed with no gap and no repeat. The feed gives the
  * versions after some base. What the subscriber lacks up to that base is fetched from the shards.
- * One that is far behind first fetches pages of versions, as it reads them, until it is near the feed. If the feed skips versions, it does the same, and keeps all that it has fetched or is fetching.
+ * One that is far behind first fetches pages of versions, as it reads them, until it is near the
+ * feed. If the feed skips versions, it does the same, and keeps all that it has fetched or is
+ * fetching.
  */
 final class Subscriber {
   private static final long NO_VERSION = -1;
@@ -45,8 +45,8 @@ final class Subscriber {
   private final boolean snapshot;
   private final Claim claim;
   private final Desk desk;
-private final Gathers gathers;
-private final HistoryReads history;
+  private final Gathers gathers;
+  private final HistoryReads history;
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
 
@@ -87,13 +87,15 @@ private final HistoryReads history;
       OptionalLong after,
       boolean snapshot,
       long versionMin,
-      Desk desk, Gathers gathers, HistoryReads history) {
+      Desk desk,
+      Gathers gathers,
+      HistoryReads history) {
     this.relation = relation;
     this.snapshot = snapshot;
 
     this.desk = desk;
-this.history = history;
-outlet = new Outlet(relation, desk);
+    this.history = history;
+    outlet = new Outlet(relation, desk);
     this.gathers = gathers;
     queryVersions = QueryVersions.first(relation, 0);
     given = after.isPresent() ? Math.max(0, after.getAsLong()) : NO_VERSION;
@@ -118,7 +120,7 @@ outlet = new Outlet(relation, desk);
       }
     }
     isSnapshotProven |= snapshotVersion <= cluster.finished();
-    if (base == UNJOINED && !isFetching() && gathers.hasRoom() && outlet.fetchedBytes() <= outlet.bytesMax()) {
+    if (base == UNJOINED && !isFetching() && gathers.hasRoom() && outlet.hasRoomForFetch()) {
       try {
         join(cluster);
       } catch (SqlException error) {
@@ -155,14 +157,38 @@ outlet = new Outlet(relation, desk);
 
   private void fetchSnapshot(Relation live, long version) {
     // The subscriber starts where it has seen every saved write, which is never behind the feed.
-    check(version >= feedVersion, "a subscription starts at %d, before its feed at %d", version, feedVersion);
+    check(
+        version >= feedVersion,
+        "a subscription starts at %d, before its feed at %d",
+        version,
+        feedVersion);
     base = version;
     snapshotVersion = version;
     isSnapshotProven = false;
-    fetch(
-        version,
-        new Question.Rows(snapshot ? List.of(live.scan()) : List.of()),
-        rows -> caughtUp(version, Map.of(version, rows)));
+    Spool spool = desk.newSpool();
+    long ticket =
+        gathers.askInParts(
+            version,
+            snapshot ? List.of(live.scan()) : List.of(),
+            Optional.empty(),
+            part -> putAway(part, spool),
+            rows -> {
+              outlet.precedeWith(spool);
+              caughtUp(version, Map.of(version, rows));
+            },
+            this::fetchFailed);
+    fetch =
+        () -> {
+          gathers.cancel(ticket);
+          spool.close();
+        };
+  }
+
+  /** Changes would pile up while so large a snapshot is read, so they are fetched after it. */
+  private CompletableFuture<?> putAway(List<Tagged> part, Spool spool) {
+    leaveFeed();
+    return CompletableFuture.runAsync(
+        () -> part.forEach(rows -> spool.add(rows.encodedRows())), desk.queries);
   }
 
   private void fetchHistory(long through) {
@@ -276,7 +302,10 @@ outlet = new Outlet(relation, desk);
   private void fetchDifference() {
     long version = base;
     netVersion = version;
-    fetch(version, new Question.Difference(relation.origin(), given), rows -> caughtUpByTag(version, rows));
+    fetch(
+        version,
+        new Question.Difference(relation.origin(), given),
+        rows -> caughtUpByTag(version, rows));
   }
 
   /**

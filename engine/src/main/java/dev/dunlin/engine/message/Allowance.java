@@ -33,6 +33,11 @@ public final class Allowance {
     return bytes.get();
   }
 
+  /** These rows have been passed on. */
+  public void giveBack(Tagged rows) {
+    bytes.addAndGet(-rows.heapBytes());
+  }
+
   /** Throws an error for the client if there is no room. The rows count as taken even so. */
   public void take(Tagged rows) {
     long taken = bytes.addAndGet(rows.heapBytes());

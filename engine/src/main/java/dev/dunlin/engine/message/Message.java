@@ -44,8 +44,13 @@ public sealed interface Message {
   /** Answers an Append or a Try. */
   record Written(long ticket, Outcome outcome) implements Reply {}
 
-  /** One shard's answer to an Ask. */
-  record Answered(long ticket, ShardId shard, List<Tagged> rows) implements Reply {}
+  /** One shard's answer to an Ask, or a part of it. Parts count from 0. */
+  record Answered(long ticket, ShardId shard, List<Tagged> rows, int part, boolean isLast)
+      implements Reply {
+    public Answered(long ticket, ShardId shard, List<Tagged> rows) {
+      this(ticket, shard, rows, 0, true);
+    }
+  }
 
   /** A shard cannot answer an Ask. */
   record Failed(long ticket, SqlException error) implements Reply {}
@@ -84,7 +89,9 @@ public sealed interface Message {
           out.writeByte(5)
               .writeLong(answered.ticket())
               .writeInt(answered.shard().number())
-              .writeList(answered.rows(), Tagged::write);
+              .writeList(answered.rows(), Tagged::write)
+              .writeInt(answered.part())
+              .writeBoolean(answered.isLast());
       case Failed failed -> failed.error().write(out.writeByte(6).writeLong(failed.ticket()));
     }
   }
@@ -96,7 +103,13 @@ public sealed interface Message {
       case 2 -> new Try(new ShardId(in.readInt()), in.readLong(), new Bytes(in.readBytes()));
       case 3 -> readAsk(in);
       case 4 -> new Written(in.readLong(), Outcome.read(in));
-      case 5 -> new Answered(in.readLong(), new ShardId(in.readInt()), in.readList(Tagged::read));
+      case 5 ->
+          new Answered(
+              in.readLong(),
+              new ShardId(in.readInt()),
+              in.readList(Tagged::read),
+              in.readInt(),
+              in.readBoolean());
       case 6 -> new Failed(in.readLong(), SqlException.read(in));
       case 7 -> {
         ShardId shard = new ShardId(in.readInt());

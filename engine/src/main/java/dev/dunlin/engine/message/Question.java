@@ -16,7 +16,19 @@ public sealed interface Question {
    * The rows of each fragment, tagged with its place in the list. With none, just "are you there
    * yet?".
    */
-  record Rows(List<Rel> fragments) implements Question {}
+  record Rows(List<Rel> fragments, long partBytes) implements Question {
+    public static final long IN_ONE_PART = Long.MAX_VALUE;
+
+    public Rows(List<Rel> fragments) {
+      this(fragments, IN_ONE_PART);
+    }
+  }
+
+  /**
+   * A shard sends the rows that it has once they take {@link Rows#partBytes}, and then waits. This
+   * says that so many parts have been put away, and has it go on.
+   */
+  record More(int partsTaken) implements Question {}
 
   /** The changes in each range, with {@link ChangeRange#tag tags}. */
   record History(List<ChangeRange> ranges) implements Question {}
@@ -43,7 +55,9 @@ public sealed interface Question {
 
   default void write(WireWriter out) {
     switch (this) {
-      case Rows rows -> out.writeByte(1).writeList(rows.fragments(), RelCodec::write);
+      case Rows rows ->
+          out.writeByte(1).writeList(rows.fragments(), RelCodec::write).writeLong(rows.partBytes());
+      case More more -> out.writeByte(5).writeInt(more.partsTaken());
       case Samples _ -> out.writeByte(4);
       case Notes _ -> out.writeByte(20);
       case Sessions sessions -> out.writeByte(23).writeLong(sessions.toCancel().orElse(-1));
@@ -58,7 +72,8 @@ public sealed interface Question {
   static Question read(WireReader in) {
     byte tag = in.readByte();
     return switch (tag) {
-      case 1 -> new Rows(in.readList(RelCodec::read));
+      case 1 -> new Rows(in.readList(RelCodec::read), in.readLong());
+      case 5 -> new More(in.readInt());
       case 2 -> new History(in.readList(ChangeRange::read));
       case 3 -> new Difference(new RelationId(in.readInt()), in.readLong());
       case 4 -> new Samples();

@@ -69,7 +69,7 @@ final class Answers {
           ask.ticket(),
           shard.id(),
           switch (ask.question()) {
-            case Question.Rows _, Question.Withdrawal _ ->
+            case Question.Rows _, Question.More _, Question.Withdrawal _ ->
                 throw new IllegalArgumentException("it has no answer at once: " + ask);
             case Question.Samples _ ->
                 List.of(Tagged.of(0, HotKeys.ofShard(samples.recent(version), rules.plan())));

@@ -9,6 +9,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.meter.StatementMeter;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.operators.PiecewiseRun;
 import dev.dunlin.plan.Rel;
@@ -79,6 +80,11 @@ final class LongRead {
   /** Whether a background thread has it. Till that is done, the worker may only cancel it. */
   boolean isAway;
 
+  /** How many parts of the answer have been sent, and how many of them the gateway has put away. */
+  int partsSent;
+
+  int partsTaken;
+
   /** There is one input for each fragment. */
   LongRead(Message.Ask ask, List<Rel> fragments, List<Slices> inputs, Allowance allowance) {
     this.ask = ask;
@@ -122,6 +128,22 @@ final class LongRead {
   /** Runs the query over what has been scanned, on any thread. Throws an error for the client. */
   void evaluate() {
     give(meter.step(this::runPieces));
+  }
+
+  /** Whether the rows so far should be sent on their own. */
+  boolean hasPart() {
+    return answer.stream().mapToLong(Tagged::heapBytes).sum()
+        >= ((Question.Rows) ask.question()).partBytes();
+  }
+
+  List<Tagged> takePart() {
+    List<Tagged> part = List.copyOf(answer);
+    answer.clear();
+    for (Tagged rows : part) {
+      allowance.giveBack(rows);
+      meter.charge(-rows.heapBytes());
+    }
+    return part;
   }
 
   boolean isSmall() {

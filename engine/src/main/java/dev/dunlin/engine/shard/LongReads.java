@@ -28,7 +28,16 @@ final class LongReads {
     this.reply = reply;
   }
 
+  /** A second copy of a read is ignored, since each would send parts. */
   void start(LongRead read) {
+    if (reads.stream()
+        .anyMatch(other ->
+            !other.isCanceled()
+                && other.ask.ticket() == read.ask.ticket()
+                && other.ask.gateway().equals(read.ask.gateway()))) {
+      read.close();
+      return;
+    }
     reads.add(read);
     scan(read, true);
   }
@@ -39,6 +48,15 @@ final class LongReads {
         .filter(read -> !read.isScanned() && !read.isCanceled())
         .mapToLong(read -> read.ask.version())
         .reduce(version, Math::min);
+  }
+
+  void goOn(Predicate<Message.Ask> isMeant, int partsTaken) {
+    for (LongRead read : reads) {
+      if (isMeant.test(read.ask)) {
+        read.partsTaken = Math.max(read.partsTaken, partsTaken);
+      }
+    }
+    queueScan();
   }
 
   /** Stops some reads, with no reply. */
@@ -63,7 +81,7 @@ final class LongReads {
     try {
       read.scan();
       if (isFirst && read.tryToFinish()) {
-        answer(read);
+        evaluated(read);
         return;
       }
     } catch (RuntimeException failure) {
@@ -88,6 +106,11 @@ final class LongReads {
     read.isAway = false;
     if (read.isCanceled()) {
       end(read);
+    } else if (read.hasPart()) {
+      reply.accept(
+          read.ask.gateway(),
+          new Message.Answered(read.ask.ticket(), shard, read.takePart(), read.partsSent++, false));
+      queueScan();
     } else if (read.isScanned()) {
       answer(read);
     } else {
@@ -97,7 +120,9 @@ final class LongReads {
 
   private void answer(LongRead read) {
     end(read);
-    reply.accept(read.ask.gateway(), new Message.Answered(read.ask.ticket(), shard, read.answer));
+    reply.accept(
+        read.ask.gateway(),
+        new Message.Answered(read.ask.ticket(), shard, read.answer, read.partsSent, true));
   }
 
   private void fail(LongRead read, RuntimeException failure) {
@@ -129,7 +154,9 @@ final class LongReads {
     for (int tried = 0; tried < reads.size(); tried++) {
       nextPlace = (nextPlace + 1) % reads.size();
       LongRead read = reads.get(nextPlace);
-      if (!read.isAway && (nextPlace == 0 || !isCrowded || read.isSmall())) {
+      if (!read.isAway
+          && read.partsTaken == read.partsSent
+          && (nextPlace == 0 || !isCrowded || read.isSmall())) {
         scan(read, false);
         queueScan();
         return;

@@ -60,8 +60,12 @@ final class Questions {
   }
 
   void ask(Message.Ask ask, Allowance allowance) {
+    Predicate<Message.Ask> isSame =
+        other -> other.ticket() == ask.ticket() && other.gateway().equals(ask.gateway());
     if (ask.question() instanceof Question.Withdrawal) {
-      drop(other -> other.ticket() == ask.ticket() && other.gateway().equals(ask.gateway()));
+      drop(isSame);
+    } else if (ask.question() instanceof Question.More(int partsTaken)) {
+      reads.goOn(isSame, partsTaken);
     } else {
       List<Rel> fragments =
           ask.question() instanceof Question.Rows rows ? rows.fragments() : List.of();
@@ -79,7 +83,8 @@ final class Questions {
     Rules rules = finishedRules;
     if (rules != null
         && ask.version() <= finished
-        && !(ask.question() instanceof Question.Withdrawal)) {
+        && !(ask.question() instanceof Question.Withdrawal
+            || ask.question() instanceof Question.More)) {
       answer(ask, rules, allowance);
     } else {
       turns.submit(() -> ask(ask, allowance));

@@ -51,6 +51,6 @@ class ChangePairingTest {
   }
 
   private static ChangePairing pairing(BatchBuilder rows) {
-    return new ChangePairing(KEYLESS, 1, 1, List.of(rows.build()), ChangeOp.DELETE);
+    return new ChangePairing(KEYLESS, 1, 1, List.of(rows.build()), ChangeOp.DELETE, true);
   }
 }

@@ -38,7 +38,12 @@ final class MeteredDatabase extends ForwardingDatabase {
 
   @Override
   public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
-    return traffic.read(query, versionMin, latest);
+    return traffic.read(() -> super.read(query, versionMin, latest));
+  }
+
+  @Override
+  public CompletableFuture<Answer> readAnySize(Query query, long versionMin, boolean latest) {
+    return traffic.read(() -> super.readAnySize(query, versionMin, latest));
   }
 
   @Override

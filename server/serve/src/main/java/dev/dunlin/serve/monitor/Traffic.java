@@ -6,7 +6,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.plan.Query;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -21,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -124,9 +124,9 @@ final class Traffic {
     }
   }
 
-  CompletableFuture<Database.Answer> read(Query query, long versionMin, boolean latest) {
+  CompletableFuture<Database.Answer> read(Supplier<CompletableFuture<Database.Answer>> start) {
     long startNanos = System.nanoTime();
-    CompletableFuture<Database.Answer> reading = database.read(query, versionMin, latest);
+    CompletableFuture<Database.Answer> reading = start.get();
     var _ =
         reading.whenComplete((_, failure) -> {
           requireNonNull(reads.get(Ending.of(failure))).increment();

@@ -5,6 +5,7 @@ import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Spool;
 import dev.dunlin.plan.Query;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
@@ -22,7 +23,7 @@ record Reads(Session session) {
   Result open(Statement.Source source) throws IOException {
     Rows rows =
         switch (source) {
-          case Statement.Select select -> held(select(select.query()));
+          case Statement.Select select -> select(select.query());
           case Statement.Subscribe subscribe -> new SubscriptionRows(session, subscribe);
         };
     return new Result(rows.guardedBy(session.readGuard()), "SELECT", true);
@@ -37,9 +38,13 @@ record Reads(Session session) {
 
   /** The same for the rows of a write that is saved, which can be neither refused nor canceled. */
   Rows heldAnyway(Batch all) {
+    return heldAnyway(all, () -> {});
+  }
+
+  private Rows heldAnyway(Batch all, Runnable check) {
     ClientMemory.Share share = session.memory().open("this result");
     share.growAnyway(RowBytes.onHeap(all));
-    return heldIn(share, all, () -> {});
+    return heldIn(share, all, check);
   }
 
   private static Rows heldIn(ClientMemory.Share share, Batch all, Runnable check) {
@@ -58,15 +63,46 @@ record Reads(Session session) {
     };
   }
 
-  private Batch select(Query query) throws IOException {
+  private Rows select(Query asked) throws IOException {
     boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
-    Database.Answer answer = read(session.deferred().overlaid(query), latest);
-    session.versions().saw(answer.version());
-    if (answer.stale()) {
-      // Under "latest", only a suspended view gives a stale answer.
-      session.warn(StaleAnswers.warningOrThrow(query, answer, latest));
+    Query query = session.deferred().overlaid(asked);
+    Database.Answer answer =
+        await(session.database().readAnySize(query, session.versions().floor(), latest));
+    try {
+      session.versions().saw(answer.version());
+      if (answer.stale()) {
+        // Under "latest", only a suspended view gives a stale answer.
+        session.warn(StaleAnswers.warningOrThrow(asked, answer, latest));
+      }
+      Rows first = held(answer.rows());
+      return answer.more().map(spool -> followedBy(first, spool)).orElse(first);
+    } catch (SqlException error) {
+      answer.more().ifPresent(Spool::close);
+      throw error;
     }
-    return answer.rows();
+  }
+
+  private Rows followedBy(Rows first, Spool spool) {
+    return new Rows() {
+      private Rows page = first;
+
+      @Override
+      public @Nullable Batch next(int countMax) throws IOException {
+        Batch rows = page.next(countMax);
+        while (rows == null && spool.hasNext()) {
+          page.close();
+          page = heldAnyway(spool.next(), session.waiter()::checkCanceled);
+          rows = page.next(countMax);
+        }
+        return rows;
+      }
+
+      @Override
+      public void close() {
+        page.close();
+        spool.close();
+      }
+    };
   }
 
   /** The rows that a write is made from. Stale ones would leave out rows that it should change. */
@@ -107,24 +143,30 @@ record Reads(Session session) {
   }
 
   private Database.Answer read(Query query, boolean latest) throws IOException {
-    Versions versions = session.versions();
-    Database.Answer answer;
-    CompletableFuture<Database.Answer> reading =
-        session.database().read(query, versions.floor(), latest);
+    return await(session.database().read(query, session.versions().floor(), latest));
+  }
+
+  private Database.Answer await(CompletableFuture<Database.Answer> reading) throws IOException {
+    boolean isTaken = false;
     try {
-      answer = session.waiter().await(reading);
-    } catch (SqlException error) {
-      // An error can quote a row.
+      Database.Answer answer;
+      try {
+        answer = session.waiter().await(reading);
+      } catch (SqlException error) {
+        // An error can quote a row.
+        session.readGuard().run();
+        throw error;
+      }
+      // A node that was cut off hears of a revoke only as it comes back to read.
       session.readGuard().run();
-      throw error;
+      isTaken = true;
+      return answer;
     } finally {
       // After a cancel, a time-out or the loss of the client, this stops the work on the shards.
-      reading.cancel(false);
+      if (!isTaken && !reading.cancel(false) && !reading.isCompletedExceptionally()) {
+        reading.resultNow().more().ifPresent(Spool::close);
+      }
     }
-    // A node that was cut off hears of a revoke only as it comes back to read.
-    session.readGuard().run();
-
-    return answer;
   }
 
   Result declare(Statement.Declare declare) throws IOException {
