@@ -3,6 +3,7 @@ package dev.dunlin.core;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -21,6 +22,9 @@ public final class BatchCodec {
   private static final byte INTERVAL = 5;
   private static final byte BYTES = 6;
   private static final byte SHORT_DECIMAL = 7;
+
+  private static final int FIRST_ENTRIES = 64;
+  private static final Object NO_ENTRY = new Object();
 
   private BatchCodec() {}
 
@@ -141,24 +145,37 @@ public final class BatchCodec {
   private static void writeObjects(@Nullable Object[] values, WireWriter out) {
     int mask = Math.min(1024, Integer.highestOneBit(values.length | 1) * 8) - 1;
     int[] cache = new int[mask + 1];
-    List<@Nullable Object> dictionary = new ArrayList<>();
+    // Entry 0 is unused, since 0 marks an empty slot. Codes are one less than entries.
+    @Nullable Object[] entries = new Object[Math.min(values.length + 1, FIRST_ENTRIES)];
+    entries[0] = NO_ENTRY;
+    int count = 0;
     long[] codes = new long[values.length];
     for (int row = 0; row < values.length; row++) {
       Object cell = values[row];
       // A direct call: the one in Objects is shared by all callers, so it is never inlined.
       int hash = cell instanceof String text ? text.hashCode() : Objects.hashCode(cell);
       int slot = ((hash * 0x9E3779B9) >>> 16) & mask;
-      if (cache[slot] == 0 || !Objects.equals(dictionary.get(cache[slot] - 1), cell)) {
-        dictionary.add(cell);
-        cache[slot] = dictionary.size();
+      int entry = cache[slot];
+      if (!isSame(entries[entry], cell)) {
+        entry = ++count;
+        if (entry == entries.length) {
+          entries = Arrays.copyOf(entries, values.length + 1);
+        }
+        entries[entry] = cell;
+        cache[slot] = entry;
       }
-      codes[row] = cache[slot] - 1L;
+      codes[row] = entry - 1L;
     }
-    out.writeInt(dictionary.size());
-    for (Object cell : dictionary) {
-      writeCell(cell, out);
+    out.writeInt(count);
+    for (int entry = 1; entry <= count; entry++) {
+      writeCell(entries[entry], out);
     }
     out.writePacked(codes);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Repeats are mostly one object.
+  private static boolean isSame(@Nullable Object entry, @Nullable Object cell) {
+    return entry == cell || (cell != null && cell.equals(entry));
   }
 
   private static @Nullable Object[] readObjects(WireReader in, int size) {

@@ -150,7 +150,13 @@ public final class WireReader {
     long step = readLong();
     long bit = (long) Byte.SIZE * take(Math.ceilDiv((long) count * width, Byte.SIZE));
     long mask = -1L >>> (Long.SIZE - width);
-    for (int i = 0; i < count; i++, bit += width) {
+    // All but the last few can be read as whole words, with no look at where the array ends.
+    int safe = Math.clamp(((long) Byte.SIZE * (bytes.length - Long.BYTES) - bit) / width, 0, count);
+    for (int i = 0; i < safe; i++, bit += width) {
+      long word = (long) WireWriter.LONGS.get(bytes, (int) (bit >>> 3));
+      values[i] = least + ((word >>> (bit & 7)) & mask) * step;
+    }
+    for (int i = safe; i < count; i++, bit += width) {
       values[i] = least + ((wordAt((int) (bit >>> 3)) >>> (bit & 7)) & mask) * step;
     }
     return values;

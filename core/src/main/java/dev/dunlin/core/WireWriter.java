@@ -155,36 +155,73 @@ public final class WireWriter {
     width = width > PACKED_BITS_MAX ? Long.SIZE : width;
     writeByte(width).writeLong(step);
     makeRoom(Math.toIntExact((long) values.length * width / Byte.SIZE + 2 * Long.BYTES));
+    int shift = Long.numberOfTrailingZeros(step);
+    long inverse = inverseOf(step >>> shift);
+    byte[] into = bytes;
     int at = size;
     long pending = 0;
     int pendingBits = 0;
     for (long value : values) {
-      pending |= (step == 1 ? value - least : (value - least) / step) << pendingBits;
+      long steps = ((value - least) >>> shift) * inverse;
+      pending |= steps << pendingBits;
       pendingBits += width;
-      LONGS.set(bytes, at, pending);
-      int whole = pendingBits >>> 3;
-      at += whole;
-      // In two shifts, because one of 64 bits would be none.
-      pending = pending >>> (4 * whole) >>> (4 * whole);
-      pendingBits &= 7;
+      if (pendingBits >= Long.SIZE) {
+        LONGS.set(into, at, pending);
+        at += Long.BYTES;
+        pendingBits -= Long.SIZE;
+        // In two shifts, because one of 64 bits would be none.
+        pending = steps >>> 1 >>> (width - pendingBits - 1);
+      }
     }
-    size = at + Integer.signum(pendingBits);
+    LONGS.set(into, at, pending);
+    size = at + Math.ceilDiv(pendingBits, Byte.SIZE);
     return this;
   }
 
   /** The greatest common divisor of the excesses, of which {@code range} is the largest. */
   private static long commonStep(long[] values, long least, long range) {
     long step = range;
-    for (int i = 0; i < values.length && step > 1; i++) {
-      if (i == 0 || values[i] != values[i - 1]) {
-        for (long rest = (values[i] - least) % step; rest != 0; ) {
-          long next = step % rest;
-          step = rest;
-          rest = next;
-        }
+    for (int i = 0; i < values.length && step > 1; ) {
+      long rest = (values[i] - least) % step;
+      if (rest == 0) {
+        i = skipMultiples(values, i + 1, least, step);
+      }
+      while (rest != 0) {
+        long next = step % rest;
+        step = rest;
+        rest = next;
       }
     }
     return step;
+  }
+
+  /**
+   * The first value from {@code from} on whose excess is no multiple of the step. It needs no
+   * division for each.
+   */
+  private static int skipMultiples(long[] values, int from, long least, long step) {
+    int shift = Long.numberOfTrailingZeros(step);
+    long inverse = inverseOf(step >>> shift);
+    long quotientMax = Long.MAX_VALUE / step;
+    for (int i = from; i < values.length; i++) {
+      long quotient = Long.rotateRight((values[i] - least) * inverse, shift);
+      if (quotient < 0 || quotient > quotientMax) {
+        return i;
+      }
+    }
+    return values.length;
+  }
+
+  /**
+   * What multiplies an odd number to 1, modulo 2^64. It divides that number's multiples exactly.
+   */
+  private static long inverseOf(long odd) {
+    long inverse = odd;
+    // Three bits are right at first, and each of Newton's steps doubles them.
+    for (int bits = 3; bits < Long.SIZE; bits *= 2) {
+      inverse *= 2 - odd * inverse;
+    }
+    return inverse;
   }
 
   private void makeRoom(int more) {

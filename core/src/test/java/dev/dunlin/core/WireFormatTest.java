@@ -11,6 +11,28 @@ import org.junit.jupiter.api.Test;
 
 class WireFormatTest {
   @Test
+  void packedNumbersOfAnyStepAndWidthComeBackInTheFewestBits() {
+    long seed = 3;
+    Random random = new Random(seed);
+    for (int round = 0; round < 20_000; round++) {
+      int width = 1 + random.nextInt(56);
+      long step = 1 + (random.nextLong() >>> (width + 2 + random.nextInt(62 - width)));
+      long least = random.nextLong() >> 2;
+      long[] values = random.longs(3 + random.nextInt(40), 0, 1L << width).toArray();
+      values[0] = (1L << width) - 1;
+      values[1] = 0;
+      values[values.length - 1] = 1;
+      Arrays.setAll(values, i -> least + values[i] * step);
+      byte[] bytes = new WireWriter().writePacked(values).toBytes();
+      int head = new WireWriter().writeLong(least).writeByte(width).writeLong(step).size();
+      assertThat(bytes).as("seed " + seed).hasSize(head + Math.ceilDiv(values.length * width, 8));
+      assertThat(new WireReader(bytes).readPacked(values.length))
+          .as("seed " + seed)
+          .isEqualTo(values);
+    }
+  }
+
+  @Test
   void numbersOfEveryWidthComeBack() {
     for (int bit = 0; bit < Long.SIZE; bit++) {
       long[] values = {1L << bit, (1L << bit) - 1, -(1L << bit), 0};

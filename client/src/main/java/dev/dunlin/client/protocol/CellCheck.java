@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether cells are what their types promise. Operators rely on that without looking, and a logged
@@ -32,6 +33,8 @@ public final class CellCheck {
   private static final long END_DAY = LocalDate.of(5_874_898, 1, 1).toEpochDay();
   private static final long TIMESTAMP_END_DAY = LocalDate.of(294_247, 1, 1).toEpochDay();
   private static final long MICROS_PER_DAY = 86_400_000_000L;
+
+  private static final int CHECKED_SLOTS = 64;
 
   private CellCheck() {}
 
@@ -67,14 +70,8 @@ public final class CellCheck {
       checkMarks(field, rows.column(c));
       switch (rows.column(c)) {
         case LongColumn longs -> checkLongs(field, longs.values());
-        case ObjectColumn objects -> {
-          for (Object cell : objects.values()) {
-            characters += cell == null ? 0 : checkObject(field, cell);
-            if (characters > CHARACTERS_MAX) {
-              throw tooLarge(CHARACTERS_MAX + " characters");
-            }
-          }
-        }
+        case ObjectColumn objects ->
+            characters += checkObjects(field, objects.values(), CHARACTERS_MAX - characters);
       }
     }
     return rows.estimatedBytes() + characters;
@@ -106,22 +103,51 @@ public final class CellCheck {
   }
 
   private static void checkMarks(Field field, Column column) {
-    if (column instanceof LongColumn && column.marks() == null) {
-      return;
-    }
-    for (int row = 0; row < column.size(); row++) {
-      byte mark = column.mark(row);
-      boolean fits =
-          switch (column) {
-            case LongColumn longs ->
-                mark == Marks.VALUE || (mark == Marks.NULL && longs.values()[row] == 0);
-            case ObjectColumn objects ->
-                mark == (objects.values()[row] == null ? Marks.NULL : Marks.VALUE);
-          };
-      if (!fits) {
-        throw bad(SqlState.INVALID_PARAMETER, field, "is neither a value nor a plain NULL");
+    byte[] marks = column.marks();
+    boolean fits = true;
+    switch (column) {
+      case LongColumn longs -> {
+        long[] values = longs.values();
+        for (int row = 0; marks != null && row < marks.length; row++) {
+          fits &= marks[row] == Marks.VALUE || (marks[row] == Marks.NULL && values[row] == 0);
+        }
+      }
+      case ObjectColumn objects -> {
+        @Nullable Object[] values = objects.values();
+        for (int row = 0; row < values.length; row++) {
+          fits &=
+              (marks == null ? Marks.VALUE : marks[row])
+                  == (values[row] == null ? Marks.NULL : Marks.VALUE);
+        }
       }
     }
+    if (!fits) {
+      throw bad(SqlState.INVALID_PARAMETER, field, "is neither a value nor a plain NULL");
+    }
+  }
+
+  /**
+   * Gives the cells' length. A text that repeats is one object, and is mostly checked only once.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private static long checkObjects(Field field, @Nullable Object[] cells, long charactersMax) {
+    @Nullable Object[] checked = new Object[CHECKED_SLOTS];
+    int[] lengths = new int[CHECKED_SLOTS];
+    long characters = 0;
+    for (Object cell : cells) {
+      if (cell != null) {
+        int slot = cell instanceof String text ? text.hashCode() & (CHECKED_SLOTS - 1) : 0;
+        if (checked[slot] != cell) {
+          lengths[slot] = checkObject(field, cell);
+          checked[slot] = cell;
+        }
+        characters += lengths[slot];
+        if (characters > charactersMax) {
+          throw tooLarge(CHARACTERS_MAX + " characters");
+        }
+      }
+    }
+    return characters;
   }
 
   /** A NULL holds 0, which is in every type's range. */
