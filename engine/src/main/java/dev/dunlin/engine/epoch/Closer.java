@@ -36,6 +36,8 @@ public final class Closer {
   private final Reservations reservations = new Reservations();
   private final Map<ShardId, Long> forgottenThrough = new HashMap<>();
 
+  private int piecesSinceClose;
+
   Closer(
       Ring ring, Residents residents, InputLog log, Pace pace, Headroom headroom, Expiry expiry) {
     this.ring = ring;
@@ -65,6 +67,10 @@ public final class Closer {
     } else {
       expiry.append(shard, piece);
       pace.want(log.openEpoch(shard));
+      // One write has a piece for each shard at most. Its sender may be waiting for the result.
+      if (++piecesSinceClose > residents.owned().size()) {
+        pace.wantInTime(log.openEpoch(shard));
+      }
     }
   }
 
@@ -106,6 +112,7 @@ public final class Closer {
   /** Closes the current epoch if it is due, and says when to call again if nothing else happens. */
   long closeIfDue(long finished) {
     long current = ledger.current();
+    pace.finished(finished);
     long unfinished = current - finished;
     if (unfinished > TRICKLING_MAX) {
       return Long.MAX_VALUE;
@@ -140,6 +147,7 @@ public final class Closer {
         }
         reservations.opened(id, current + 1, piece -> expiry.append(id, piece));
         pace.closed(current);
+        piecesSinceClose = 0;
       }
     }
     return Long.MAX_VALUE;

@@ -3,6 +3,8 @@ package dev.dunlin.engine.epoch;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.overlay.Roster;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Decides when a node would like to close an epoch, or to call for a checkpoint. It affects only
@@ -26,7 +28,17 @@ public final class Pace {
   /** About how many epochs the usual length is an average of. */
   private static final int USUAL_EPOCHS = 8;
 
+  /** What an epoch's length may grow by, under a load of many writes. */
+  private static final long SLOW_PLAN_MILLIS_MAX = 40;
+
+  /** Such an epoch stays open this many times as long as the last ones took to finish. */
+  private static final double LENGTH_OVER_WORK = 2;
+
+  private record Closing(long epoch, long atMillis) {}
+
   private final long epochMillis;
+  private final long longestMillis;
+  private final Deque<Closing> unfinished = new ArrayDeque<>();
 
   /**
    * Even an epoch that others wait for lasts this long, or builds would have a large cluster do
@@ -41,10 +53,12 @@ public final class Pace {
   private long closedAtMillis;
   private long lastClosed;
   private double usualMillis;
+  private double workMillis;
   private long cutAtMillis;
   private boolean hasInputSinceCut;
   private boolean isHurried;
   private long wanted;
+  private long wantedInTime;
   private long wantedAtOnce;
 
   public Pace(Settings settings, Roster roster, Loop clock) {
@@ -52,6 +66,8 @@ public final class Pace {
         settings.epochMillis() == Settings.BY_SIZE
             ? Sizing.epochMillis(roster)
             : settings.epochMillis();
+    longestMillis =
+        epochMillis + (settings.epochMillis() == Settings.BY_SIZE ? SLOW_PLAN_MILLIS_MAX : 0);
     idleMillis = IDLE_EPOCH_MILLIS + IDLE_SLACK_FACTOR * Sizing.slackMillis(roster);
     hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
     cutMillis = settings.checkpointMillis();
@@ -66,6 +82,23 @@ public final class Pace {
     wanted = Math.max(wanted, epoch);
   }
 
+  /**
+   * The epoch has inputs, and more keep coming. Much of what a plan does in an epoch does not
+   * depend on the number of rows, so a plan that takes long gets longer epochs.
+   */
+  void wantInTime(long epoch) {
+    wantedInTime = Math.max(wantedInTime, epoch);
+  }
+
+  /** This node's shards have finished this epoch. */
+  void finished(long epoch) {
+    while (!unfinished.isEmpty() && unfinished.getFirst().epoch() <= epoch) {
+      long millis =
+          Math.clamp(clock.nowMillis() - unfinished.removeFirst().atMillis(), 0, longestMillis);
+      workMillis += (millis - workMillis) / USUAL_EPOCHS;
+    }
+  }
+
   /** Others wait for the epoch, so keeping it open would gather nothing. */
   void wantAtOnce(long epoch) {
     wantedAtOnce = Math.max(wantedAtOnce, epoch);
@@ -76,10 +109,14 @@ public final class Pace {
    * then barely delays the others, and if all routes are slow, epochs grow until they keep up.
    */
   long dueAtMillis(long epoch, boolean isBehind) {
-    long millis =
-        epoch <= wantedAtOnce
-            ? hurriedMillis
-            : epoch <= wanted || isRearranging ? epochMillis : idleMillis;
+    long millis = idleMillis;
+    if (epoch <= wantedAtOnce) {
+      millis = hurriedMillis;
+    } else if (epoch <= wantedInTime) {
+      millis = Math.clamp(Math.round(LENGTH_OVER_WORK * workMillis), epochMillis, longestMillis);
+    } else if (epoch <= wanted || isRearranging) {
+      millis = epochMillis;
+    }
     long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, (double) epochMillis));
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);
   }
@@ -91,6 +128,7 @@ public final class Pace {
   void closed(long epoch) {
     if (epoch > lastClosed) {
       usualMillis += (clock.nowMillis() - closedAtMillis - usualMillis) / USUAL_EPOCHS;
+      unfinished.addLast(new Closing(epoch, clock.nowMillis()));
     }
     lastClosed = epoch;
     closedAtMillis = clock.nowMillis();

@@ -47,7 +47,7 @@ public final class ClusterOptions {
   @Option(
       names = "--shards-per-node",
       paramLabel = "N",
-      description = "Fixed at the first start. Default: 2 for each core, and at least 3.")
+      description = "Fixed at the first start. Default: 1 for each core, and at least 3.")
   @Nullable Integer shardsPerNode;
 
   @Option(

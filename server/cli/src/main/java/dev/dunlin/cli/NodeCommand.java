@@ -72,7 +72,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--shards-per-node",
       paramLabel = "N",
-      description = "Founders must agree. Default: 2 for each core, and at least 3.")
+      description = "Founders must agree. Default: 1 for each core, and at least 3.")
   private @Nullable Integer shardsPerNode;
 
   @Option(

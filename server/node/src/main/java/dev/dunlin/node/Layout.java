@@ -16,10 +16,12 @@ public record Layout(int shardsPerNode, int gridWidth, boolean standby) {
     }
   }
 
-  /** Two shards for each core, and at least one for each of a node's three groups. */
+  /**
+   * A shard for each core, since every shard pays for every epoch. And at least one for each of a
+   * node's three groups.
+   */
   public static int defaultShardsPerNode(int cores) {
-    long perCore = Math.max(2, Math.ceilDiv(Founding.GROUP_SIZE, Math.max(cores, 1)));
-    return Math.clamp(perCore * cores, 1, SHARDS_PER_NODE_MAX);
+    return Math.clamp(cores, Founding.GROUP_SIZE, SHARDS_PER_NODE_MAX);
   }
 
   @Override

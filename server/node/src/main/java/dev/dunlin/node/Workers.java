@@ -14,7 +14,10 @@ import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** A node's threads for computing: one for each core's shards, and a pool for one-off queries. */
+/**
+ * A node's threads for computing: one for each shard, up to two for each core, and a pool for
+ * one-off queries.
+ */
 final class Workers implements AutoCloseable {
   /** Just over the longest that Linux gives a thread by default. */
   private static final Duration TIME_SLICE = Duration.ofMillis(4);
@@ -29,6 +32,12 @@ final class Workers implements AutoCloseable {
 
   private static final double CROWDED_SHARE = 0.5;
   private static final Duration PAUSE = Duration.ofMillis(50);
+
+  /**
+   * A node usually has a shard for each core. Those that it gets beyond that, as after a failure,
+   * have threads of their own too, so that the system spreads their work over all the cores.
+   */
+  private static final int THREADS_FOR_EACH_CORE = 2;
 
   private final Guard guard;
   private final Background background;
@@ -54,7 +63,9 @@ final class Workers implements AutoCloseable {
               return host;
             });
     forShards =
-        Stream.generate(() -> Executors.newSingleThreadExecutor(threads)).limit(cores).toList();
+        Stream.generate(() -> Executors.newSingleThreadExecutor(threads))
+            .limit((long) THREADS_FOR_EACH_CORE * cores)
+            .toList();
     forQueries =
         Executors.newFixedThreadPool(
             cores,

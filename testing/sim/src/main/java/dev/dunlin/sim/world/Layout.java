@@ -67,7 +67,7 @@ public record Layout(
 
   private static Settings drawSettings(RandomGenerator random) {
     return new Settings(
-        List.of(5, 20, 50).get(random.nextInt(3)),
+        List.of(5L, Settings.BY_SIZE, 50L).get(random.nextInt(3)),
         random.nextInt(4) == 0 ? 2_000 : random.nextLong(100, 300),
         random.nextInt(4) == 0
             ? Limits.DEFAULT
