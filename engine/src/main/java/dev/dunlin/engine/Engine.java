@@ -11,6 +11,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.epoch.Sizing;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Resident;
@@ -62,6 +63,7 @@ public final class Engine {
   private final Health health;
   private final Disk logDisk;
   private final InputLog log;
+  private final SyncPace syncPace;
   private final Keeper keeper;
   private final Residents residents;
   private final Headroom headroom;
@@ -100,6 +102,7 @@ public final class Engine {
     health = new Health(environment, membership::setHealthy);
     logDisk = health.watching(environment.disks().log());
     log = new InputLog(logDisk, new FromLog(), settings.log());
+    syncPace = new SyncPace(environment.hub(), log::flush);
     keeper =
         new Keeper(
             environment,
@@ -246,6 +249,7 @@ public final class Engine {
   }
 
   private void adopt(Roster roster) {
+    syncPace.setSlack(Sizing.slackMillis(roster));
     // What has gathered belongs to the last roster.
     log.flush();
     rosterNumber = roster.number();
@@ -315,7 +319,16 @@ public final class Engine {
     if (run != null) {
       run.epochs().adopt(next.roster);
     } else if (next.roster.isReadable() && !next.ring.ownedBy(next.self).isEmpty()) {
-      run = new Run(next, environment, settings, log, residents, headroom, gateway.events());
+      run =
+          new Run(
+              next,
+              environment,
+              settings,
+              log,
+              residents,
+              headroom,
+              gateway.events(),
+              this::hangUp);
     }
     if (run != null) {
       residents.reportTo(run);
@@ -378,6 +391,11 @@ public final class Engine {
   }
 
   private final class FromLog implements InputLog.Outbox {
+    @Override
+    public boolean mayStartSync(int shardCount) {
+      return syncPace.mayStart(shardCount);
+    }
+
     @Override
     public void send(NodeId to, Consumer<WireWriter> message) {
       Seat current = requireNonNull(seat);

@@ -6,6 +6,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
@@ -32,6 +33,7 @@ import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.tree.Trees;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -54,6 +56,7 @@ final class Run implements Cluster, Residents.Listener {
   private final Residents residents;
   private final Gateway.Events gateway;
   private final Headroom headroom;
+  private final BiConsumer<String, MalformedException> hangUp;
   private final Trees trees;
   private final Epochs epochs;
   private final Requests requests;
@@ -69,7 +72,9 @@ final class Run implements Cluster, Residents.Listener {
       InputLog log,
       Residents residents,
       Headroom headroom,
-      Gateway.Events gateway) {
+      Gateway.Events gateway,
+      BiConsumer<String, MalformedException> hangUp) {
+    this.hangUp = hangUp;
     network = environment.network();
     memory = environment.memory();
     this.seat = seat;
@@ -80,7 +85,9 @@ final class Run implements Cluster, Residents.Listener {
     hub = environment.hub();
     observer = environment.observer();
     grid = new Grid(seat.roster);
-    trees = new Trees(seat.self, seat.ring, grid, new FromTrees());
+    trees =
+        new Trees(
+            seat.self, seat.ring, grid, unlessAbandoned(environment.offload()), new FromTrees());
     epochs =
         new Epochs(
             seat.ring,
@@ -266,6 +273,20 @@ final class Run implements Cluster, Residents.Listener {
                 .toList());
   }
 
+  private Offload unlessAbandoned(Offload offload) {
+    return (bytes, work) ->
+        offload.run(
+            bytes,
+            () -> {
+              Runnable then = work.get();
+              return () -> {
+                if (!abandoned) {
+                  then.run();
+                }
+              };
+            });
+  }
+
   private void turn() {
     turnQueued = false;
     if (abandoned) {
@@ -312,8 +333,18 @@ final class Run implements Cluster, Residents.Listener {
 
   private final class FromTrees implements Trees.Outbox {
     @Override
-    public void send(NodeId to, Consumer<WireWriter> message) {
-      seat.send(to, seat.seal(Envelope.TREE, message));
+    public byte[] seal(Consumer<WireWriter> body) {
+      return seat.seal(Envelope.TREE, body);
+    }
+
+    @Override
+    public void send(NodeId to, byte[] message) {
+      seat.send(to, message);
+    }
+
+    @Override
+    public void malformed(NodeId from, MalformedException why) {
+      hangUp.accept(seat.addressOf(from), why);
     }
 
     @Override

@@ -48,6 +48,10 @@ final class Seat {
 
   /** Call on the hub. */
   void send(NodeId to, byte[] sealed) {
-    network.send(requireNonNull(addresses.get(to)), sealed);
+    network.send(addressOf(to), sealed);
+  }
+
+  String addressOf(NodeId node) {
+    return requireNonNull(addresses.get(node));
   }
 }

@@ -34,6 +34,14 @@ public final class InputLog {
     /** A shard's being level has changed, or a cursor has more. It may call back into the log. */
     void advanced();
 
+    /**
+     * Whether to start a sync, for which so many shards wait. If not, it calls {@link
+     * InputLog#flush} soon.
+     */
+    default boolean mayStartSync(int shardCount) {
+      return true;
+    }
+
     /** Says something to the operator. */
     void log(String line);
   }
@@ -60,7 +68,7 @@ public final class InputLog {
   public InputLog(Disk disk, Outbox out, Limits limits) {
     this.out = out;
     this.limits = limits;
-    storage = new Storage(disk, limits, this::afterSync);
+    storage = new Storage(disk, limits, this::afterSync, out::mayStartSync);
   }
 
   /**

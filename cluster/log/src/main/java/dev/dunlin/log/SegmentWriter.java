@@ -4,6 +4,7 @@ import dev.dunlin.core.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Appends the records of all of a node's shards to one sequence of files, with group commit: while
@@ -20,6 +21,7 @@ final class SegmentWriter {
   private final long segmentBytes;
   private final Runnable atNewSegment;
   private final Runnable afterSync;
+  private final IntPredicate mayStart;
   private final List<byte[]> gathered = new ArrayList<>();
   private List<Runnable> waiters = new ArrayList<>();
   private Place end;
@@ -31,9 +33,16 @@ final class SegmentWriter {
    *
    * @param atNewSegment adds the record that follows the first seal of a segment
    * @param afterSync runs after each sync's waiters, and must call {@link #flush}
+   * @param mayStart whether to sync now, for so many waiters
    */
   SegmentWriter(
-      Disk disk, long segmentBytes, Place end, Runnable atNewSegment, Runnable afterSync) {
+      Disk disk,
+      long segmentBytes,
+      Place end,
+      Runnable atNewSegment,
+      Runnable afterSync,
+      IntPredicate mayStart) {
+    this.mayStart = mayStart;
     this.disk = disk;
     this.segmentBytes = segmentBytes;
     this.end = end;
@@ -62,7 +71,8 @@ final class SegmentWriter {
   }
 
   void flush() {
-    if (isSyncing || (gathered.isEmpty() && waiters.isEmpty())) {
+
+    if (isSyncing || (waiters.isEmpty() ? gathered.isEmpty() : !mayStart.test(waiters.size()))) {
       return;
     }
     write();

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /** This node's copy of each shard that it holds: the segments, and a history that indexes them. */
 final class Storage {
@@ -23,14 +24,16 @@ final class Storage {
   private boolean isManifestDue;
 
   /** Scans the disk. {@code afterSync} runs after each sync, and must call {@link #flush}. */
-  Storage(Disk disk, Limits limits, Runnable afterSync) {
+  Storage(Disk disk, Limits limits, Runnable afterSync, IntPredicate mayStartSync) {
     this.disk = disk;
     this.limits = limits;
     Loader loader = new Loader();
     Place end = SegmentScan.run(disk, limits.pieceBytes(), loader);
     histories = loader.histories();
     blindDamage = loader.blindDamage();
-    writer = new SegmentWriter(disk, limits.segmentBytes(), end, this::writeManifest, afterSync);
+    writer =
+        new SegmentWriter(
+            disk, limits.segmentBytes(), end, this::writeManifest, afterSync, mayStartSync);
   }
 
   /** The term in which this node holds a shard, or 0 if it does not. */

@@ -188,7 +188,7 @@ class CrashTest {
 
     /** A crash alone must never look like damage, or it would use up one of the faults allowed. */
     private void requireNoDamage(TestGroup.Node node) {
-      Storage storage = new Storage(node.disk, Limits.DEFAULT, () -> {});
+      Storage storage = new Storage(node.disk, Limits.DEFAULT, () -> {}, _ -> true);
       for (ShardId shard : storage.held()) {
         assertThat(storage.history(shard.number()).summary().damage()).isEmpty();
       }

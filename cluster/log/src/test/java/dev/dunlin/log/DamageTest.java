@@ -188,7 +188,8 @@ class DamageTest {
       MemoryDisk torn = new MemoryDisk(Runnable::run);
       torn.restore(disk.backUp());
       torn.flipBit(file, offset, 0);
-      assertThat(new Storage(torn, Limits.DEFAULT, () -> {}).history(0).summary().damage())
+      assertThat(
+              new Storage(torn, Limits.DEFAULT, () -> {}, _ -> true).history(0).summary().damage())
           .isEmpty();
     }
   }

@@ -19,22 +19,20 @@ import org.jspecify.annotations.Nullable;
 final class Cover {
   private static final Comparator<Section> BY_LANE = Comparator.comparingInt(Section::lane);
 
-  private final List<@Nullable List<Section>> parts;
+  private final List<@Nullable Part> parts;
   private int missing;
-  private int sectionCount;
 
   Cover(int partCount) {
-    parts = new ArrayList<>(Collections.nCopies(partCount, null));
+    parts = new ArrayList<@Nullable Part>(Collections.<@Nullable Part>nCopies(partCount, null));
     missing = partCount;
   }
 
   /** Returns false, and changes nothing, if the part is already there. */
-  boolean add(int part, List<Section> sections) {
-    if (parts.get(part) != null) {
+  boolean add(int index, Part part) {
+    if (parts.get(index) != null) {
       return false;
     }
-    parts.set(part, sections);
-    sectionCount += sections.size();
+    parts.set(index, part);
     missing--;
     return true;
   }
@@ -43,17 +41,23 @@ final class Cover {
     return missing == 0;
   }
 
-  /**
-   * Hands over the rows of an exact cover, as one section for each lane and target that has any.
-   * Their order does not depend on the order of arrival.
-   */
-  List<Section> merge() {
-    if (sectionCount == 0) {
-      return List.of();
+  /** Hands over the parts of an exact cover that have rows. Their order is not that of arrival. */
+  List<Part> take() {
+    List<Part> taken = new ArrayList<>();
+    for (int index = 0; index < parts.size(); index++) {
+      Part part = requireNonNull(parts.set(index, Part.EMPTY));
+      if (!part.equals(Part.EMPTY)) {
+        taken.add(part);
+      }
     }
-    List<Section> all = new ArrayList<>(sectionCount);
-    for (int part = 0; part < parts.size(); part++) {
-      for (Section section : requireNonNull(parts.set(part, List.of()))) {
+    return taken;
+  }
+
+  /** The parts' rows, as one section for each lane and target that has any. Any thread may call. */
+  static List<Section> merge(List<Part> parts) {
+    List<Section> all = new ArrayList<>();
+    for (Part part : parts) {
+      for (Section section : part.open()) {
         if (!section.rows().isEmpty()) {
           all.add(section);
         }

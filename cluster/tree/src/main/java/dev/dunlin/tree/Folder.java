@@ -7,7 +7,7 @@ import dev.dunlin.core.Section;
 
 /**
  * Folds the sections that leave a node, but rests a lane where folding lately gained little. What a
- * root computes never depends on that choice.
+ * root computes never depends on that choice, so threads may share a folder with no lock.
  */
 final class Folder {
   private static final int SLOTS = 1024;

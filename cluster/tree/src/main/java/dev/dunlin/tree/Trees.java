@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Offload;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -20,11 +21,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
  * One node's part in all reducer trees, as leaf, relay and root. One thread calls it, and the
- * outbox may call back.
+ * outbox may call back. That thread keeps the covers, and offloads the work on their rows.
  *
  * <p>After {@code h} hops, place {@code p} holds all that the places which share its higher digits
  * sent for the places which share its {@code h} lowest digits. It gets that as one parcel for each
@@ -35,8 +37,13 @@ import java.util.stream.IntStream;
 public final class Trees {
   /** What the trees ask of their node. */
   public interface Outbox {
-    /** The writer is run at once. */
-    void send(NodeId to, Consumer<WireWriter> message);
+    /** Makes a message of what the writer writes. Any thread may call. */
+    byte[] seal(Consumer<WireWriter> body);
+
+    void send(NodeId to, byte[] message);
+
+    /** A parcel that was taken cannot be read, so its round will never end. */
+    void malformed(NodeId from, MalformedException why);
 
     /** The first parcel from another node has come for this route and epoch. */
     void heard(int route, long epoch);
@@ -54,10 +61,14 @@ public final class Trees {
    */
   public record Delivery(List<List<Section>> byShard, List<Section> forNode) {}
 
+  /** Most parcels are empty or nearly so, and not worth keeping as they came. */
+  private static final int DECODED_AT_ONCE_BYTES_MAX = 256;
+
   private final NodeId self;
   private final int ownPlace;
   private final Ring ring;
   private final Grid grid;
+  private final Offload offload;
   private final Outbox out;
   private final Map<ShardId, Integer> owned = new HashMap<>();
 
@@ -76,7 +87,8 @@ public final class Trees {
   private final Rounds rounds;
   private final Folder folder = new Folder();
 
-  public Trees(NodeId self, Ring ring, Grid grid, Outbox out) {
+  public Trees(NodeId self, Ring ring, Grid grid, Offload offload, Outbox out) {
+    this.offload = offload;
     this.self = self;
     this.ring = ring;
     this.grid = grid;
@@ -118,10 +130,10 @@ public final class Trees {
     }
     Round round = requireNonNull(rounds.open(route, epoch), "a shard sent in a finished epoch");
     Cover leaf = round.cover(0, owned.size());
-    boolean first = leaf.add(requireNonNull(owned.get(source)), List.copyOf(sections));
+    boolean first = leaf.add(requireNonNull(owned.get(source)), Part.of(sections));
     check(first, "a shard sent twice on route %d in epoch %d", route, epoch);
     if (leaf.isExact()) {
-      forward(round, 0, ownPlace, leaf.merge());
+      forward(round, 0, ownPlace, leaf.take());
     }
   }
 
@@ -132,7 +144,7 @@ public final class Trees {
    */
   public void receive(WireReader message) {
     ParcelName name = ParcelName.read(message);
-    List<Section> sections = SectionCodec.readAll(message);
+
     if (name.routing() != ring.roster().routing()) {
       return;
     }
@@ -144,12 +156,17 @@ public final class Trees {
         index >= 0
             && Arrays.binarySearch(sourceDigits[index][name.hop()], name.source() % radix) >= 0,
         "a parcel is misaddressed");
+    Part part =
+        message.remaining() <= DECODED_AT_ONCE_BYTES_MAX
+            ? Part.of(SectionCodec.readAll(message))
+            : new Part.Encoded(
+                grid.host(grid.withDigit(place, name.hop(), name.source() % radix)), message);
     Round round = rounds.open(name.route(), name.epoch());
     if (round != null) {
       if (round.hear()) {
         out.heard(name.route(), name.epoch());
       }
-      arrive(round, name.hop(), place, name.source() % radix, sections);
+      arrive(round, name.hop(), place, name.source() % radix, part);
     }
   }
 
@@ -159,23 +176,51 @@ public final class Trees {
   }
 
   /** Takes the parcel that has made hop {@code hop} to a place, from the one with {@code digit}. */
-  private void arrive(Round round, int hop, int place, int digit, List<Section> sections) {
+  private void arrive(Round round, int hop, int place, int digit, Part part) {
     int index = Arrays.binarySearch(hosted, place);
     int[] digits = sourceDigits[index][hop];
     Cover cover = round.cover(1 + index * grid.hops() + hop, digits.length);
-    if (!cover.add(Arrays.binarySearch(digits, digit), sections) || !cover.isExact()) {
+    if (!cover.add(Arrays.binarySearch(digits, digit), part) || !cover.isExact()) {
       return;
     }
     if (hop + 1 < grid.hops()) {
-      forward(round, hop + 1, place, cover.merge());
+      forward(round, hop + 1, place, cover.take());
     } else {
       // Every other cover here feeds this one, so all of them are done too.
       rounds.finish(round);
-      out.deliver(round.route(), round.epoch(), delivery(cover.merge()));
+      withRows(
+          cover.take(),
+          sections -> {
+            Delivery delivery = delivery(sections);
+            return () -> out.deliver(round.route(), round.epoch(), delivery);
+          });
     }
   }
 
-  private void forward(Round round, int hop, int place, List<Section> sections) {
+  /** Merges some parts and works on their rows, on any thread, and then runs what that returns. */
+  private void withRows(List<Part> parts, Function<List<Section>, Runnable> work) {
+    long bytes = 0;
+    for (Part part : parts) {
+      bytes += part.bytes();
+    }
+    offload.run(
+        bytes,
+        () -> {
+          try {
+            return work.apply(Cover.merge(parts));
+          } catch (Part.Unreadable unreadable) {
+            return () -> out.malformed(unreadable.sender, unreadable.why);
+          }
+        });
+  }
+
+  private void forward(Round round, int hop, int place, List<Part> parts) {
+    withRows(parts, sections -> pack(round, hop, place, sections));
+  }
+
+  /** Makes a hop's parcels, and returns what sends them. */
+  private Runnable pack(Round round, int hop, int place, List<Section> sections) {
+    List<Runnable> sends = new ArrayList<>();
     Split split = splitByNextPlace(round.route(), hop, sections);
     int ownDigit = grid.digit(place, hop);
     int radix = grid.radix(hop);
@@ -188,7 +233,8 @@ public final class Trees {
       }
       NodeId host = grid.host(next);
       if (host.equals(self)) {
-        arrive(round, hop, next, ownDigit, split.sections(digit));
+        Part own = Part.of(split.sections(digit));
+        sends.add(() -> arrive(round, hop, next, ownDigit, own));
         continue;
       }
       ParcelName name =
@@ -199,13 +245,14 @@ public final class Trees {
               hop,
               place / grid.stride(hop),
               next % grid.stride(hop + 1));
-      out.send(
-          host,
-          message -> {
+      byte[] parcel =
+          out.seal(message -> {
             name.write(message);
             split.write(digit, message);
           });
+      sends.add(() -> out.send(host, parcel));
     }
+    return () -> sends.forEach(Runnable::run);
   }
 
   private Split splitByNextPlace(int route, int hop, List<Section> sections) {

@@ -2,7 +2,9 @@ package dev.dunlin.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Offload;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -36,6 +38,7 @@ final class Forest {
   final Map<NodeId, Trees> trees = new LinkedHashMap<>();
   final Map<Key, Trees.Delivery> delivered = new LinkedHashMap<>();
   final Set<Key> heard = new HashSet<>();
+  final List<NodeId> unreadableFrom = new ArrayList<>();
   final List<Message> sent = new ArrayList<>();
   final List<Message> inFlight = new ArrayList<>();
 
@@ -67,7 +70,8 @@ final class Forest {
     Grid grid = new Grid(roster);
     for (Member member : owners) {
       NodeId self = member.id();
-      trees.put(self, new Trees(self, ring, grid, outbox(self, grid.neighbours(self))));
+      trees.put(
+          self, new Trees(self, ring, grid, Offload.NONE, outbox(self, grid.neighbours(self))));
     }
   }
 
@@ -96,11 +100,19 @@ final class Forest {
   private Trees.Outbox outbox(NodeId self, List<NodeId> neighbours) {
     return new Trees.Outbox() {
       @Override
-      public void send(NodeId to, Consumer<WireWriter> message) {
+      public byte[] seal(Consumer<WireWriter> body) {
+        return WireWriter.encode(body);
+      }
+
+      @Override
+      public void malformed(NodeId from, MalformedException why) {
+        unreadableFrom.add(from);
+      }
+
+      @Override
+      public void send(NodeId to, byte[] message) {
         assertThat(neighbours.contains(to)).as("sent to a neighbour").isTrue();
-        WireWriter out = new WireWriter();
-        message.accept(out);
-        sent.add(new Message(to, out.toBytes()));
+        sent.add(new Message(to, message));
         inFlight.add(sent.getLast());
       }
 

@@ -10,6 +10,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -95,6 +96,21 @@ class TreesTest {
     // One partial from each of the root's 8 relays, for 128 shards' 100 rows.
     assertThat(last).hasSize(1);
     assertThat(last.getFirst().rows().weights()).hasSize(8).containsOnly(1600);
+  }
+
+  @Test
+  void aLargeParcelThatCannotBeReadIsBlamedOnItsSender() {
+    Forest forest = new Forest(3, 1, 32, 1);
+    Shard sender = forest.roster.shards().getFirst();
+    Batch rows = Batch.inserts(List.of(new LongColumn(new Random(1).longs(900).toArray())), 900);
+    forest.send(sender, 0, 1, List.of(new Section(0, BY_KEY, Section.NO_FOLD, rows)));
+    Forest.Message whole = forest.inFlight.removeLast();
+    forest.receive(
+        new Forest.Message(whole.to(), Arrays.copyOf(whole.bytes(), whole.bytes().length - 9)));
+    forest.roster.shards().stream().skip(1).forEach(shard -> forest.send(shard, 0, 1, List.of()));
+    forest.drain(new Random(1));
+    assertThat(forest.unreadableFrom).containsExactly(sender.owner());
+    assertThat(forest.delivered).hasSize(2);
   }
 
   @Test

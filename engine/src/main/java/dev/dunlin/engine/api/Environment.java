@@ -2,6 +2,7 @@ package dev.dunlin.engine.api;
 
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.Offload;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.core.disk.Scratch;
 import java.time.InstantSource;
@@ -16,9 +17,9 @@ import java.util.random.RandomGenerator;
  * @param hub runs the node's protocols. The engine is called on it
  * @param control runs the membership, so that no ping waits for the hub
  * @param keeper writes, copies and compacts checkpoints, so that the hub never waits for that
- * @param workers one for each core. Each runs its tasks one at a time, in order, and owns some
- *     shards
+ * @param workers each runs its tasks one at a time, in order, and owns one shard or more
  * @param queries runs the last steps of one-off queries, in any order
+ * @param offload takes the hub's work on rows
  * @param calendar the time of day, which only retention reads
  */
 public record Environment(
@@ -27,6 +28,7 @@ public record Environment(
     Loop keeper,
     List<Executor> workers,
     Executor queries,
+    Offload offload,
     Network network,
     Disks disks,
     Memory memory,

@@ -59,7 +59,18 @@ class RetrialTest {
     Desk desk =
         new Desk(
             new Environment(
-                idle, null, null, List.of(), idle, null, null, memory, new Random(1), null, null));
+                idle,
+                null,
+                null,
+                List.of(),
+                idle,
+                null,
+                null,
+                null,
+                memory,
+                new Random(1),
+                null,
+                null));
     List<Member> members =
         IntStream.rangeClosed(1, 3)
             .mapToObj(n -> new Member(new NodeId(n), "node" + n, "machine" + n, "zone"))

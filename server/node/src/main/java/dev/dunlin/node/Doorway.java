@@ -236,7 +236,7 @@ final class Doorway implements AutoCloseable {
         answerAndClose(context, introduction.get());
         return;
       }
-      Links links = ready.links().of(link.lane());
+      Links links = ready.links().linksFor(link.from(), link.lane());
       Optional<String> refusal = links.refusal(link);
       if (refusal.isPresent()) {
         refuse(context, refusal.get());

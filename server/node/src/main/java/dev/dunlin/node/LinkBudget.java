@@ -1,23 +1,39 @@
 package dev.dunlin.node;
 
 import dev.dunlin.engine.api.SendWindow;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** What the links of one thread hold together. Only that thread changes it. */
+/** What some links hold together. They may be on several threads. */
 final class LinkBudget {
   /** A link may always have this much in flight, which is enough for a confirmation to be due. */
   private static final long IN_FLIGHT_BYTES_MIN = 2L * InLink.CONFIRM_BYTES;
 
-  private final long inFlightBytesMax;
-  private volatile long waitingBytes;
-  private long inFlightBytes;
+  private final long waitingBytesMax;
+  private final int threadCount;
+  private final AtomicLong waitingBytes = new AtomicLong();
+  private final AtomicLong inFlightBytes = new AtomicLong();
 
-  LinkBudget(long inFlightBytesMax) {
-    this.inFlightBytesMax = inFlightBytesMax;
+  /**
+   * @param waitingBytesMax once more than this waits, the fullest link breaks. Links may keep half
+   *     as much again of what they have sent
+   */
+  LinkBudget(long waitingBytesMax, int threadCount) {
+    this.waitingBytesMax = waitingBytesMax;
+    this.threadCount = threadCount;
   }
 
-  /** What no connection has taken yet. Any thread may ask. */
+  /** What no connection has taken yet. */
   long waitingBytes() {
-    return waitingBytes;
+    return waitingBytes.get();
+  }
+
+  boolean isExceeded() {
+    return waitingBytes() > waitingBytesMax;
+  }
+
+  /** While the budget is exceeded, the links of some thread hold more than this. */
+  long bytesForEachThread() {
+    return waitingBytesMax / threadCount;
   }
 
   /** One link's part. */
@@ -31,16 +47,15 @@ final class LinkBudget {
     }
 
     /** Call after each change of the window. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes it.
     void recount() {
-      waitingBytes += window.unsentBytes() - countedWaiting;
-      inFlightBytes += window.inFlightBytes() - countedInFlight;
+      waitingBytes.addAndGet(window.unsentBytes() - countedWaiting);
+      inFlightBytes.addAndGet(window.inFlightBytes() - countedInFlight);
       countedWaiting = window.unsentBytes();
       countedInFlight = window.inFlightBytes();
     }
 
     boolean maySendMore() {
-      return countedInFlight < IN_FLIGHT_BYTES_MIN || inFlightBytes < inFlightBytesMax;
+      return countedInFlight < IN_FLIGHT_BYTES_MIN || inFlightBytes.get() < waitingBytesMax / 2;
     }
   }
 }

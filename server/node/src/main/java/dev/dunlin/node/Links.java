@@ -24,7 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * path, and its loss is always the sender's to report. What is sent in a turn of the hub leaves
  * together at its end.
  *
- * <p>The control lane has an instance of its own, whose "hub" is the sentry's thread.
+ * <p>Each thread that carries links has an instance, and is its "hub": see {@link Switchboard}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close ends in channelInactive.
 final class Links implements Environment.Network, OutLink.Listener {
@@ -50,15 +50,13 @@ final class Links implements Environment.Network, OutLink.Listener {
   }
 
   /**
-   * @param waitingBytesMax once more than this waits for all links together, the fullest breaks.
-   *     They may keep half as much again of what they have sent
    * @param sweepMillis how often links confirm what they have received. A sender gives up after
    *     {@link OutLink#SILENT_SWEEPS_MAX} of these
    * @param idleSweeps after so many with nothing to send, a link is closed
    */
-  record Limits(long waitingBytesMax, long sweepMillis, int idleSweeps) {
-    static Limits within(Memory memory) {
-      return new Limits(memory.linkBytesMax(), 1000, 60);
+  record Limits(LinkBudget budget, long sweepMillis, int idleSweeps) {
+    static Limits within(Memory memory, int threadCount) {
+      return new Limits(new LinkBudget(memory.linkBytesMax(), threadCount), 1000, 60);
     }
   }
 
@@ -95,7 +93,7 @@ final class Links implements Environment.Network, OutLink.Listener {
     this.hub = hub;
     this.limits = limits;
     this.receiver = receiver;
-    budget = new LinkBudget(limits.waitingBytesMax() / 2);
+    budget = limits.budget();
     hub.schedule(limits.sweepMillis(), this::sweep);
   }
 
@@ -107,7 +105,9 @@ final class Links implements Environment.Network, OutLink.Listener {
   @Override
   public void hangUp(String peer, MalformedException why) {
     incoming.values().stream().filter(link -> link.from.equals(peer)).forEach(InLink::close);
-    complain(peer, why);
+    if (incoming.values().stream().anyMatch(link -> link.from.equals(peer))) {
+      complain(peer, why);
+    }
   }
 
   @Override
@@ -127,7 +127,7 @@ final class Links implements Environment.Network, OutLink.Listener {
       links.put(to, link);
       link.dial();
     }
-    if (waitingBytes() > limits.waitingBytesMax()) {
+    if (budget.isExceeded()) {
       breakFullest();
     }
     if (link.add(message)) {
@@ -221,7 +221,7 @@ final class Links implements Environment.Network, OutLink.Listener {
   private void breakFullest() {
     List<OutLink> all =
         outgoing.values().stream().flatMap(links -> links.values().stream()).toList();
-    if (all.stream().mapToLong(OutLink::bytesBehindFirst).sum() > limits.waitingBytesMax()) {
+    if (all.stream().mapToLong(OutLink::bytesBehindFirst).sum() > budget.bytesForEachThread()) {
       OutLink fullest = Collections.max(all, Comparator.comparingLong(OutLink::bytesBehindFirst));
       fullest.giveUp(
           (fullest.bytesBehindFirst() >> 20) + " MB waited for it, so it is stuck or too slow");

@@ -16,14 +16,18 @@ import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** An engine with real threads, sockets and files around it. */
 public final class RunningNode implements AutoCloseable {
@@ -214,7 +218,7 @@ public final class RunningNode implements AutoCloseable {
     monitor.gauge(
         "dunlin.links.waiting.bytes",
         "Messages that wait to be sent to peers",
-        links.others()::waitingBytes);
+        links::waitingBytes);
     tls.ifPresent(own ->
         monitor.gauge(
             "dunlin.credentials.expiry.timestamp.seconds",
@@ -262,17 +266,16 @@ public final class RunningNode implements AutoCloseable {
         keep(
             new Workers(
                 options.cores(), new Suspects(options.directory().resolve("suspects")), guard));
-    Links.Limits limits = Links.Limits.within(memory);
-    Links links = new Links(origin.address(), cluster, tls, hub, limits, new ToEngine(false));
-    Links control = new Links(origin.address(), cluster, tls, sentry, limits, new ToEngine(true));
+    Switchboard links = connect(origin.address(), cluster, tls, memory, hub, sentry);
     Commentary commentary = new Commentary(() -> database().status(), hub);
     Environment environment =
         new Environment(
             hub,
-            new Environment.Control(sentry, control),
+            new Environment.Control(sentry, links.control()),
             keeper,
             workers.forShards(),
             workers.forQueries(),
+            keep(new Packers(options.cores(), hub, guard)),
             links,
             disks,
             memory,
@@ -295,7 +298,38 @@ public final class RunningNode implements AutoCloseable {
     askHandover =
         done ->
             hub.execute(() -> engine.join().handOver(() -> hub.schedule(LAST_WORDS_MILLIS, done)));
-    return new Switchboard(control, links);
+    return links;
+  }
+
+  private Switchboard connect(
+      String address,
+      long cluster,
+      Optional<Tls> tls,
+      Memory memory,
+      LoopThread hub,
+      LoopThread sentry) {
+    int dataThreadCount = Switchboard.dataThreadCount(options.cores());
+    Links.Limits limits = Links.Limits.within(memory, 1 + Math.max(1, dataThreadCount));
+    BiFunction<LoopThread, Links.Receiver, Links> newLinks =
+        (loop, receiver) -> new Links(address, cluster, tls, loop, limits, receiver);
+    Function<String, Switchboard.Carrier> newThread =
+        name -> {
+          LinkThread thread = keep(new LinkThread(name, hub, new ToEngine(false), newLinks));
+          return new Switchboard.Carrier(thread.links, thread);
+        };
+    List<Switchboard.Carrier> data = new ArrayList<>();
+    while (data.size() < dataThreadCount) {
+      data.add(newThread.apply("links"));
+    }
+    if (data.isEmpty()) {
+      Links onHub = newLinks.apply(hub, new ToEngine(false));
+      data.add(new Switchboard.Carrier(onHub, onHub));
+    }
+    return new Switchboard(
+        new Links(
+            address, cluster, tls, sentry, Links.Limits.within(memory, 1), new ToEngine(true)),
+        newThread.apply("bulk-links"),
+        List.copyOf(data));
   }
 
   private <T extends AutoCloseable> T keep(T part) {

@@ -52,7 +52,7 @@ final class LinkCost implements Links.Receiver {
   private void run(Optional<Tls> tls) throws Exception {
     try (Doorway doorway = new Doorway(address, tls, new Answer.Welcome(0))) {
       Links links = links(tls, receiving);
-      doorway.serve(new Switchboard(links, links), _ -> {});
+      doorway.serve(Peer.switchboard(links), _ -> {});
       report("start", 1, 0);
       List<Links> senders = List.of();
       for (int batch = 0; batch < 5; batch++) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class LinksTest {
-  private static final Links.Limits SMALL = new Links.Limits(1 << 20, 60_000, 60);
+  private final Links.Limits small = Peer.limits(1 << 20, 60_000, 60);
 
   private final List<Address> addresses = Address.freeLoopbackRange(3);
   private final Address here = addresses.get(0);
@@ -52,8 +52,8 @@ class LinksTest {
   void oneHugeMessagePassesUnderASmallBound() throws InterruptedException {
     byte[] huge = new byte[200 << 20];
     new Random(1).nextBytes(huge);
-    try (Peer sender = peer(here, SMALL);
-        Peer receiver = peer(there, SMALL)) {
+    try (Peer sender = peer(here, small);
+        Peer receiver = peer(there, small)) {
       sender.send(there, huge);
       sender.send(there, new byte[] {1, 2});
       assertThat(receiver.next().mismatch(ByteBuffer.wrap(huge))).isEqualTo(-1);
@@ -104,7 +104,7 @@ class LinksTest {
   @Test
   void aSilentConnectionIsReplacedAndOnlyWhatIsMissingIsSentAgain() throws Exception {
     try (ServerSocket server = listen();
-        Peer sender = peer(here, new Links.Limits(1 << 20, 500, 60))) {
+        Peer sender = peer(here, Peer.limits(1 << 20, 500, 60))) {
       sender.send(there, new byte[] {1});
       sender.send(there, new byte[] {2});
       try (Socket silent = welcome(server, Lane.DATA)) {
@@ -121,7 +121,7 @@ class LinksTest {
   @Test
   void aPeerThatDoesNotReadLosesItsLink() throws InterruptedException {
     CompletableFuture<Boolean> unstuck = new CompletableFuture<>();
-    try (Peer sender = peer(here, SMALL);
+    try (Peer sender = peer(here, small);
         Peer stuck = peer(there, Peer.PATIENT)) {
       sender.send(there, new byte[1]);
       stuck.next();
@@ -139,7 +139,7 @@ class LinksTest {
   @Test
   void linksShareOneBoundAndOnlyTheFullestBreaks() throws Exception {
     try (ServerSocket _ = listen();
-        Peer sender = peer(here, SMALL)) {
+        Peer sender = peer(here, small)) {
       // Nothing leaves before the welcome. Neither link alone has more than the bound.
       IntStream.range(0, 9).forEach(_ -> sender.send(there, Lane.BULK, new byte[100_000]));
       IntStream.range(0, 5).forEach(_ -> sender.send(there, Lane.DATA, new byte[100_000]));
@@ -151,7 +151,7 @@ class LinksTest {
   @Test
   void aMessageThatIsNeverConfirmedBreaksItsLink() throws Exception {
     try (ServerSocket server = listen();
-        Peer sender = peer(here, new Links.Limits(1 << 20, 100, 1))) {
+        Peer sender = peer(here, Peer.limits(1 << 20, 100, 1))) {
       sender.send(there, new byte[] {1});
       try (Socket _ = welcome(server, Lane.DATA)) {
         assertThat(sender.next()).isSameAs(Peer.BROKEN);
@@ -162,7 +162,7 @@ class LinksTest {
   @Test
   void anIdleLinkIsClosedWithNoReport() throws Exception {
     try (ServerSocket server = listen();
-        Peer sender = peer(here, new Links.Limits(1 << 20, 500, 1))) {
+        Peer sender = peer(here, Peer.limits(1 << 20, 500, 1))) {
       sender.send(there, new byte[] {9});
       try (Socket link = welcome(server, Lane.DATA)) {
         assertThat(link.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 9);

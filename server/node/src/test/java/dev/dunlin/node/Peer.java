@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /** A node's port and links, with a queue in place of its engine. */
 final class Peer implements Links.Receiver, AutoCloseable {
   static final long CLUSTER = 77;
-  static final Links.Limits PATIENT = new Links.Limits(Long.MAX_VALUE, 60_000, 60);
+  static final Links.Limits PATIENT = limits(Long.MAX_VALUE, 60_000, 60);
 
   /** What {@link #next} gives for a broken link. */
   static final ByteBuffer BROKEN = ByteBuffer.allocate(0);
@@ -43,7 +43,17 @@ final class Peer implements Links.Receiver, AutoCloseable {
     doorway =
         new Doorway(
             listen, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
-    doorway.serve(new Switchboard(links, links), clients);
+    doorway.serve(switchboard(links), clients);
+  }
+
+  static Links.Limits limits(long waitingBytesMax, long sweepMillis, int idleSweeps) {
+    return new Links.Limits(new LinkBudget(waitingBytesMax, 1), sweepMillis, idleSweeps);
+  }
+
+  /** All lanes on one thread. */
+  static Switchboard switchboard(Links links) {
+    Switchboard.Carrier direct = new Switchboard.Carrier(links, links);
+    return new Switchboard(links, direct, List.of(direct));
   }
 
   static Roster roster(List<Address> addresses) {

@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One life of a node: the production engine, on queues that stand in for its threads. */
@@ -111,6 +112,7 @@ public final class NodeProcess {
             keeper,
             workers,
             task -> after(layout.task().draw(random), task),
+            this::offload,
             new Wires(),
             new Environment.Disks(
                 machine.roster(),
@@ -263,6 +265,15 @@ public final class NodeProcess {
   void die() {
     isAlive = false;
     List.copyOf(connections).forEach(Runnable::run);
+  }
+
+  /** A real node offloads only large parcels, and the simulator has none. */
+  private void offload(long bytes, Supplier<Runnable> work) {
+    if (bytes == 0 || random.nextInt(4) > 0) {
+      work.get().run();
+    } else {
+      after(cluster.layout().task().draw(random), () -> hub.execute(work.get()));
+    }
   }
 
   private Lane thread() {

@@ -1,0 +1,72 @@
+package dev.dunlin.tree;
+
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Section;
+import dev.dunlin.core.WireReader;
+import java.util.List;
+
+/** One source's sections in a {@link Cover}. */
+sealed interface Part {
+  Part EMPTY = new Decoded(List.of());
+
+  /** About how much memory its rows take once they are decoded. */
+  long bytes();
+
+  /** Any one thread may call this, once. */
+  List<Section> open();
+
+  static Part of(List<Section> sections) {
+    return sections.isEmpty() ? EMPTY : new Decoded(List.copyOf(sections));
+  }
+
+  /** Sections that were made on this node, or came in a small parcel. */
+  record Decoded(List<Section> sections) implements Part {
+    @Override
+    public long bytes() {
+      long bytes = 0;
+      for (Section section : sections) {
+        bytes += section.rows().estimatedBytes();
+      }
+      return bytes;
+    }
+
+    @Override
+    public List<Section> open() {
+      return sections;
+    }
+  }
+
+  /** The body of a parcel, which stays as it came until its cover is exact. */
+  record Encoded(NodeId sender, WireReader body) implements Part {
+    private static final int GROWTH_IN_DECODING = 4;
+
+    @Override
+    public long bytes() {
+      return (long) GROWTH_IN_DECODING * body.remaining();
+    }
+
+    @Override
+    public List<Section> open() {
+      try {
+        return SectionCodec.readAll(body);
+      } catch (MalformedException why) {
+        throw new Unreadable(sender, why);
+      }
+    }
+  }
+
+  /** Names the sender of a parcel that turned out to be malformed. */
+  final class Unreadable extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient NodeId sender;
+    final MalformedException why;
+
+    Unreadable(NodeId sender, MalformedException why) {
+      super(why);
+      this.sender = sender;
+      this.why = why;
+    }
+  }
+}

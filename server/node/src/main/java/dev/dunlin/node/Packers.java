@@ -1,0 +1,42 @@
+package dev.dunlin.node;
+
+import dev.dunlin.core.Offload;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/** The threads that fold, split, encode and decode large parcels, so that the hub need not. */
+final class Packers implements Offload, AutoCloseable {
+  /** Less than this takes about as long as waking a thread, and being woken by it. */
+  private static final long BYTES_MIN = 128 << 10;
+
+  private static final int CORES_FOR_EACH_THREAD = 3;
+
+  private final ExecutorService pool;
+  private final Executor guarded;
+  private final Executor hub;
+
+  Packers(int cores, Executor hub, Guard guard) {
+    this.hub = hub;
+    pool =
+        Executors.newFixedThreadPool(
+            Math.ceilDiv(cores, CORES_FOR_EACH_THREAD),
+            Thread.ofPlatform().daemon().name("packer-", 0).factory());
+    guarded = guard.over(pool);
+  }
+
+  @Override
+  public void run(long bytes, Supplier<Runnable> work) {
+    if (bytes < BYTES_MIN) {
+      work.get().run();
+    } else {
+      guarded.execute(() -> hub.execute(work.get()));
+    }
+  }
+
+  @Override
+  public void close() {
+    pool.shutdown();
+  }
+}
