@@ -34,6 +34,11 @@ public final class WireReader {
     end = from + length;
   }
 
+  /** A reader of the same bytes, from the same place. */
+  public WireReader fork() {
+    return new WireReader(bytes, at, end - at);
+  }
+
   public int remaining() {
     return end - at;
   }
@@ -134,7 +139,12 @@ public final class WireReader {
 
   /** Reads packed values. Equal values take no bytes, so the caller must bound the count. */
   public long[] readPacked(int count) {
-    long[] values = new long[count];
+    return readPacked(count, null);
+  }
+
+  /** The same, but only those at some places if any are given. The others cost nothing. */
+  public long[] readPacked(int count, int @Nullable [] places) {
+    long[] values = new long[places == null ? count : places.length];
     if (count == 0) {
       return values;
     }
@@ -150,6 +160,12 @@ public final class WireReader {
     long step = readLong();
     long bit = (long) Byte.SIZE * take(Math.ceilDiv((long) count * width, Byte.SIZE));
     long mask = -1L >>> (Long.SIZE - width);
+    if (places != null) {
+      for (int i = 0; i < places.length; i++) {
+        values[i] = least + (bitsAt(bit + (long) places[i] * width) & mask) * step;
+      }
+      return values;
+    }
     // All but the last few can be read as whole words, with no look at where the array ends.
     int safe = Math.clamp(((long) Byte.SIZE * (bytes.length - Long.BYTES) - bit) / width, 0, count);
     for (int i = 0; i < safe; i++, bit += width) {
@@ -157,9 +173,13 @@ public final class WireReader {
       values[i] = least + ((word >>> (bit & 7)) & mask) * step;
     }
     for (int i = safe; i < count; i++, bit += width) {
-      values[i] = least + ((wordAt((int) (bit >>> 3)) >>> (bit & 7)) & mask) * step;
+      values[i] = least + (bitsAt(bit) & mask) * step;
     }
     return values;
+  }
+
+  private long bitsAt(long bit) {
+    return wordAt((int) (bit >>> 3)) >>> (bit & 7);
   }
 
   /** Eight bytes, or as many as there are. */

@@ -119,12 +119,8 @@ final class Lookup {
       run.read(
           hits.froms.get(first),
           hits.tos.get(next - 1),
-          block -> {
-            Batch rows = targets.select(block, firstRank, endRank);
-            if (!rows.isEmpty()) {
-              parts.add(rows);
-            }
-          });
+          block -> targets.select(block, firstRank, endRank),
+          parts::add);
     }
   }
 }

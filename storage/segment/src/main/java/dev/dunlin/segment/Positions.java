@@ -63,7 +63,9 @@ public final class Positions {
   /** The places of the positions, from the lowest. Hashes are even, so buckets sort them fast. */
   public static int[] order(long[] positions) {
     int[] order = new int[positions.length];
-    Arrays.setAll(order, place -> place);
+    for (int place = 0; place < order.length; place++) {
+      order[place] = place;
+    }
     sort(positions, order, 0, order.length);
     return order;
   }

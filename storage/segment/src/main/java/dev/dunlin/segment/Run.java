@@ -3,7 +3,9 @@ package dev.dunlin.segment;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.WireReader;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +96,13 @@ final class Run {
   }
 
   /** Decodes some neighbouring blocks, with one read for each page. */
-  void read(int fromBlock, int toBlock, Consumer<Batch> out) {
+  void read(
+      int fromBlock,
+      int toBlock,
+      Function<WireReader, @Nullable Batch> decoder,
+      Consumer<Batch> out) {
     if (blockCount() == 1) {
-      out.accept(own(onlyBlock()));
+      give(decoder.apply(onlyBlock()), out);
       return;
     }
     for (int block = fromBlock; block < toBlock; ) {
@@ -109,7 +115,7 @@ final class Run {
       for (int each = from; each < to; each++, block++) {
         int at = (int) (offsets[each] - offsets[from]);
         int length = (int) (offsets[each + 1] - offsets[each]);
-        out.accept(own(BatchCodec.read(Checksummed.verify(source, bytes, at, length))));
+        give(decoder.apply(Checksummed.verify(source, bytes, at, length)), out);
       }
     }
   }
@@ -133,12 +139,14 @@ final class Run {
     }
   }
 
-  private Batch own(Batch rows) {
-    return shardHolds == null ? rows : info.layout().placement().select(rows, shardHolds);
+  private void give(@Nullable Batch rows, Consumer<Batch> out) {
+    if (rows != null) {
+      out.accept(shardHolds == null ? rows : info.layout().placement().select(rows, shardHolds));
+    }
   }
 
-  private Batch onlyBlock() {
-    return BatchCodec.read(Checksummed.read(source, offset, Math.toIntExact(info.length())));
+  private WireReader onlyBlock() {
+    return Checksummed.read(source, offset, Math.toIntExact(info.length()));
   }
 
   private Footer footer() {
@@ -185,7 +193,7 @@ final class Run {
    * Thousands of small stores write a run at every cut, so those do not pay for a stored filter.
    */
   private Page pageOfOnlyBlock() {
-    SortedRows rows = SortedRows.of(onlyBlock(), info.layout());
+    SortedRows rows = SortedRows.of(BatchCodec.read(onlyBlock()), info.layout());
     LongArrayList probes = new LongArrayList(rows.size());
     RunWriter.addProbes(rows, 0, rows.size(), info.layout(), probes);
     return new Page(new long[0], new long[0], BloomFilter.of(probes.buffer, probes.size()));

@@ -66,7 +66,7 @@ final class RunWriter {
     blockFirsts.add(rows.positions()[from]);
     blockOffsets.add(length);
     blockCount++;
-    write(to -> BatchCodec.write(block, to));
+    write(to -> BatchCodec.writeCompact(block, to));
     if (layout.lookups() != Layout.Lookups.NONE) {
       addProbes(rows, from, from + block.size(), layout, probes);
     }

@@ -2,6 +2,7 @@ package dev.dunlin.segment;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchCodec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,8 @@ record Sources(
   /** The rows at the positions from one up to another, if any block may have some. */
   @Nullable SortedRows read(long from, long to) {
     List<Batch> parts = new ArrayList<>();
-    runs.forEach(run -> run.read(run.firstBlock(from), run.endBlock(to), parts::add));
+    runs.forEach(
+        run -> run.read(run.firstBlock(from), run.endBlock(to), BatchCodec::read, parts::add));
     recents.forEach(recent -> recent.read(from, to, version, parts::add));
     return parts.isEmpty()
         ? null

@@ -2,9 +2,11 @@ package dev.dunlin.segment;
 
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.WireReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -96,21 +98,19 @@ final class Targets {
   }
 
   boolean matches(int rank, Batch stored, int row) {
-    for (int i = 0; i < columns.size(); i++) {
-      if (!cells.get(i).sameCell(order[rank], stored.column(columns.get(i)), row)) {
-        return false;
-      }
-    }
-    return true;
+    return matches(rank, stored.columns(columns), row);
   }
 
-  /** Of some rows in their stored order, those that the targets in a range of ranks want. */
-  Batch select(Batch stored, int fromRank, int toRank) {
-    long[] hashes = layout.keyHashes(stored);
-    long[] positions = areRows ? layout.positions(stored, hashes) : firsts(hashes);
+  /** Decodes those rows of a block that the targets in a range of ranks want, if there are any. */
+  @Nullable Batch select(WireReader block, int fromRank, int toRank) {
+    if (columns.isEmpty()) {
+      return BatchCodec.read(block);
+    }
+    List<Column> stored = BatchCodec.readColumns(block.fork(), columns);
+    long[] positions = positionsOf(stored);
     IntArrayList picked = new IntArrayList();
     int next = fromRank;
-    for (int row = 0; row < positions.length; row++) {
+    for (int row = 0; row < positions.length && next < toRank; row++) {
       while (next < toRank && starts[next] < positions[row]) {
         next++;
       }
@@ -121,12 +121,34 @@ final class Targets {
         }
       }
     }
-    return stored.gather(picked.buffer, 0, picked.size());
+    return picked.isEmpty() ? null : BatchCodec.readRows(block, picked.toArray());
+  }
+
+  private boolean matches(int rank, List<Column> stored, int row) {
+    for (int i = 0; i < cells.size(); i++) {
+      if (!cells.get(i).sameCell(order[rank], stored.get(i), row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** What {@link #starts} would be for some stored cells. */
+  private long[] positionsOf(List<Column> stored) {
+    int size = stored.getFirst().size();
+    if (!areRows) {
+      return firsts(Hashing.hash(stored, size));
+    }
+    Batch rows = new Batch(stored, new long[size]);
+    Layout withoutSums = layout.withSums(0);
+    return withoutSums.positions(rows, withoutSums.keyHashes(rows));
   }
 
   private static long[] firsts(long[] hashes) {
     long[] firsts = new long[hashes.length];
-    Arrays.setAll(firsts, row -> Positions.first(hashes[row]));
+    for (int row = 0; row < firsts.length; row++) {
+      firsts[row] = Positions.first(hashes[row]);
+    }
     return firsts;
   }
 }
