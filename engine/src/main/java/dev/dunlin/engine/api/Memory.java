@@ -45,14 +45,9 @@ public record Memory(long heapBytes, long hotBytesMax, BooleanSupplier isNearlyF
     return heapBytes / 16;
   }
 
-  /** The changes kept for subscribers who resume. */
-  public long historyBytesMax() {
-    return heapBytes / 16;
-  }
-
-  /** The outcomes of recent writes. What is left of the older ones may take as much again. */
-  public long outcomeBytesMax() {
-    return heapBytes / 16;
+  /** The producers of forgotten writes that leave a trace, at about 32 bytes each. */
+  public long producersMax() {
+    return heapBytes / 16 / 32;
   }
 
   /** The encoded writes that have no answer yet. */

@@ -10,8 +10,6 @@ import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Writes a node's logs: puts each input in an epoch, and closes the epochs as they fall due. */
 public final class Closer {
@@ -34,7 +32,6 @@ public final class Closer {
   private final Headroom headroom;
   private final Expiry expiry;
   private final Reservations reservations = new Reservations();
-  private final Map<ShardId, Long> forgottenThrough = new HashMap<>();
 
   private int piecesSinceClose;
 
@@ -96,17 +93,6 @@ public final class Closer {
       }
       log.append(first.id(), Notices.toLog(first, new Command.Cut().encode()));
     }
-  }
-
-  void forgetIfDue(Resident resident) {
-    resident
-        .worker()
-        .excessOutcomes()
-        .filter(forget -> forget.through() > forgottenThrough.getOrDefault(resident.id(), 0L))
-        .ifPresent(forget -> {
-          forgottenThrough.put(resident.id(), forget.through());
-          log.append(resident.id(), forget.encode());
-        });
   }
 
   /** Closes the current epoch if it is due, and says when to call again if nothing else happens. */

@@ -236,7 +236,6 @@ public final class Epochs {
     }
     if (replay.areAllConnected()) {
       trim();
-      residents.owned().forEach(closer::forgetIfDue);
     }
     if (hasCaughtUp()) {
       closer.callForCutIfDue();

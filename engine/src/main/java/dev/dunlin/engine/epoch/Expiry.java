@@ -1,19 +1,26 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.engine.shard.ExpiryPlan;
+import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Logs the time and the slices that expire in a node's shards, under one roster.
+ * Logs the time, and what expires or is forgotten, in a node's shards, under one roster.
  *
  * <p>The time is the cluster's: the median of the clocks that the nodes report with each word, so
  * no minority of wrong clocks can move it. Shards know only the time in their logs, so a replay
@@ -23,10 +30,30 @@ import java.util.Map;
  * once, and writes wait here while it is open.
  */
 final class Expiry {
+  /** One of the sweeps that go round a shard's stores. */
+  private record Swept(Optional<RelationId> table, boolean isOfTombstones) {
+    static final Swept OUTCOMES = new Swept(Optional.empty(), false);
+  }
+
+  /** What has been logged for a shard. Its worker may be several epochs behind that. */
+  private static final class Logged {
+    final Map<Swept, Long> cursors = new HashMap<>();
+    ClusterTime time = ClusterTime.UNKNOWN;
+    long changesThrough;
+
+    /** An arc as long as the one that is advised, from where the last ended. */
+    Arc next(Swept swept, Arc advised) {
+      long from = cursors.getOrDefault(swept, advised.from());
+      Arc arc = new Arc(from, from + advised.to() - advised.from());
+      cursors.put(swept, arc.to() % Arc.TURN);
+      return arc;
+    }
+  }
+
   private final Residents residents;
   private final InputLog log;
   private final Map<ShardId, List<byte[]>> held = new HashMap<>();
-  private final Map<ShardId, ClusterTime> logged = new HashMap<>();
+  private final Map<ShardId, Logged> logged = new HashMap<>();
   private ClusterTime time = ClusterTime.UNKNOWN;
 
   Expiry(Residents residents, InputLog log) {
@@ -46,11 +73,16 @@ final class Expiry {
     return dates().isForExpiry(epoch);
   }
 
-  /** Whether some shard has rows to expire. */
+  /** Whether some shard has rows to expire, or writes to forget. */
   boolean isDue() {
-    return dates().hasRetention()
-        && residents.ownedWorkers().stream()
-            .anyMatch(worker -> clockMicros() > worker.expiryPlan().dueAfterMicros());
+    for (ShardWorker worker : residents.ownedWorkers()) {
+      ExpiryPlan plan = worker.expiryPlan();
+      if (hasOldOutcomes(plan)
+          || (dates().hasRetention() && plan.slices().stream().anyMatch(this::isDue))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Logs a piece of a write, in the open epoch or else in the next. */
@@ -59,7 +91,7 @@ final class Expiry {
       held.computeIfAbsent(shard, _ -> new ArrayList<>()).add(piece);
       return;
     }
-    if (dates().hasRetention() && !time.equals(logged.get(shard))) {
+    if (dates().hasRetention() && !time.equals(logged(shard).time)) {
       tick(shard, List.of());
     }
     log.append(shard, piece);
@@ -68,8 +100,14 @@ final class Expiry {
   /** Closes a shard's open epoch, and says whether the next has writes already. */
   boolean closeEpoch(ShardId shard) {
     ExpiryPlan plan = residents.worker(shard).expiryPlan();
-    if (clockMicros() > plan.dueAfterMicros() && isForExpiry(log.openEpoch(shard))) {
-      tick(shard, plan.slices());
+    List<Slice.OnArc> slices =
+        isForExpiry(log.openEpoch(shard)) ? dueSlices(logged(shard), plan) : List.of();
+    if (!slices.isEmpty()
+        || (plan.wantsDate() && !time.isInDoubt() && !time.equals(logged(shard).time))) {
+      tick(shard, slices);
+    }
+    if (log.openEpoch(shard) % TableDates.EXPIRY_PERIOD_EPOCHS == 0) {
+      forgetIfDue(shard, plan);
     }
     log.closeEpoch(shard);
     List<byte[]> waited = held.remove(shard);
@@ -79,8 +117,58 @@ final class Expiry {
     return waited != null;
   }
 
-  private void tick(ShardId shard, List<Command.Slice> slices) {
-    logged.put(shard, time);
+  private List<Slice.OnArc> dueSlices(Logged before, ExpiryPlan plan) {
+    List<Slice.OnArc> slices = new ArrayList<>();
+    for (ExpiryPlan.Due due : plan.slices()) {
+      Slice.OnArc slice = due.slice();
+      if (isDue(due)) {
+        slices.add(
+            slice.with(
+                before.next(
+                    new Swept(Optional.of(slice.table()), slice.isOfTombstones()), slice.arc())));
+      }
+    }
+    return slices;
+  }
+
+  private boolean isDue(ExpiryPlan.Due due) {
+    return clockMicros() > due.afterMicros();
+  }
+
+  private void forgetIfDue(ShardId shard, ExpiryPlan plan) {
+    Logged before = logged(shard);
+    if (hasOldOutcomes(plan)) {
+      long through = lastOlderThan(residents.lifetimes().writes(), plan);
+      log.append(
+          shard,
+          new Command.Forget(
+                  through, residents.producersMax(), before.next(Swept.OUTCOMES, plan.outcomes()))
+              .encode());
+    }
+
+    // No result depends on the changes that are kept, so this is not logged.
+    long changesThrough = lastOlderThan(residents.lifetimes().changes(), plan);
+    if (changesThrough > before.changesThrough) {
+      before.changesThrough = changesThrough;
+      residents.worker(shard).forgetChanges(changesThrough);
+    }
+  }
+
+  private boolean hasOldOutcomes(ExpiryPlan plan) {
+    return lastOlderThan(residents.lifetimes().writes(), plan)
+        >= Math.max(1, plan.earliestOutcome());
+  }
+
+  private long lastOlderThan(Duration age, ExpiryPlan plan) {
+    return plan.dates().lastClosedBy(clockMicros() - TimeUnit.MICROSECONDS.convert(age));
+  }
+
+  private Logged logged(ShardId shard) {
+    return logged.computeIfAbsent(shard, _ -> new Logged());
+  }
+
+  private void tick(ShardId shard, List<Slice.OnArc> slices) {
+    logged(shard).time = time;
     log.append(shard, new Command.Tick(time, slices).encode());
   }
 

@@ -11,6 +11,8 @@ import java.util.NavigableMap;
 public record ClusterTime(long earliestMicros, long latestMicros) {
   public static final ClusterTime UNKNOWN = new ClusterTime(0, Long.MAX_VALUE);
 
+  private static final long DOUBT_MICROS_MAX = 3_600_000_000L;
+
   /**
    * {@code counts} says how many clocks show each time. Only owners report theirs, and after a
    * failover one node may own every shard.
@@ -26,6 +28,11 @@ public record ClusterTime(long earliestMicros, long latestMicros) {
   /** A shard's clock moves only as far as a majority requires, in either direction. */
   public long correct(long clockMicros) {
     return Math.clamp(clockMicros, earliestMicros, latestMicros);
+  }
+
+  /** Whether the bounds are so far apart that a wrong clock must have set one of them. */
+  public boolean isInDoubt() {
+    return latestMicros - earliestMicros > DOUBT_MICROS_MAX;
   }
 
   private static long reachedBy(long clockCount, NavigableMap<Long, Long> counts) {

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.message;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -14,7 +15,6 @@ import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.MutationCodec;
 import dev.dunlin.plan.access.User;
-import dev.dunlin.store.Age;
 import java.util.List;
 
 /**
@@ -31,7 +31,8 @@ public sealed interface Command {
   byte REFUSAL = 4;
   byte FORMAT_4_TICK = 20;
   byte TICK = 22;
-  byte FORGET = 21;
+  byte FORMAT_4_FORGET = 21;
+  byte FORGET = 23;
   byte REGISTER = 40;
 
   /** A command that settles one piece of a write, unless an earlier one has. Its shard answers. */
@@ -127,33 +128,16 @@ public sealed interface Command {
   }
 
   /**
-   * This shard lets go of the outcomes of the pieces that it settled up to an epoch, and keeps a
-   * trace of at most this many producers.
+   * This shard lets go of the outcomes of the pieces that it settled up to an epoch, as far as
+   * their names hash onto an arc. It keeps a trace of at most this many producers.
    */
-  record Forget(long through, int producersMax) implements Command {}
+  record Forget(long through, int producersMax, Arc arc) implements Command {}
 
   /**
    * Tells one shard the cluster's time, by which it judges the age of rows from now on, and has it
    * remove the rows of these slices that are past their retention.
    */
-  record Tick(ClusterTime time, List<Slice> slices) implements Command {}
-
-  /**
-   * A table's oldest rows and tombstones, named by where they end.
-   *
-   * @param leavesTombstones whether its rows do. Those of format 4 did not, and a replay must give
-   *     the versions that were seen
-   */
-  record Slice(RelationId table, Age rowsEnd, Age tombstonesEnd, boolean leavesTombstones) {
-    void write(WireWriter out) {
-      rowsEnd.write(out.writeInt(table.number()));
-      tombstonesEnd.write(out);
-    }
-
-    static Slice read(WireReader in, boolean leavesTombstones) {
-      return new Slice(new RelationId(in.readInt()), Age.read(in), Age.read(in), leavesTombstones);
-    }
-  }
+  record Tick(ClusterTime time, List<? extends Slice> slices) implements Command {}
 
   /** Makes the next epoch end a checkpoint on every shard. It travels as a notice does. */
   record Cut() implements Command {}
@@ -201,7 +185,7 @@ public sealed interface Command {
   }
 
   static boolean isForget(byte[] encoded) {
-    return encoded[0] == FORGET;
+    return encoded[0] == FORGET || encoded[0] == FORMAT_4_FORGET;
   }
 
   static boolean isCut(byte[] encoded) {
@@ -242,7 +226,11 @@ public sealed interface Command {
               define.definition(),
               out.writeByte(DEFINE).writeLong(define.ticket()).writeLong(define.author()));
       case Forget forget ->
-          out.writeByte(FORGET).writeLong(forget.through()).writeInt(forget.producersMax());
+          out.writeByte(FORGET)
+              .writeLong(forget.through())
+              .writeInt(forget.producersMax())
+              .writeLong(forget.arc().from())
+              .writeLong(forget.arc().to());
       case Cut _ -> out.writeByte(CUT);
       case Recap _ -> out.writeByte(RECAP);
       case Build build -> build.order().write(out.writeByte(BUILD));
@@ -250,7 +238,7 @@ public sealed interface Command {
           out.writeByte(TICK)
               .writeLong(tick.time().earliestMicros())
               .writeLong(tick.time().latestMicros())
-              .writeList(tick.slices(), Slice::write);
+              .writeList(tick.slices(), (slice, to) -> ((Slice.OnArc) slice).write(to));
       case Watch watch ->
           out.writeByte(WATCH)
               .writeInt(watch.node().number())
@@ -291,14 +279,15 @@ public sealed interface Command {
               new ShardId(in.readInt()),
               new Bytes(in.readBytes()));
       case DEFINE -> new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
-      case FORGET -> new Forget(in.readLong(), in.readInt());
+      case FORGET -> new Forget(in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()));
+      case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE);
       case CUT -> new Cut();
       case RECAP -> new Recap();
       case BUILD -> new Build(BuildOrder.read(in));
       case TICK, FORMAT_4_TICK ->
           new Tick(
               new ClusterTime(in.readLong(), in.readLong()),
-              in.readList(from -> Slice.read(from, tag == TICK)));
+              tag == TICK ? in.readList(Slice.OnArc::read) : in.readList(Slice.Oldest::read));
 
       case WATCH ->
           new Watch(

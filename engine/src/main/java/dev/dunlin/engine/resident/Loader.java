@@ -117,7 +117,7 @@ final class Loader {
     archive.open(
         resident.id(),
         cut,
-        resident.sieve(rules, 0),
+        resident.sieve(rules),
         new Reading<>(
             resident,
             manifest ->

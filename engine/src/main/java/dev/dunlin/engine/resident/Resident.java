@@ -158,8 +158,8 @@ public final class Resident {
     }
   }
 
-  Sieve sieve(Rules rules, long resumable) {
-    return new ShardSieve(range, rules, resumable);
+  Sieve sieve(Rules rules) {
+    return new ShardSieve(range, rules);
   }
 
   void safe(long cut) {

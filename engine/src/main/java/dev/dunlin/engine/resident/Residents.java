@@ -8,6 +8,7 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.Scratch;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Ledger;
@@ -79,6 +80,15 @@ public final class Residents {
 
   public Ledger ledger() {
     return ledger;
+  }
+
+  public Lifetimes lifetimes() {
+    return Lifetimes.DEFAULT;
+  }
+
+  /** Of how many producers one shard may keep a trace, once their writes are forgotten. */
+  public int producersMax() {
+    return Math.clamp(memory.producersMax() / owned.size(), 1, Integer.MAX_VALUE);
   }
 
   /** In ring order. */
@@ -222,16 +232,12 @@ public final class Residents {
   public void safe(long cut) {
     ledger.markSafe(cut);
     owned.forEach(resident -> resident.safe(cut));
-    // A subscriber resumes from every shard's history, so what one has let go is of no use.
-    long resumable =
-        ownedWorkers.stream()
-            .mapToLong(ShardWorker::historyLostThrough)
-            .reduce(horizon.resumable(), Math::max);
+
     ledger
         .rulesAt(cut)
         .ifPresent(rules -> {
           Map<ShardId, Sieve> sieves = new TreeMap<>();
-          owned.forEach(resident -> sieves.put(resident.id(), resident.sieve(rules, resumable)));
+          owned.forEach(resident -> sieves.put(resident.id(), resident.sieve(rules)));
           archive.safe(cut, sieves);
           sieves.forEach((shard, sieve) -> loader.refresh(resident(shard), cut, sieve));
         });
@@ -248,15 +254,11 @@ public final class Residents {
   private void listOwned() {
     owned = ownedIds.stream().map(this::resident).toList();
     residents.values().forEach(resident -> resident.isOwned = owned.contains(resident));
-    residents
-        .values()
-        .forEach(resident ->
-            resident.worker().limitHistory(memory.historyBytesMax() / residents.size()));
+
     stateBudget.shareAmong(residents.size());
 
     ownedWorkers = owned.stream().map(Resident::worker).toList();
     ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax(), owned.size()));
-    ownedWorkers.forEach(worker -> worker.limitOutcomes(memory.outcomeBytesMax() / owned.size()));
   }
 
   /** Makes an empty resident, in place of any that there is, on the worker with the least to do. */
@@ -302,7 +304,7 @@ public final class Residents {
 
   private void moveHorizon() {
     if (horizon.note(finished(), hub.nowMillis())) {
-      ownedWorkers.forEach(worker -> worker.forget(horizon.readable(), horizon.resumable()));
+      ownedWorkers.forEach(worker -> worker.forget(horizon.readable()));
       // A feed's parcels may be late by any time, so trees forget only what nobody could resume
       // from.
       if (listener != null) {

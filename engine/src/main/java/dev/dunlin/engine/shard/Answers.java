@@ -50,7 +50,7 @@ final class Answers {
   /** No new read may be of a version before the first, and none under way is before the second. */
   void forgetBefore(long version, long unread) {
     forgottenBefore = Math.max(forgottenBefore, version);
-    tables.forgetBefore(unread);
+
     flow.forgetBefore(unread);
   }
 

@@ -6,7 +6,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.store.KeyedRows;
 import java.util.stream.IntStream;
 
 /** Judges a {@link Mutation.CompareAndSet}. Tables are given in their stored form. */
@@ -17,9 +16,9 @@ public final class Conflicts {
   private Conflicts() {}
 
   /** Throws unless each key holds what the change expects. */
-  public static void check(Mutation.CompareAndSet change, Relation.Table table, KeyedRows stored) {
+  public static void check(Mutation.CompareAndSet change, Relation.Table table, KnownRows stored) {
     Batch read = change.read();
-    KeyedRows.Found found = stored.lookup(change.puts());
+    KnownRows.Found found = stored.lookup(change.puts());
     long[] expectations = change.expectations().values();
     int next = 0;
     for (int row = 0; row < expectations.length; row++) {

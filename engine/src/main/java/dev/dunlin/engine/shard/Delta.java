@@ -6,15 +6,13 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.dataflow.Intake;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.segment.StateTree;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What entered one shard's state between two cuts, and is not in its state tree yet. That is the
  * input of the stores that are kept whole in memory, and only written to the tree.
  */
-class Delta {
+final class Delta {
   private static final int TURN_ROWS = 4096;
 
   /** What a step costs before its first row, counted in rows. */
@@ -30,7 +28,6 @@ class Delta {
   @Nullable Rules rules;
 
   private final StateTree state;
-  private final List<History.Entry> watched = new ArrayList<>();
 
   Delta(long after, StateTree state) {
     this.after = after;
@@ -39,17 +36,9 @@ class Delta {
         new Intake((store, sumCount, rows) -> add(Store.OPERATOR.number(store), sumCount, rows));
   }
 
-  void add(long store, Batch rows) {
-    add(store, 0, rows);
-  }
-
-  void add(History.Entry changes) {
-    watched.add(changes);
-  }
-
   private void add(long store, int sumCount, Batch rows) {
     Rules latest = requireNonNull(rules);
-    if (Store.isLive(store, latest, after)) {
+    if (Store.isLive(store, latest)) {
       state
           .open(store, Store.layoutOf(store, latest).withSums(sumCount))
           .withoutPastVersions()
@@ -60,10 +49,6 @@ class Delta {
   /** The cut's epoch has finished, so nothing more will be added. */
   void end() {
     intake.end();
-    // Nobody can resume from before an epoch in which nothing was watched.
-    if (!requireNonNull(rules).watches().byRelation().isEmpty()) {
-      add(Store.HISTORY.number(through), History.rows(after, watched));
-    }
   }
 
   long bytes() {

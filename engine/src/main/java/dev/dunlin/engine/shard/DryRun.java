@@ -7,6 +7,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,18 +28,18 @@ public final class DryRun {
   /** {@code before} is what the mutation's keys hold, in the form of {@link Result#puts}. */
   public static Result of(
       Relation.Table declared, Batch before, Mutation mutation, long clockMicros) {
-    Table table = new Table(declared);
-    table.apply(
-        table.effectsOf(new Mutation.Put(before), TableOptions.Retention.BEFORE_ALL_MICROS));
-    Effects effects = table.effectsOf(mutation, clockMicros);
+    Judge empty = Judge.ofEmpty(RowIds.stored(declared));
+    Judge judge =
+        empty.after(
+            empty.effectsOf(new Mutation.Put(before), TableOptions.Retention.BEFORE_ALL_MICROS));
+    Effects effects = judge.effectsOf(mutation, clockMicros);
     Batch touched = effects.puts();
     return new Result(
         touched,
         effects
             .tombstones()
             .map(graves ->
-                Batch.concat(
-                    List.of(positive(touched), deletes(positive(graves), table.definition()))))
+                Batch.concat(List.of(positive(touched), deletes(positive(graves), judge.table()))))
             .orElse(touched));
   }
 

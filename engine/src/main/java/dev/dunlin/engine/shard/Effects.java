@@ -12,7 +12,6 @@ import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.store.KeyedRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +24,7 @@ import java.util.Optional;
  * @param tombstones the same for the tombstones, if the table has a revision column
  */
 record Effects(Batch puts, Optional<Batch> tombstones) {
-  static Effects of(Mutation mutation, Relation.Table table, KeyedRows stored) {
+  static Effects of(Mutation mutation, Relation.Table table, KnownRows stored) {
     Batch rows = mutation.rows();
     return new Effects(
         switch (mutation) {
@@ -50,7 +49,7 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
         Optional.empty());
   }
 
-  private static Batch insert(Mutation.Insert insert, Relation.Table table, KeyedRows.Found found) {
+  private static Batch insert(Mutation.Insert insert, Relation.Table table, KnownRows.Found found) {
     Batch rows = insert.rows();
     if (insert.skipConflicts()) {
       return absent(rows, found);
@@ -63,20 +62,20 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
     return rows;
   }
 
-  private static Batch upsert(Mutation.Upsert upsert, Relation.Table table, KeyedRows.Found found) {
+  private static Batch upsert(Mutation.Upsert upsert, Relation.Table table, KnownRows.Found found) {
     Batch conflicts = matching(beside(found, upsert.rows().columns()), upsert.condition());
     return Batch.concat(
         List.of(absent(upsert.rows(), found), rewrite(conflicts, upsert.newRow(), table)));
   }
 
   /** The stored rows, each followed by its cells in some columns of the mutation. */
-  private static Batch beside(KeyedRows.Found found, List<Column> given) {
+  private static Batch beside(KnownRows.Found found, List<Column> given) {
     List<Column> both = new ArrayList<>(found.stored().columns());
     given.forEach(column -> both.add(column.gather(found.places(), 0, found.places().length)));
     return found.stored().withColumns(both);
   }
 
-  private static Batch absent(Batch rows, KeyedRows.Found found) {
+  private static Batch absent(Batch rows, KnownRows.Found found) {
     int[] isFound = new int[rows.size()];
     for (int place : found.places()) {
       isFound[place] = 1;

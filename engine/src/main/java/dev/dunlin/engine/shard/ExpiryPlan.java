@@ -1,20 +1,26 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.engine.message.Command;
-import java.util.Collection;
+import dev.dunlin.core.Arc;
+import dev.dunlin.engine.message.Slice;
 import java.util.List;
 
 /**
- * What a shard would like to expire next. It only advises the hub: the log says what does expire.
+ * What a shard would like to let go of next. It only advises the hub: the log says what does go.
  *
- * @param dueAfterMicros nothing is due until the clock has passed this
+ * @param slices of its tables that have a retention
+ * @param outcomes the next slice of its remembered writes
+ * @param earliestOutcome none of those is of an earlier epoch
+ * @param wantsDate whether it has kept something since its last date
  */
-public record ExpiryPlan(long dueAfterMicros, List<Command.Slice> slices) {
-  static final ExpiryPlan NONE = new ExpiryPlan(Long.MAX_VALUE, List.of());
+public record ExpiryPlan(
+    List<Due> slices,
+    Arc outcomes,
+    long earliestOutcome,
+    EpochDates.Dates dates,
+    boolean wantsDate) {
+  static final ExpiryPlan NONE =
+      new ExpiryPlan(List.of(), Arc.EMPTY, Long.MAX_VALUE, EpochDates.Dates.NONE, false);
 
-  static ExpiryPlan of(Collection<Table> tables) {
-    return new ExpiryPlan(
-        tables.stream().mapToLong(Table::dueAfterMicros).min().orElse(Long.MAX_VALUE),
-        tables.stream().flatMap(table -> table.nextSlice().stream()).toList());
-  }
+  /** A slice that may have something to expire, once the clock has passed a time. */
+  public record Due(long afterMicros, Slice.OnArc slice) {}
 }

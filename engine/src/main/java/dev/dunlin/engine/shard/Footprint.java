@@ -16,9 +16,6 @@ public final class Footprint {
   private static final int LOADED_PART = 8;
   private static final int UNWEIGHED_TURNS_MAX = 8;
 
-  /** Tables' changes, which are kept until an epoch can no longer be read. */
-  private final Tally changes = new Tally();
-
   /** Operators' rows, until their epoch is over and what is left of them has been weighed. */
   private final Tally inFlow = new Tally();
 
@@ -83,13 +80,15 @@ public final class Footprint {
     }
   }
 
-  void addChanges(long epoch, Batch rows) {
+  /** The state tree counts these as recent for as long as it holds them. */
+  void addChanges(Batch rows) {
     newInputRows.addAndGet(rows.size());
-    add(changes, epoch, RowBytes.onHeap(rows));
+    add(RowBytes.onHeap(rows));
   }
 
   void addInFlow(long epoch, long bytes) {
-    add(inFlow, epoch, bytes);
+    inFlow.add(epoch, bytes);
+    add(bytes);
   }
 
   /** Takes what the flow still holds of the epochs that it has finished. */
@@ -99,8 +98,7 @@ public final class Footprint {
   }
 
   /** Called a few times a second. */
-  void forgetBefore(long version) {
-    changes.forgetThrough(version);
+  void weighIfDue() {
     if (unweighedBytes > stateBytes / CHANGED_PART || ++unweighedTurns >= UNWEIGHED_TURNS_MAX) {
       weighState();
     }
@@ -114,12 +112,12 @@ public final class Footprint {
 
   /** {@code recoveryBytes} are kept until a cut is safe. */
   void publish(long recoveryBytes) {
-    recentBytes = changes.bytes + inFlow.bytes + keptByFlowBytes + recoveryBytes;
+    recentBytes = inFlow.bytes + keptByFlowBytes + recoveryBytes;
   }
 
-  private void add(Tally tally, long epoch, long bytes) {
+  private void add(long bytes) {
     onChange.accept(bytes);
-    tally.add(epoch, bytes);
+
     newChangeBytes.addAndGet(bytes);
     unweighedBytes += bytes;
   }

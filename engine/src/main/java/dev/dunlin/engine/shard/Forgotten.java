@@ -1,12 +1,15 @@
 package dev.dunlin.engine.shard;
 
 import com.carrotsearch.hppc.LongLongHashMap;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.StateTree;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -24,8 +27,6 @@ import java.util.TreeMap;
  * one must then start above the floor.
  */
 final class Forgotten {
-  /** Two longs, in a table that is about half full. */
-  static final int PRODUCER_BYTES = 32;
 
   /** Date, producer's hash and sequence. A negative date is one of those below. */
   private static final List<Type> TYPES = Collections.nCopies(3, Type.BIGINT);
@@ -44,7 +45,17 @@ final class Forgotten {
   private final NavigableMap<Long, LongLongHashMap> byDate = new TreeMap<>();
   private BatchBuilder changes = new BatchBuilder(TYPES, 0);
 
-  /** The last epoch whose outcomes are forgotten. */
+  private final RowSet stored;
+
+  Forgotten(StateTree state) {
+    stored = state.open(Store.FORGOTTEN.number(0), Store.SMALL).withoutPastVersions();
+    stored.latest().scan(Arc.WHOLE, this::load);
+  }
+
+  /**
+   * The last epoch that format 4 had forgotten. Some of its outcomes may be stored still, and do
+   * not count.
+   */
   long through() {
     return highest(FLOORS, EPOCH_FLOOR);
   }
@@ -74,11 +85,8 @@ final class Forgotten {
     }
   }
 
-  /**
-   * All writes up to an epoch have been added. Dated producers get a quarter as much room again.
-   */
-  void reach(long epoch, int producersMax) {
-    raise(FLOORS, EPOCH_FLOOR, epoch);
+  /** Dated producers get a quarter as much room again. */
+  void limitTo(int producersMax) {
     LongLongHashMap undated = table(UNDATED);
     if (undated.size() > producersMax) {
       long[] sequences = undated.values().toArray();
@@ -97,15 +105,15 @@ final class Forgotten {
     }
   }
 
-  void moveChangesTo(Delta delta) {
+  void flush(long epoch) {
     if (changes.size() > 0) {
-      delta.add(Store.FORGOTTEN.number(0), changes.build());
+      stored.add(epoch, changes.build());
       changes = new BatchBuilder(TYPES, 0);
     }
   }
 
-  /** Every number only rises, so the order does not matter. Deletes serve only compaction. */
-  void load(Batch rows) {
+  /** Every number only rises, so the order does not matter. */
+  private void load(Batch rows) {
     long[] dates = ((LongColumn) rows.column(0)).values();
     long[] producers = ((LongColumn) rows.column(1)).values();
     long[] sequences = ((LongColumn) rows.column(2)).values();

@@ -1,8 +1,12 @@
 package dev.dunlin.engine.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
@@ -10,167 +14,216 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Watches;
-import java.util.ArrayDeque;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Placement;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * The recent changes of one shard's watched relations, kept for subscribers who resume. Changes
- * have no hash, so the halves of a shard each keep all that they load: see {@link Tagged#once}.
+ * The changes of one shard's watched relations, kept in its state tree for subscribers who resume.
+ * Changes have no hash, so the halves of a shard each keep all of the whole's: see {@link
+ * Tagged#once}.
  */
 final class History {
-
-  private static final int ENTRY_OVERHEAD_BYTES = 96;
-
-  /** Relation, epoch, the changes as bytes, and the shard that they are of. */
+  /**
+   * Relation, span of epochs, epoch, the shard that made the changes, a part's number, and its rows
+   * as bytes.
+   */
   private static final List<Type> TYPES =
-      List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN, Type.BIGINT);
+      List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
 
-  /** One relation's changes in the epoch that they are tagged with. */
-  record Entry(RelationId relation, Tagged changes) {}
+  private static final int EPOCH = 2;
+  private static final int MAKER = 3;
+  private static final int PART = 4;
+  private static final int ROWS = 5;
+
+  /** So many epochs share a key. Their changes lie together, and one lookup finds them. */
+  private static final int SPAN_EPOCHS = 32;
+
+  private static final long PART_BYTES_MAX = 1 << 18;
+
+  /**
+   * In place of a relation, for rows that have a cut as their epoch and the cut before as their
+   * part.
+   */
+  private static final long FORMAT_4_STARTS = Long.MIN_VALUE;
+
+  static final Layout LAYOUT =
+      Layout.keyed(List.of(0, 1)).withPlacement(Placement.everywhere()).withTime(EPOCH);
 
   private final ShardId shard;
-  private final Deque<Entry> kept = new ArrayDeque<>();
-  private final NavigableMap<Long, List<Batch>> loadingByCut = new TreeMap<>();
-  private volatile long keptBytesMax = Long.MAX_VALUE;
-  private long keptBytes;
-  private long loadingBytes;
+  private final RowSet stored;
 
-  /** The last cut whose history there was no room to load. */
-  private long skippedCut;
+  /** Stages finish their epochs out of order, and the tree takes rows best in order. */
+  private final NavigableMap<Long, List<Batch>> unfinished = new TreeMap<>();
 
-  private long loadedThrough;
+  /** The version up to which changes are to go when the next epoch finishes, or -1. */
+  private long toForget;
 
-  /** No change of a later version has been thrown away. The hub reads it too. */
-  private volatile long lostThrough;
-
-  History(ShardId shard) {
+  History(ShardId shard, StateTree state) {
     this.shard = shard;
+    stored = state.open(Store.CHANGES.number(0), LAYOUT).withoutPastVersions();
   }
 
-  /** A delta's entries as rows. The first has no changes, and says where the delta starts. */
-  static Batch rows(long after, List<Entry> entries) {
-    BatchBuilder rows = new BatchBuilder(TYPES, entries.size() + 1).add(1, 0L, after, null, 0L);
-    for (Entry entry : entries) {
+  /** One relation's changes in an epoch, as rows of the store. */
+  private static Batch rows(RelationId relation, long epoch, ShardId maker, List<Bytes> parts) {
+    BatchBuilder rows = new BatchBuilder(TYPES, parts.size());
+    for (Bytes part : parts) {
       rows.add(
           1,
-          (long) entry.relation().number(),
-          entry.changes().tag(),
-          entry.changes().encodedRows(),
-          (long) entry.changes().maker().orElseThrow().number());
+          (long) relation.number(),
+          epoch / SPAN_EPOCHS,
+          epoch,
+          (long) maker.number(),
+          (long) rows.size(),
+          part);
     }
     return rows.build();
   }
 
-  long lostThrough() {
-    return lostThrough;
-  }
-
-  /** Any thread may call. */
-  void limitTo(long bytes) {
-    keptBytesMax = bytes;
-  }
-
-  Entry keep(RelationId relation, long epoch, Batch changes) {
-    Entry entry = new Entry(relation, Tagged.of(epoch, changes).madeBy(shard));
-    keep(entry);
-    return entry;
-  }
-
-  private void keep(Entry entry) {
-    kept.add(entry);
-    keptBytes += entry.changes().sizeBytes() + ENTRY_OVERHEAD_BYTES;
-    while (keptBytes > keptBytesMax) {
-      dropOldest();
+  /**
+   * Converts rows of a {@link Store#HISTORY} store: relation, epoch, changes and their maker. One
+   * with no changes says where the checkpoint of that cut starts.
+   */
+  static Batch fromFormat4(long cut, Batch old) {
+    List<Batch> rows = new ArrayList<>(List.of(Batch.empty(TYPES)));
+    for (int row = 0; row < old.size(); row++) {
+      long epoch = longs(old, 1)[row];
+      rows.add(
+          old.column(2).cell(row) instanceof Bytes changes
+              ? rows(
+                  new RelationId((int) longs(old, 0)[row]),
+                  epoch,
+                  new ShardId((int) longs(old, 3)[row]),
+                  List.of(changes))
+              : new BatchBuilder(TYPES, 1)
+                  .add(1, FORMAT_4_STARTS, 0L, cut, 0L, epoch, null)
+                  .build());
     }
+    return Batch.concat(rows);
   }
 
   /**
-   * A relation's changes in the versions after {@code after}, up to {@code through}, if all are
-   * kept.
+   * The tree now starts from a cut. Every shard records a horizon in its first epoch, so one with
+   * none is of format 4. There, any checkpoint's changes may be gone, which loses all before them
+   * too.
    */
-  Optional<List<Tagged>> between(RelationId relation, long after, long through, Watches watches) {
-    Watches.Watched watched = watches.byRelation().get(relation);
-    if (watched == null || watched.firstEpoch() > after + 1 || lostThrough > after) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        kept.stream()
-            .filter(entry -> entry.relation().equals(relation))
-            .map(Entry::changes)
-            .filter(changes -> changes.tag() > after && changes.tag() <= through)
-            .toList());
-  }
-
-  void forgetThrough(long version) {
-    while (!kept.isEmpty() && kept.getFirst().changes().tag() <= version) {
-      dropOldest();
-    }
-  }
-
-  /** Rows come in no order, so they wait until all are here. */
-  void load(long cut, Batch rows) {
-    if (cut > skippedCut) {
-      loadingByCut.computeIfAbsent(cut, _ -> new ArrayList<>()).add(rows);
-      loadingBytes += RowBytes.of(rows);
-    }
-    while (loadingBytes > keptBytesMax) {
-      Map.Entry<Long, List<Batch>> oldest = loadingByCut.pollFirstEntry();
-      skippedCut = oldest.getKey();
-      oldest.getValue().forEach(skipped -> loadingBytes -= RowBytes.of(skipped));
-    }
-  }
-
-  /** Ends a load. Any delta's history may have expired, which loses all before it too. */
-  void loaded(long cut) {
-    while (!loadingByCut.isEmpty()) {
-      Map.Entry<Long, List<Batch>> oldest = loadingByCut.pollFirstEntry();
-      keepAll(Batch.concat(oldest.getValue()));
-      loadedThrough = oldest.getKey();
-    }
-    loadingBytes = 0;
-    skipTo(cut);
-  }
-
-  private void keepAll(Batch rows) {
-    long[] relations = ((LongColumn) rows.column(0)).values();
-    long[] epochs = ((LongColumn) rows.column(1)).values();
-    long[] makers = ((LongColumn) rows.column(3)).values();
-    for (int row :
-        IntStream.range(0, rows.size())
-            .boxed()
-            .sorted(Comparator.comparingLong(each -> epochs[each]))
-            .toList()) {
-      if (rows.column(2).cell(row) instanceof Bytes changes) {
-        Optional<ShardId> maker = Optional.of(new ShardId((int) makers[row]));
-        keep(
-            new Entry(
-                new RelationId((int) relations[row]), new Tagged(epochs[row], changes, maker)));
-      } else {
-        skipTo(epochs[row]);
+  void opened(long cut) {
+    toForget = -1;
+    if (stored.discardedBefore() == Long.MIN_VALUE) {
+      Map<Long, Long> startByCut = new HashMap<>();
+      stored
+          .latest()
+          .get(
+              key(FORMAT_4_STARTS, 0),
+              1,
+              rows ->
+                  IntStream.range(0, rows.size())
+                      .forEach(
+                          row -> startByCut.put(longs(rows, EPOCH)[row], longs(rows, PART)[row])));
+      toForget = cut;
+      while (startByCut.containsKey(toForget)) {
+        toForget = startByCut.remove(toForget);
       }
     }
   }
 
-  private void skipTo(long epoch) {
-    if (epoch > loadedThrough) {
-      forgetThrough(epoch);
-      lostThrough = epoch;
-      loadedThrough = epoch;
+  /**
+   * Returns the changes as it has encoded them. To be called at most once for a relation and an
+   * epoch, before that is {@link #finished}.
+   */
+  List<Tagged> keep(RelationId relation, long epoch, Batch changes) {
+    if (changes.isEmpty()) {
+      return List.of();
     }
+    List<Bytes> parts = new ArrayList<>(1);
+    for (int from = 0, to; from < changes.size(); from = to) {
+      to = RowBytes.endOfRun(changes, from, PART_BYTES_MAX);
+      parts.add(BatchCodec.encode(changes.slice(from, to)));
+    }
+    unfinished
+        .computeIfAbsent(epoch, _ -> new ArrayList<>())
+        .add(rows(relation, epoch, shard, parts));
+    return parts.stream().map(part -> new Tagged(epoch, part, Optional.of(shard))).toList();
   }
 
-  private void dropOldest() {
-    Tagged oldest = kept.removeFirst().changes();
-    keptBytes -= oldest.sizeBytes() + ENTRY_OVERHEAD_BYTES;
-    long lost = Math.max(lostThrough, oldest.tag());
-    lostThrough = lost;
+  /** To be called before the epoch is sealed in the tree. Says whether it had changes. */
+  boolean finished(long epoch) {
+    List<Batch> rows = unfinished.remove(epoch);
+    if (rows != null) {
+      stored.add(epoch, Batch.concat(rows));
+    }
+    if (toForget >= 0) {
+      stored.discardBefore(epoch, toForget + 1);
+      toForget = -1;
+    }
+    return rows != null;
+  }
+
+  /** Lets go of the changes up to a version, when the next epoch finishes. */
+  void forgetThrough(long version) {
+    toForget = Math.max(toForget, version);
+  }
+
+  /**
+   * A relation's changes in the versions after {@code after}, up to {@code through}, if all are
+   * kept. They come in order, and are read as they are taken, which must be in this turn.
+   */
+  Optional<Iterable<Tagged>> between(
+      RelationId relation, long after, long through, Watches watches) {
+    Watches.Watched watched = watches.byRelation().get(relation);
+    if (watched == null
+        || watched.firstEpoch() > after + 1
+        || Math.max(stored.discardedBefore(), toForget + 1) > after + 1) {
+      return Optional.empty();
+    }
+    return Optional.of(() ->
+        LongStream.rangeClosed((after + 1) / SPAN_EPOCHS, through / SPAN_EPOCHS)
+            .boxed()
+            .flatMap(span ->
+                inSpan(relation, span)
+                    .filter(changes -> changes.tag() > after && changes.tag() <= through))
+            .iterator());
+  }
+
+  private Stream<Tagged> inSpan(RelationId relation, long span) {
+    List<Batch> found = new ArrayList<>(List.of(Batch.empty(TYPES)));
+    stored.latest().get(key(relation.number(), span), 1, found::add);
+    for (List<Batch> epoch :
+        unfinished.subMap(span * SPAN_EPOCHS, (span + 1) * SPAN_EPOCHS).values()) {
+      epoch.stream().filter(rows -> longs(rows, 0)[0] == relation.number()).forEach(found::add);
+    }
+    Batch rows = Batch.concat(found);
+    long[] epochs = longs(rows, EPOCH);
+    long[] parts = longs(rows, PART);
+    return IntStream.range(0, rows.size())
+        .boxed()
+        .sorted(
+            Comparator.<Integer>comparingLong(row -> epochs[row])
+                .thenComparingLong(row -> parts[row]))
+        .map(row ->
+            new Tagged(
+                epochs[row],
+                (Bytes) requireNonNull(rows.column(ROWS).cell(row)),
+                Optional.of(new ShardId((int) longs(rows, MAKER)[row]))));
+  }
+
+  private static List<Column> key(long relation, long span) {
+    return List.of(new LongColumn(new long[] {relation}), new LongColumn(new long[] {span}));
+  }
+
+  private static long[] longs(Batch rows, int column) {
+    return ((LongColumn) rows.column(column)).values();
   }
 }

@@ -41,7 +41,7 @@ final class KeyByKey {
       return new Outcome.Applied(
           epoch, write.to(), Optional.of(new LongColumn(new long[0])), Optional.empty());
     }
-    apply(rows);
+    apply(rows, table.judgeFor(rows), epoch);
     if (error != null) {
       return new Outcome.Rejected(all.size() == 1 ? error : Violations.inPart(error));
     }
@@ -58,24 +58,24 @@ final class KeyByKey {
   }
 
   /** A piece has passed its trial, so it seldom has to be halved to find the keys that fail. */
-  private void apply(Batch rows) {
+  private void apply(Batch rows, Judge judge, long epoch) {
     Effects effects;
     try {
-      effects = table.effectsOf(write.mutation().withRows(rows), clockMicros);
+      effects = judge.effectsOf(write.mutation().withRows(rows), clockMicros);
     } catch (RuntimeException failure) {
       // No row has changed yet. The write is logged, so a bug here would stop every later owner
       // too.
       long[] hashes = Arrays.stream(hashes(rows)).distinct().sorted().toArray();
       if (hashes.length > 1) {
         long middle = hashes[hashes.length / 2];
-        apply(within(rows, hash -> hash < middle));
-        apply(within(rows, hash -> hash >= middle));
+        apply(within(rows, hash -> hash < middle), judge, epoch);
+        apply(within(rows, hash -> hash >= middle), judge, epoch);
       } else if (error == null) {
         error = SqlException.of(failure);
       }
       return;
     }
-    table.apply(effects);
+    table.apply(epoch, judge, effects);
     puts.add(effects.puts());
   }
 

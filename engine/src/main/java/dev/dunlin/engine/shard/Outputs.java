@@ -1,13 +1,13 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.engine.message.FeedParcels;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.engine.message.FeedParcels;
+import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
@@ -46,17 +46,16 @@ final class Outputs {
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
-  List<Section> finish(int stage, long epoch, Watches watches, Delta delta) {
+  List<Section> finish(int stage, long epoch, Watches watches) {
     Map<RelationId, List<Batch>> gathered = gathering.remove(new StageEpoch(stage, epoch));
     if (gathered == null) {
       return List.of();
     }
     FeedParcels parcels = new FeedParcels();
     gathered.forEach((relation, parts) -> {
-      History.Entry kept = history.keep(relation, epoch, Batch.concat(parts));
-      delta.add(kept);
+      List<Tagged> kept = history.keep(relation, epoch, Batch.concat(parts));
       for (NodeId node : requireNonNull(watches.byRelation().get(relation)).pushTo()) {
-        parcels.add(node, relation, kept.changes());
+        kept.forEach(part -> parcels.add(node, relation, part));
       }
     });
     return parcels.sections();

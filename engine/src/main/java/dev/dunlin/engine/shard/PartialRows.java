@@ -9,7 +9,6 @@ import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.store.KeyedRows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -39,9 +38,9 @@ final class PartialRows {
   }
 
   /** Returns one whole row for each. Throws if one must be rejected. */
-  static Batch complete(Mutation.Put partial, Relation.Table table, KeyedRows stored) {
+  static Batch complete(Mutation.Put partial, Relation.Table table, KnownRows stored) {
     Batch sent = AddedColumns.first(partial.rows(), partial.width());
-    KeyedRows.Found found = stored.lookup(sent);
+    KnownRows.Found found = stored.lookup(sent);
     int[] first = Grouping.firstRows(sent.columns(table.primaryKey()), sent.size());
     // By each key's first row: the row that the key has so far.
     int[] current = new int[sent.size()];

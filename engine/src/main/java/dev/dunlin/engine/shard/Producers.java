@@ -2,10 +2,12 @@ package dev.dunlin.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -14,14 +16,14 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Placement;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,45 +34,45 @@ import org.jspecify.annotations.Nullable;
  * So both halves of a shard remember the same pieces that it did.
  */
 final class Producers {
-  /** Writes this recent may still be on their way, so they go only at twice the limit. */
-  private static final long EPOCHS_SPARED = 500;
-
-  private static final long PIECE_OVERHEAD_BYTES = 320;
-
   /** Epoch, producer, sequence, the piece's start, and the outcome as bytes. */
   private static final List<Type> TYPES =
       List.of(Type.BIGINT, Type.TEXT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
 
-  private record Piece(WriteId id, int from, Bytes encodedOutcome) {
+  /** Both halves of a shard keep all outcomes. A gateway takes from them what is the half's own. */
+  static final Layout LAYOUT =
+      Layout.keyed(List.of(1, 2)).withPlacement(Placement.everywhere()).withTime(0);
+
+  private record Piece(int from, Bytes encodedOutcome) {
     Outcome outcome() {
       return Outcome.read(new WireReader(encodedOutcome.array()));
     }
-
-    long bytes() {
-      return PIECE_OVERHEAD_BYTES + id.producer().length() + encodedOutcome.array().length;
-    }
   }
 
-  private final Forgotten forgotten = new Forgotten();
-  private final Map<WriteId, List<Piece>> byWrite = new HashMap<>();
-  private final NavigableMap<Long, List<Piece>> byEpoch = new TreeMap<>();
-  private BatchBuilder changes = new BatchBuilder(TYPES, 0);
-  private long bytes;
+  private final RowSet stored;
+  private final Forgotten forgotten;
+  private final Sweep sweep = new Sweep(0);
 
-  /** Those rows of its store that are of later epochs. */
-  static Batch after(long epoch, Batch rows) {
-    long[] epochs = ((LongColumn) rows.column(0)).values();
-    int[] kept = IntStream.range(0, epochs.length).filter(row -> epochs[row] > epoch).toArray();
-    return rows.gather(kept, 0, kept.length);
+  /** The pieces of the open epoch, which go to the tree together. */
+  private final Map<WriteId, List<Piece>> open = new HashMap<>();
+
+  private BatchBuilder changes = new BatchBuilder(TYPES, 0);
+
+  Producers(StateTree state) {
+    stored = state.open(Store.OUTCOMES.number(0), LAYOUT).withoutPastVersions();
+    forgotten = new Forgotten(state);
+  }
+
+  boolean isEmpty() {
+    return stored.latest().rowCount() == 0;
   }
 
   long bytes() {
-    return bytes + forgotten.bytes();
+    return forgotten.bytes();
   }
 
   /** The answer for a piece that must not be applied now, or null if it is new. */
   @Nullable Outcome earlier(WriteId id, int from) {
-    List<Piece> pieces = byWrite.getOrDefault(id, List.of());
+    List<Piece> pieces = piecesOf(id);
     for (Piece piece : pieces) {
       if (piece.from() == from) {
         return piece.outcome();
@@ -95,84 +97,81 @@ final class Producers {
   void remember(WriteId id, int from, long epoch, Outcome outcome) {
     WireWriter out = new WireWriter(32);
     outcome.write(out);
-    Piece piece = new Piece(id, from, new Bytes(out.toBytes()));
-    add(epoch, piece);
+    Piece piece = new Piece(from, new Bytes(out.toBytes()));
+    open.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(piece);
     changes.add(1, epoch, id.producer(), id.sequence(), (long) from, piece.encodedOutcome());
   }
 
-  /**
-   * What it should forget to fit a limit. Nodes differ in that, so it acts only on a logged record.
-   */
-  Optional<Command.Forget> excess(long epoch, long bytesMax) {
-    if (bytes <= bytesMax) {
-      return Optional.empty();
-    }
-    long through = 0;
-    long left = bytes;
-    for (Map.Entry<Long, List<Piece>> oldest : byEpoch.entrySet()) {
-      if (left <= (oldest.getKey() > epoch - EPOCHS_SPARED ? 2 * bytesMax : bytesMax / 8 * 7)) {
-        break;
+  /** No remembered piece is of an earlier epoch. */
+  long earliestEpoch() {
+    return sweep.earliest();
+  }
+
+  /** Where to look for old pieces next. */
+  Arc nextSlice() {
+    return sweep.next(stored.latest().estimatedWeight());
+  }
+
+  /** Nodes differ in how long they remember, so it acts only on a logged record. */
+  void forget(Command.Forget forget, long epoch) {
+    flush(epoch);
+    for (Batch old :
+        sweep.take(
+            forget.arc(),
+            forget.through() + 1,
+            (arc, times, out) -> stored.latest().within(times).scan(arc, out))) {
+      for (int row = 0; row < old.size(); row++) {
+        forgotten.add(
+            new WriteId((String) requireNonNull(old.column(1).cell(row)), longs(old, 2)[row]),
+            longs(old, 0)[row]);
       }
-      through = oldest.getKey();
-      left -= oldest.getValue().stream().mapToLong(Piece::bytes).sum();
+      stored.add(epoch, old.negate());
     }
-    int producersMax = Math.clamp(bytesMax / Forgotten.PRODUCER_BYTES, 1, Integer.MAX_VALUE);
-    return through == 0 ? Optional.empty() : Optional.of(new Command.Forget(through, producersMax));
+    forgotten.limitTo(forget.producersMax());
+    forgotten.flush(epoch);
   }
 
-  void forget(Command.Forget forget) {
-    byEpoch
-        .headMap(forget.through(), true)
-        .forEach((epoch, pieces) -> pieces.forEach(piece -> forgotten.add(piece.id(), epoch)));
-    forgotten.reach(forget.through(), forget.producersMax());
-    dropForgotten();
+  /** Ends an epoch, and says whether it settled any piece. */
+  boolean close(long epoch) {
+    boolean hasPieces = !open.isEmpty();
+    flush(epoch);
+    sweep.closeEpoch();
+    return hasPieces;
   }
 
-  void moveChangesTo(Delta delta) {
-    if (changes.size() > 0) {
-      delta.add(Store.OUTCOMES.number(0), changes.build());
-      changes = new BatchBuilder(TYPES, 0);
+  private void flush(long epoch) {
+    if (!open.isEmpty()) {
+      Batch rows = changes.build();
+      stored.add(epoch, rows);
+      sweep.written(rows);
+      changes = new BatchBuilder(TYPES, rows.size());
+      open.clear();
     }
-    forgotten.moveChangesTo(delta);
   }
 
-  void loadOutcomes(Batch rows) {
-    long[] epochs = ((LongColumn) rows.column(0)).values();
-    long[] sequences = ((LongColumn) rows.column(2)).values();
-    long[] starts = ((LongColumn) rows.column(3)).values();
-    for (int row = 0; row < rows.size(); row++) {
-      WriteId id = new WriteId((String) requireNonNull(rows.column(1).cell(row)), sequences[row]);
-      add(
-          epochs[row],
-          new Piece(id, (int) starts[row], (Bytes) requireNonNull(rows.column(4).cell(row))));
-    }
-    dropForgotten();
-  }
-
-  void loadForgotten(Batch rows) {
-    forgotten.load(rows);
-    dropForgotten();
-  }
-
-  private void add(long epoch, Piece piece) {
-    byWrite.computeIfAbsent(piece.id(), _ -> new ArrayList<>(1)).add(piece);
-    byEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(piece);
-    bytes += piece.bytes();
-  }
-
-  private void dropForgotten() {
-    Map<Long, List<Piece>> old = byEpoch.headMap(forgotten.through(), true);
-    for (List<Piece> pieces : old.values()) {
-      for (Piece piece : pieces) {
-        bytes -= piece.bytes();
-        byWrite.computeIfPresent(
-            piece.id(),
-            (_, all) -> {
-              all.remove(piece);
-              return all.isEmpty() ? null : all;
+  private List<Piece> piecesOf(WriteId id) {
+    List<Piece> pieces = new ArrayList<>(open.getOrDefault(id, List.of()));
+    stored
+        .latest()
+        .get(
+            List.of(
+                new ObjectColumn(new Object[] {id.producer()}, null),
+                new LongColumn(new long[] {id.sequence()})),
+            1,
+            rows -> {
+              for (int row = 0; row < rows.size(); row++) {
+                if (longs(rows, 0)[row] > forgotten.through()) {
+                  pieces.add(
+                      new Piece(
+                          (int) longs(rows, 3)[row],
+                          (Bytes) requireNonNull(rows.column(4).cell(row))));
+                }
+              }
             });
-      }
-    }
-    old.clear();
+    return pieces;
+  }
+
+  private static long[] longs(Batch rows, int column) {
+    return ((LongColumn) rows.column(column)).values();
   }
 }

@@ -5,114 +5,36 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Grouping;
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
-import dev.dunlin.engine.message.ClusterTime;
-import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.store.Age;
-import dev.dunlin.store.KeyedRows;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
 
 /**
  * Makes the highest revision of each key win, in a table that has a revision column. A deleted key
- * leaves a <em>tombstone</em>, which beats every revision up to its own. Between two rows of one
- * revision, the later wins.
- *
- * <p>A tombstone is its key, its revision and a time: the later of the cluster's time after the
- * delete and the event times that the key has shown. It goes when that time passes out of the
- * table's retention, since an earlier revision is then refused for its age.
- *
- * <p>The shard's clock may be far behind at the delete, so a tombstone starts <em>undated</em>: its
- * time is minus the latest event time. That makes it the first in line at the next expiry, which
- * dates it.
+ * leaves a {@link Tombstones tombstone}, which beats every revision up to its own. Between two rows
+ * of one revision, the later wins.
  */
 final class Revisions {
-  /**
-   * The cluster's time lags by a second or two, so a deleted row may be dated a little after it.
-   */
-  private static final long CLOCK_LAG_MICROS = 10 * Timestamps.SECOND;
-
-  /** If the bounds on the time are further apart, a wrong clock has set one of them. */
-  private static final long DOUBT_MICROS_MAX = 3600 * Timestamps.SECOND;
-
   private final int keyWidth;
   private final List<Type> types;
-  private final RevisedRows tombstones;
+  private final KnownRows tombstones;
 
-  Revisions(Relation.Table table) {
+  Revisions(Relation.Table table, KnownRows tombstones) {
     keyWidth = table.primaryKey().size();
-    types =
-        Lists.concat(
-            table.primaryKey().stream().map(table.types()::get).toList(),
-            List.of(Type.BIGINT, Type.BIGINT));
-    tombstones = new RevisedRows(types, IntStream.range(0, keyWidth).boxed().toList());
-  }
-
-  RevisedRows tombstones() {
-    return tombstones;
-  }
-
-  void setExpiring(boolean expiring) {
-    tombstones.rows.ageBy(expiring ? OptionalInt.of(keyWidth + 1) : OptionalInt.empty());
-  }
-
-  /** Removes the tombstones before a point. An undated one gets its date instead. */
-  void expire(Age end, ClusterTime now) {
-    if (isInDoubt(now)) {
-      return;
-    }
-    Batch removed = tombstones.removeBefore(end);
-    long[] times = longs(removed, keyWidth + 1);
-    int[] undated = IntStream.range(0, times.length).filter(row -> times[row] <= 0).toArray();
-    Batch kept = removed.gather(undated, 0, undated.length).negate();
-    long[] dates =
-        Arrays.stream(undated)
-            .mapToLong(row -> Math.max(-times[row], now.latestMicros() + CLOCK_LAG_MICROS))
-            .toArray();
-    tombstones.apply(
-        kept.withColumns(
-            Lists.concat(kept.columns().subList(0, keyWidth + 1), List.of(new LongColumn(dates)))));
-  }
-
-  /**
-   * Leaves a tombstone for each row that has expired, or a lower revision with a recent time would
-   * pass for a new row. It is one revision lower than the row, since an equal one would have won.
-   */
-  void rememberExpired(Batch expired, Relation.Table table, ClusterTime now) {
-    if (expired.isEmpty()) {
-      return;
-    }
-    long[] beaten =
-        Arrays.stream(longs(expired, table.options().revision().orElseThrow()))
-            .map(revision -> revision == Long.MIN_VALUE ? revision : revision - 1)
-            .toArray();
-    long[] dates = new long[expired.size()];
-    Arrays.fill(dates, isInDoubt(now) ? 0 : now.latestMicros());
-    tombstones.apply(
-        Batch.inserts(
-            Lists.concat(
-                expired.columns(table.primaryKey()),
-                List.of(new LongColumn(beaten), new LongColumn(dates))),
-            expired.size()));
-  }
-
-  private static boolean isInDoubt(ClusterTime now) {
-    return now.latestMicros() - now.earliestMicros() > DOUBT_MICROS_MAX;
+    types = Tombstones.types(table);
+    this.tombstones = tombstones;
   }
 
   /** What a mutation comes to, once the rows that lose are left out. */
-  Effects effectsOf(Mutation mutation, Relation.Table table, KeyedRows stored) {
+  Effects effectsOf(Mutation mutation, Relation.Table table, KnownRows stored) {
     int revision = table.options().revision().orElseThrow();
     Batch puts =
         switch (mutation) {
@@ -121,7 +43,7 @@ final class Revisions {
             yield insert.rows();
           }
           case Mutation.Upsert upsert -> {
-            KeyedRows.Found found = stored.lookup(upsert.rows());
+            KnownRows.Found found = stored.lookup(upsert.rows());
             int[] isOutdated = new int[upsert.rows().size()];
             for (int i = 0; i < found.places().length; i++) {
               int row = found.places()[i];
@@ -140,9 +62,9 @@ final class Revisions {
   }
 
   /** An INSERT may not give a stored revision other values. */
-  private static void refuseRivals(Batch rows, Relation.Table table, KeyedRows stored) {
+  private static void refuseRivals(Batch rows, Relation.Table table, KnownRows stored) {
     int revision = table.options().revision().orElseThrow();
-    KeyedRows.Found found = stored.lookup(rows);
+    KnownRows.Found found = stored.lookup(rows);
     for (int i = 0; i < found.places().length; i++) {
       int row = found.places()[i];
       if (longs(rows, revision)[row] == longs(found.stored(), revision)[i]
@@ -180,11 +102,11 @@ final class Revisions {
     private final long[] leadingRevision;
     private final long[] latestTime;
 
-    Contest(Batch puts, Relation.Table table, KeyedRows stored) {
+    Contest(Batch puts, Relation.Table table, KnownRows stored) {
       this.puts = puts;
       keys = puts.columns(table.primaryKey());
       first = Grouping.firstRows(keys, puts.size());
-      KeyedRows.Found found = stored.lookup(puts);
+      KnownRows.Found found = stored.lookup(puts);
       rows = Batch.concat(List.of(puts, found.stored()));
       revisions = (LongColumn) rows.column(table.options().revision().orElseThrow());
       Optional<TableOptions.Retention> retention = table.options().retention();
@@ -199,7 +121,7 @@ final class Revisions {
         lead(found.places()[i], row, revisions.values()[row], eventTimes[row]);
       }
       storedRow = leader.clone();
-      KeyedRows.Found buried = tombstones.rows.lookup(puts.withColumns(keys));
+      KnownRows.Found buried = tombstones.lookup(puts.withColumns(keys));
       for (int i = 0; i < buried.places().length; i++) {
         lead(
             buried.places()[i],

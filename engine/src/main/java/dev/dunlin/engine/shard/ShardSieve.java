@@ -1,19 +1,17 @@
 package dev.dunlin.engine.shard;
 
 import dev.dunlin.checkpoint.Sieve;
+import dev.dunlin.core.Batch;
+import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.Layout;
 
-/**
- * What a shard needs of its checkpoints at a cut that {@code rules} govern.
- *
- * @param resumable subscribers may resume from this version on
- */
-public record ShardSieve(Shard shard, Rules rules, long resumable) implements Sieve {
+/** What a shard needs of its checkpoints at a cut that {@code rules} govern. */
+public record ShardSieve(Shard shard, Rules rules) implements Sieve {
   @Override
   public boolean isLive(long store) {
-    return Store.isLive(store, rules, resumable);
+    return Store.isLive(store, rules);
   }
 
   @Override
@@ -24,5 +22,19 @@ public record ShardSieve(Shard shard, Rules rules, long resumable) implements Si
   @Override
   public Layout layoutOf(long store) {
     return Store.layoutOf(store, rules);
+  }
+
+  @Override
+  public long storeFor(long format4Store) {
+    return isOldHistory(format4Store) ? Store.CHANGES.number(0) : format4Store;
+  }
+
+  @Override
+  public Batch convert(long format4Store, Batch rows) {
+    return isOldHistory(format4Store) ? History.fromFormat4(Store.idOf(format4Store), rows) : rows;
+  }
+
+  private static boolean isOldHistory(long store) {
+    return !Ledger.isOfNotices(store) && Store.of(store) == Store.HISTORY;
   }
 }

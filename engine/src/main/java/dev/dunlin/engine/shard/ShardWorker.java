@@ -110,8 +110,7 @@ public final class ShardWorker {
   private boolean tidyQueued;
   private boolean sweepQueued;
   private boolean spillQueued;
-  private volatile long outcomeBytesMax = Long.MAX_VALUE;
-  private volatile Optional<Command.Forget> excessOutcomes = Optional.empty();
+  private long openEpoch = 1;
 
   public ShardWorker(
       Shard shard,
@@ -126,17 +125,11 @@ public final class ShardWorker {
     sender = new Sender(shard.id(), sent, turns);
     state = new StateTree(shard::holds, settings);
     deltas = new Deltas(state);
-    tables = new Tables(shard);
-    spiller =
-        new Spiller(
-            budget,
-            tiers -> {
-              tables.tiers(tiers);
-              flow.tiers(tiers);
-            });
+    tables = new Tables(shard, state);
+    spiller = new Spiller(budget, flow::tiers);
     footprint =
         new Footprint(() -> spiller.weighed(tables.bytes() + flow.bytes()), spiller::credit);
-    history = new History(shard.id());
+    history = new History(shard.id(), state);
     outputs = new Outputs(history);
     answers = new Answers(shard, tables, flow, history, samples);
     questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
@@ -166,20 +159,15 @@ public final class ShardWorker {
   }
 
   private void load(long store, Batch rows, Rules rules) {
-    switch (Store.of(store)) {
-      case OUTCOMES -> tables.producers.loadOutcomes(rows);
-      case FORGOTTEN -> tables.producers.loadForgotten(rows);
-      case TABLE, TOMBSTONES, CLOCK, SOURCE_PLACES -> tables.load(store, rows, rules.catalog());
-      case OPERATOR -> flow.load(rules.plan(), Store.idOf(store), rows);
-      case HISTORY -> history.load(Store.idOf(store), rows);
-    }
+    flow.load(rules.plan(), Store.idOf(store), rows);
     countLoaded(RowBytes.onHeap(rows));
   }
 
   private void loaded(long through, Rules rules) {
-    tables.loaded(rules.catalog());
+    tables.opened(through, rules.catalog());
+    openEpoch = through + 1;
     flow.loaded(rules.plan(), through);
-    history.loaded(through);
+    history.opened(through);
     questions.forgetBefore(through);
     deltas.startAfter(through);
     sent.forgetThrough(through);
@@ -226,7 +214,8 @@ public final class ShardWorker {
 
   /** Applies a logged {@link Command.Tick}. */
   public void tick(byte[] command, Rules rules) {
-    turns.submit(() -> tables.tick((Command.Tick) Command.decode(command), rules.catalog()));
+    turns.submit(
+        () -> tables.tick((Command.Tick) Command.decode(command), openEpoch, rules.catalog()));
   }
 
   /** It queues nothing. */
@@ -247,17 +236,12 @@ public final class ShardWorker {
 
   /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
   public void forgetOutcomes(Command.Forget forget) {
-    turns.submit(() -> tables.producers.forget(forget));
+    turns.submit(() -> tables.forgetOutcomes(forget, openEpoch));
   }
 
-  /** How much the outcomes of writes may take. It queues nothing. */
-  public void limitOutcomes(long bytes) {
-    outcomeBytesMax = bytes;
-  }
-
-  /** What to log, if its outcomes take too much. It queues nothing. */
-  public Optional<Command.Forget> excessOutcomes() {
-    return excessOutcomes;
+  /** No subscriber need resume from before this version. */
+  public void forgetChanges(long through) {
+    turns.submit(() -> history.forgetThrough(through));
   }
 
   /** Ends an epoch's inputs, and starts its operators. */
@@ -266,10 +250,11 @@ public final class ShardWorker {
       rulesOfOpenEpochs.put(epoch, rules);
       enterNextEpoch(epoch);
       deltas.close(epoch, rules, isCut);
-      Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog(), deltas.of(epoch));
+      Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog());
+      openEpoch = epoch + 1;
       changes.forEach((table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), rules));
-      changes.values().forEach(rows -> footprint.addChanges(epoch, rows));
-      excessOutcomes = tables.producers.excess(epoch, outcomeBytesMax);
+      changes.values().forEach(footprint::addChanges);
+
       feed(Routes.TABLE_STAGE, epoch);
       flow.open(epoch, rules.plan(), rules.watches().views(), changes);
       queueAdvance();
@@ -312,27 +297,13 @@ public final class ShardWorker {
     turns.submit(() -> sent.forgetThrough(cut));
   }
 
-  /**
-   * Lets go of the versions below {@code readable}, and of watched changes up to {@code resumable}.
-   */
-  public void forget(long readable, long resumable) {
+  /** Lets go of the versions below {@code readable}. */
+  public void forget(long readable) {
     turns.submit(() -> {
-      history.forgetThrough(resumable);
       footprint.flowed(flowed, flow.recentBytes());
-      long oldest = questions.forgetBefore(readable);
-      state.forgetBefore(Math.min(oldest, finished));
-      footprint.forgetBefore(oldest);
+      state.forgetBefore(Math.min(questions.forgetBefore(readable), finished));
+      footprint.weighIfDue();
     });
-  }
-
-  /** No subscriber can resume from before this version. It queues nothing. */
-  public long historyLostThrough() {
-    return history.lostThrough();
-  }
-
-  /** How much it may keep for subscribers who resume. It queues nothing. */
-  public void limitHistory(long bytes) {
-    history.limitTo(bytes);
   }
 
   /**
@@ -468,7 +439,7 @@ public final class ShardWorker {
 
   private void feed(int stage, long epoch) {
     Watches watches = rulesOf(epoch).watches();
-    List<Section> sections = outputs.finish(stage, epoch, watches, deltas.of(epoch));
+    List<Section> sections = outputs.finish(stage, epoch, watches);
     if (stage == Routes.SWITCH_STAGE || watches.feeds().contains(Routes.feedOf(stage))) {
       sender.feed(Routes.feedOf(stage), epoch, sections);
     }
@@ -513,6 +484,9 @@ public final class ShardWorker {
       finishedRules = rules;
       questions.finished(finished, rules);
       tables.removeDropped(rules.catalog());
+      if (history.finished(finished)) {
+        tables.needsDate(finished);
+      }
       deltas.finish(finished);
       queueTidy();
       long epoch = finished;

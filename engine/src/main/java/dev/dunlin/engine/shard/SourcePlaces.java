@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
@@ -7,6 +8,8 @@ import dev.dunlin.core.Type;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.StateTree;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +37,15 @@ final class SourcePlaces {
 
   private final Map<Long, BatchBuilder> changes = new TreeMap<>();
 
+  private final StateTree state;
+
+  SourcePlaces(StateTree state) {
+    this.state = state;
+  }
+
   /** Takes a piece, and gives those of its rows that are new. */
   Mutation.Put sift(Mutation.Sourced piece) {
-    Map<Long, Long> next =
-        nextBySource.computeIfAbsent((long) piece.source(), _ -> new HashMap<>());
+    Map<Long, Long> next = placesOf(piece.source());
     long[] partitions = piece.partitions();
     long[] places = piece.places();
     int[] fresh = new int[places.length];
@@ -63,23 +71,38 @@ final class SourcePlaces {
     return new Mutation.Put(count == places.length ? rows : rows.gather(fresh, 0, count));
   }
 
-  void moveChangesTo(Delta delta) {
-    changes.forEach((source, rows) -> delta.add(Store.SOURCE_PLACES.number(source), rows.build()));
+  void close(long epoch) {
+    changes.forEach((source, rows) -> stored(source).add(epoch, rows.build()));
     changes.clear();
-  }
-
-  void load(long source, Batch rows) {
-    Map<Long, Long> next = nextBySource.computeIfAbsent(source, _ -> new HashMap<>());
-    long[] partitions = ((LongColumn) rows.column(0)).values();
-    for (int row = 0; row < partitions.length; row++) {
-      next.merge(partitions[row], rows.weights()[row], Long::sum);
-      noteEpoch(source, partitions[row]);
-    }
   }
 
   void removeDropped(Connectors connectors) {
     nextBySource.keySet().removeIf(connectors::isDropped);
     epochsBySource.keySet().removeIf(connectors::isDropped);
+  }
+
+  private RowSet stored(long source) {
+    return state.open(Store.SOURCE_PLACES.number(source), Store.SMALL).withoutPastVersions();
+  }
+
+  private Map<Long, Long> placesOf(long source) {
+    return nextBySource.computeIfAbsent(
+        source,
+        _ -> {
+          Map<Long, Long> next = new HashMap<>();
+          stored(source)
+              .latest()
+              .scan(
+                  Arc.WHOLE,
+                  rows -> {
+                    long[] partitions = ((LongColumn) rows.column(0)).values();
+                    for (int row = 0; row < partitions.length; row++) {
+                      next.merge(partitions[row], rows.weights()[row], Long::sum);
+                      noteEpoch(source, partitions[row]);
+                    }
+                  });
+          return next;
+        });
   }
 
   /** A place that was saved with no epoch holds for every epoch. */

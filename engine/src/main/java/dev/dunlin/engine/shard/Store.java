@@ -9,7 +9,6 @@ import dev.dunlin.plan.RowIds;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The kinds of a shard's stores. A store's number has its kind in the top byte, and an id below.
@@ -22,7 +21,7 @@ enum Store {
   TABLE(2),
   /** A part of an operator's input. The id is the shared plan's. */
   OPERATOR(3),
-  /** One delta's watched changes. The id is its cut. */
+  /** One checkpoint's watched changes, in format 4. The id is its cut. */
   HISTORY(4),
   /**
    * The changes of a table's tombstones, each of which starts with its key. The id is the table's
@@ -34,7 +33,14 @@ enum Store {
   /** What is left of the outcomes that are forgotten. */
   FORGOTTEN(7),
   /** How far each partition of a source has come. The id is the source's. */
-  SOURCE_PLACES(8);
+  SOURCE_PLACES(8),
+  /** The changes that are kept for subscribers who resume. */
+  CHANGES(9),
+  /** When past epochs ended. */
+  DATES(10);
+
+  /** Of a store that is read whole, and that both halves of a shard keep. */
+  static final Layout SMALL = Layout.unkeyed(Placement.everywhere());
 
   private static final int ID_BITS = 56;
   private static final List<Store> ALL = List.of(values());
@@ -67,23 +73,23 @@ enum Store {
   }
 
   /** A store that these rules do not know yet is live. */
-  static boolean isLive(long number, Rules rules, long resumable) {
+  static boolean isLive(long number, Rules rules) {
     return Ledger.isOfNotices(number)
         ? Ledger.isLive(number, rules)
         : switch (of(number)) {
-          case OUTCOMES, FORGOTTEN, CLOCK -> true;
+          case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES -> true;
           case TABLE, TOMBSTONES -> !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));
           case SOURCE_PLACES -> !rules.catalog().connectors().isDropped(idOf(number));
-          case HISTORY -> idOf(number) > resumable;
         };
   }
 
   /** Whether a shard that is opened under these rules has to read the whole store into memory. */
   static boolean isLoaded(long number, Rules rules) {
     return !Ledger.isOfNotices(number)
-        && isLive(number, rules, 0)
-        && (of(number) != OPERATOR || rules.plan().isLoaded(idOf(number)));
+        && of(number) == OPERATOR
+        && isLive(number, rules)
+        && rules.plan().isLoaded(idOf(number));
   }
 
   /** How a live store is kept, but for the number of its sums. */
@@ -92,18 +98,18 @@ enum Store {
       return Ledger.LAYOUT;
     }
     return switch (of(number)) {
-      case TABLE -> Layout.keyed(keyOf(number, rules));
-      case TOMBSTONES ->
-          Layout.keyed(IntStream.range(0, keyOf(number, rules).size()).boxed().toList());
+      case TABLE ->
+          TableRows.layout(storedTable(number, rules), (int) (idOf(number) >>> Integer.SIZE));
+      case TOMBSTONES -> Tombstones.layout(storedTable(number, rules));
       case OPERATOR -> rules.plan().layoutOf(idOf(number));
-      // Both halves keep all of these. A gateway takes from them only what is the half's own.
-      case OUTCOMES, FORGOTTEN, CLOCK, SOURCE_PLACES, HISTORY ->
-          Layout.unkeyed(Placement.everywhere());
+      case OUTCOMES -> Producers.LAYOUT;
+      case HISTORY, CHANGES -> History.LAYOUT;
+      case FORGOTTEN, CLOCK, SOURCE_PLACES, DATES -> SMALL;
     };
   }
 
-  private static List<Integer> keyOf(long number, Rules rules) {
-    return RowIds.stored((Relation.Table) rules.catalog().require(tableOf(number))).primaryKey();
+  private static Relation.Table storedTable(long number, Rules rules) {
+    return RowIds.stored((Relation.Table) rules.catalog().require(tableOf(number)));
   }
 
   long number(long id) {

@@ -4,65 +4,62 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Folding;
 import dev.dunlin.engine.message.ClusterTime;
-import dev.dunlin.engine.message.Command;
-import dev.dunlin.expr.Expr;
+import dev.dunlin.engine.message.Slice;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
-import dev.dunlin.plan.Violations;
-import dev.dunlin.store.Age;
-import dev.dunlin.store.Probe;
-import dev.dunlin.store.Tier;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's rows on one shard, with enough recent changes to show earlier versions. It holds and
- * takes rows in their {@link RowIds#stored stored} form.
+ * One table on one shard. It holds nothing but the open epoch's changes: its rows, of every version
+ * that can be read, are in the state tree. It takes and gives them in their {@link RowIds#stored
+ * stored} form.
  */
 final class Table {
-  private record Change(long epoch, Batch rows) {}
-
-  private final RevisedRows rows;
-  private final @Nullable Revisions revisions;
-  private final List<Change> closedChanges = new ArrayList<>();
+  private final StateTree state;
+  private final @Nullable Tombstones tombstones;
+  private final List<Batch> openChanges = new ArrayList<>();
   private Relation.Table definition;
+  private TableRows rows;
+  private KnownRows noTombstones;
 
-  Table(Relation.Table declared) {
-    Relation.Table stored = RowIds.stored(declared);
-    definition = stored.with(stored.options().withRetention(Optional.empty()));
-    rows = new RevisedRows(stored.types(), stored.primaryKey());
-    revisions = stored.options().revision().isPresent() ? new Revisions(stored) : null;
-    redefine(declared);
+  /** Present while it has a retention. */
+  private @Nullable Sweep sweep;
+
+  Table(Relation.Table declared, StateTree state) {
+    this.state = state;
+    definition = RowIds.stored(declared);
+    rows = new TableRows(definition, state);
+    noTombstones = Tombstones.none(definition);
+    tombstones =
+        definition.options().revision().isPresent() ? new Tombstones(definition, state) : null;
+    followRetention();
   }
 
   /** Follows an ALTER TABLE. To be called between epochs. */
   void redefine(Relation.Table declared) {
-    Relation.Table before = definition;
-    definition = RowIds.stored(declared);
-    List<Expr.Literal> fills = definition.options().fills();
-    if (fills.size() > before.options().fills().size()) {
-      for (Expr.Literal fill : fills.subList(before.options().fills().size(), fills.size())) {
-        rows.rows.addColumn(fill.type(), fill.cell());
-      }
-      closedChanges.replaceAll(
-          change -> new Change(change.epoch(), AddedColumns.fit(change.rows(), definition)));
+    Relation.Table stored = RowIds.stored(declared);
+    if (!stored.equals(definition)) {
+      definition = stored;
+      rows = new TableRows(definition, state);
+      followRetention();
     }
-    if (!timeColumn(before).equals(timeColumn(definition))) {
-      rows.rows.ageBy(timeColumn(definition));
-      if (revisions != null) {
-        revisions.setExpiring(timeColumn(definition).isPresent());
-      }
-    }
+  }
+
+  Relation.Table definition() {
+    return definition;
+  }
+
+  TableRows rows() {
+    return rows;
   }
 
   /** Whether it has all the columns of a mutation. */
@@ -70,197 +67,118 @@ final class Table {
     return mutation.width() <= definition.fields().size();
   }
 
-  /** What a mutation would do to the rows as they are now. Throws if it must be rejected. */
-  Effects effectsOf(Mutation asSent, long clockMicros) {
-    Mutation mutation = AddedColumns.fit(asSent, definition);
-    if (mutation instanceof Mutation.CompareAndSet change) {
-      Conflicts.checkAge(change, definition, clockMicros);
-    } else if (!(mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete)) {
-      Violations.checkAge(definition, mutation.rows(), clockMicros);
-    }
-    Effects effects =
-        revisions == null
-            ? Effects.of(mutation, definition, rows.rows)
-            : revisions.effectsOf(mutation, definition, rows.rows);
-    if (setsTime(mutation)) {
-      Violations.checkAge(definition, effects.puts(), clockMicros);
-    }
-    return effects;
+  /** Reads what the keys of some rows hold. The judge serves for each key until that is changed. */
+  Judge judgeFor(Batch mutated) {
+    Batch keys = KnownRows.distinctKeys(mutated, definition.primaryKey());
+    return new Judge(
+        definition, rows.of(keys), tombstones == null ? noTombstones : tombstones.of(keys));
   }
 
-  void apply(Effects effects) {
-    rows.apply(effects.puts());
-    effects.tombstones().ifPresent(graves -> requireNonNull(revisions).tombstones().apply(graves));
+  void apply(long epoch, Judge judge, Effects effects) {
+    Batch changes = judge.rows().changesOf(effects.puts());
+    change(epoch, changes);
+    if (sweep != null) {
+      sweep.written(changes);
+    }
+    effects
+        .tombstones()
+        .ifPresent(
+            puts -> requireNonNull(tombstones).add(epoch, judge.tombstones().changesOf(puts)));
   }
 
   /** The rows that a mutation wrote or removed, with the columns that its client knows. */
   Batch returned(Mutation mutation, Batch puts) {
-    Batch rows = Batch.inserts(puts.columns(), puts.size());
-    return RowIds.hide(AddedColumns.first(rows, mutation.width()), definition);
+    Batch touched = Batch.inserts(puts.columns(), puts.size());
+    return RowIds.hide(AddedColumns.first(touched, mutation.width()), definition);
   }
 
-  /** The slice that should expire next, if the table has a retention. */
-  Optional<Command.Slice> nextSlice() {
-    return definition
-        .options()
-        .retention()
-        .map(_ ->
-            new Command.Slice(
-                definition.id(),
-                rows.endOfSlice(),
-                revisions == null ? Age.LAST : revisions.tombstones().endOfSlice(),
-                true));
-  }
-
-  /** The time after which something is due to expire, or the largest long. */
-  long dueAfterMicros() {
-    return definition
-        .options()
-        .retention()
-        .map(retention -> {
-          long earliest =
-              Math.min(
-                  rows.rows.earliest(),
-                  revisions == null ? Long.MAX_VALUE : revisions.tombstones().rows.earliest());
-          return Math.min(earliest, Long.MAX_VALUE / 2) + retention.lagMicros();
-        })
-        .orElse(Long.MAX_VALUE);
+  /** Gives the slices that should expire next, if the table has a retention. */
+  void planExpiry(Consumer<ExpiryPlan.Due> out) {
+    if (sweep == null) {
+      return;
+    }
+    TableOptions.Retention retention = definition.options().retention().orElseThrow();
+    out.accept(
+        new ExpiryPlan.Due(
+            dueAfter(sweep, retention),
+            new Slice.OnArc(definition.id(), false, sweep.next(rows.estimatedSize()))));
+    if (tombstones != null) {
+      out.accept(
+          new ExpiryPlan.Due(
+              dueAfter(tombstones.sweep, retention),
+              new Slice.OnArc(
+                  definition.id(), true, tombstones.sweep.next(tombstones.rowCount()))));
+    }
   }
 
   /** Removes what is both in a slice and past the retention. */
-  void expire(Command.Slice slice, long clockMicros, ClusterTime now) {
-    definition
-        .options()
-        .retention()
-        .ifPresent(retention -> {
-          long horizon = retention.horizon(clockMicros);
-          Batch expired = rows.removeBefore(slice.rowsEnd().atMost(horizon));
-          if (revisions != null) {
-            revisions.expire(slice.tombstonesEnd().atMost(horizon), now);
-            if (slice.leavesTombstones()) {
-              revisions.rememberExpired(expired, definition, now);
-            }
+  void expire(long epoch, Slice slice, long clockMicros, ClusterTime now) {
+    if (sweep == null) {
+      return;
+    }
+    long horizon = definition.options().retention().orElseThrow().horizon(clockMicros);
+    switch (slice) {
+      case Slice.OnArc old when old.isOfTombstones() -> {
+        if (tombstones != null && !now.isInDoubt()) {
+          tombstones
+              .sweep
+              .take(old.arc(), horizon, tombstones::scan)
+              .forEach(taken -> tombstones.expire(epoch, taken, now));
+        }
+      }
+      case Slice.OnArc old -> {
+        for (Batch taken : sweep.take(old.arc(), horizon, rows::scan)) {
+          change(epoch, taken.negate());
+          if (tombstones != null) {
+            tombstones.rememberExpired(epoch, taken, definition, now);
           }
-        });
+        }
+      }
+      case Slice.Oldest oldest -> expireAsFormat4(epoch, oldest, sweep.timeColumn(), horizon, now);
+    }
   }
 
-  /** Ends the open epoch, and gives its changes as users see them, if it had any. */
-  @Nullable Batch close(long epoch, Delta delta) {
-    Batch buried = revisions == null ? null : revisions.tombstones().close();
-    if (buried != null) {
-      delta.add(Store.TOMBSTONES.number(definition.id().number()), buried);
+  /** Ends the open epoch, and gives its changes, if it had any. */
+  @Nullable Batch close() {
+    if (sweep != null) {
+      sweep.closeEpoch();
     }
-    Batch changes = rows.close();
-    if (changes == null) {
-      return null;
+    if (tombstones != null) {
+      tombstones.sweep.closeEpoch();
     }
-    closedChanges.add(new Change(epoch, changes));
-    List<Batch> forms = AddedColumns.narrowest(changes, definition);
-    for (int added = 0; added < forms.size(); added++) {
-      delta.add(Store.ofTable(definition.id(), added), forms.get(added));
-    }
+    Batch changes = openChanges.isEmpty() ? null : Batch.concat(List.copyOf(openChanges));
+    openChanges.clear();
     return changes;
   }
 
-  void load(Batch changes) {
-    rows.load(AddedColumns.fit(changes, definition));
-  }
-
-  void loadTombstones(Batch changes) {
-    requireNonNull(revisions).tombstones().load(changes);
-  }
-
-  void loaded() {
-    rows.loaded();
-    if (revisions != null) {
-      revisions.tombstones().loaded();
+  /** Its rows left no tombstones, and a replay must give the versions that were seen. */
+  private void expireAsFormat4(
+      long epoch, Slice.Oldest slice, int timeColumn, long horizon, ClusterTime now) {
+    for (Batch old : new Sweep(timeColumn).take(Arc.WHOLE, horizon, rows::scan)) {
+      change(epoch, slice.rowsEnd().before(old, definition.primaryKey(), timeColumn).negate());
     }
-  }
-
-  long size() {
-    return rows.rows.size();
-  }
-
-  /**
-   * Weighted rows that add up to the table at a closed version, as far as its keys hash onto an
-   * arc. No sum on the way is negative.
-   */
-  void scan(long version, Arc arc, Consumer<Batch> out) {
-    rows.rows.scan(arc, out);
-    undoAfter(version, changes -> arc.select(changes, definition.primaryKey()), out);
-  }
-
-  /** The same for some keys. */
-  void lookUp(long version, Probe probe, Consumer<Batch> out) {
-    probe.forEachArc(arc -> rows.rows.scan(arc, out));
-    undoAfter(version, changes -> probe.select(changes, definition.primaryKey()), out);
-  }
-
-  private void undoAfter(long version, UnaryOperator<Batch> select, Consumer<Batch> out) {
-    List<Batch> later = changesAfter(version).stream().map(select).toList();
-    if (!later.isEmpty()) {
-      out.accept(Folding.consolidate(Batch.concat(later)).negate());
-    }
-  }
-
-  /** About how many changes a scan at a version has to undo. */
-  long changeCountAfter(long version) {
-    return changesAfter(version).stream().mapToLong(Batch::size).sum();
-  }
-
-  Relation.Table definition() {
-    return definition;
-  }
-
-  long bytes() {
-    return rows.rows.bytes() + (revisions == null ? 0 : revisions.tombstones().rows.bytes());
-  }
-
-  void tiers(Consumer<Tier> out) {
-    out.accept(rows.rows.tier());
-    if (revisions != null) {
-      out.accept(revisions.tombstones().rows.tier());
-    }
-  }
-
-  void forgetBefore(long version) {
-    closedChanges.removeIf(change -> change.epoch() <= version);
-  }
-
-  /**
-   * A row that is about to expire may still be changed in other ways, or few UPDATEs would pass.
-   */
-  private boolean setsTime(Mutation mutation) {
-    List<Expr> newRow =
-        switch (mutation) {
-          case Mutation.Update update -> update.newRow();
-          case Mutation.Upsert upsert -> upsert.newRow();
-          case Mutation.Put _,
-              Mutation.Sourced _,
-              Mutation.Insert _,
-              Mutation.Delete _,
-              Mutation.CompareAndSet _ ->
-              List.of();
-        };
-    return !newRow.isEmpty()
-        && timeColumn(definition).stream()
-            .anyMatch(column ->
-                !(newRow.get(column) instanceof Expr.Input same && same.index() == column));
-  }
-
-  private List<Batch> changesAfter(long version) {
-    List<Batch> later = new ArrayList<>(rows.openChanges());
-    for (Change change : closedChanges) {
-      if (change.epoch() > version) {
-        later.add(change.rows());
+    if (tombstones != null && !now.isInDoubt()) {
+      Layout layout = Tombstones.layout(definition);
+      for (Batch old : new Sweep(layout.timeColumn()).take(Arc.WHOLE, horizon, tombstones::scan)) {
+        tombstones.expire(
+            epoch, slice.tombstonesEnd().before(old, layout.key(), layout.timeColumn()), now);
       }
     }
-    return later;
   }
 
-  private static OptionalInt timeColumn(Relation.Table table) {
-    return table.options().retention().stream()
-        .mapToInt(TableOptions.Retention::column)
-        .findFirst();
+  private void change(long epoch, Batch changes) {
+    if (!changes.isEmpty()) {
+      rows.add(epoch, changes);
+      openChanges.add(changes);
+    }
+  }
+
+  private void followRetention() {
+    sweep = definition.options().retention().map(kept -> new Sweep(kept.column())).orElse(null);
+  }
+
+  private static long dueAfter(Sweep sweep, TableOptions.Retention retention) {
+    return Math.clamp(sweep.earliest(), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2)
+        + retention.lagMicros();
   }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -12,6 +14,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
@@ -20,8 +23,11 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Probe;
-import dev.dunlin.store.Tier;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -31,20 +37,48 @@ import java.util.function.Consumer;
 
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
-  private static final int SLICE_ROWS = 16_384;
-
   private final Map<RelationId, Table> tables = new TreeMap<>();
-  final Producers producers = new Producers();
-  private final SourcePlaces sourcePlaces = new SourcePlaces();
   private final Intents intents = new Intents();
   private final Shard shard;
+  private final StateTree state;
+  private final SourcePlaces sourcePlaces;
+
+  /** The weights of its rows add up to the shard's clock. */
+  private final RowSet clock;
+
+  private Producers producers;
+  private EpochDates dates;
   private CatalogVersion followed = CatalogVersion.EMPTY;
   private long clockMicros;
-  private long savedClockMicros;
+
+  /** The last epoch in which the shard kept something that is to last for a set time. */
+  private long lastToDate;
+
   private volatile ExpiryPlan expiryPlan = ExpiryPlan.NONE;
 
-  Tables(Shard shard) {
+  /** The tree is empty so far. */
+  Tables(Shard shard, StateTree state) {
     this.shard = shard;
+    this.state = state;
+    producers = new Producers(state);
+    dates = new EpochDates(state);
+    sourcePlaces = new SourcePlaces(state);
+    clock = state.open(Store.CLOCK.number(0), Store.SMALL).withoutPastVersions();
+  }
+
+  /** The tree now starts from a cut that has this catalog. Only a few small stores are read. */
+  void opened(long cut, CatalogVersion catalog) {
+    producers = new Producers(state);
+    dates = new EpochDates(state);
+    clockMicros = 0;
+    clock.latest().scan(Arc.WHOLE, rows -> clockMicros += Arrays.stream(rows.weights()).sum());
+    lastToDate = producers.isEmpty() ? 0 : cut;
+    tables.clear();
+    for (Relation relation : Lists.concat(catalog.relations(), List.of(ConnectorTables.PROGRESS))) {
+      if (relation instanceof Relation.Table) {
+        var _ = table(relation.id(), catalog);
+      }
+    }
   }
 
   Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
@@ -117,8 +151,9 @@ final class Tables {
     Outcome earlier = producers.earlier(write.id(), 0);
     Table table = followed.find(write.table()).isPresent() ? table(write.table(), followed) : null;
     if (earlier == null && table != null && table.knows(write.mutation())) {
+      Judge judge = table.judgeFor(write.mutation().rows());
       try {
-        var _ = table.effectsOf(write.mutation(), Math.max(atMicros, clockMicros));
+        var _ = judge.effectsOf(write.mutation(), Math.max(atMicros, clockMicros));
         if (write.mutation() instanceof Mutation.CompareAndSet change) {
           intents.claim(write.id(), change, table.definition());
         }
@@ -129,63 +164,61 @@ final class Tables {
     return earlier instanceof Outcome.Rejected ? earlier : new Outcome.Passed();
   }
 
-  void tick(Command.Tick tick, CatalogVersion catalog) {
+  void tick(Command.Tick tick, long epoch, CatalogVersion catalog) {
     follow(catalog);
-    clockMicros = tick.time().correct(clockMicros);
-    for (Command.Slice slice : tick.slices()) {
+    long stepMicros = tick.time().correct(clockMicros) - clockMicros;
+    if (stepMicros != 0) {
+      clock.add(epoch, new BatchBuilder(List.of(Type.BIGINT), 1).add(stepMicros, 0L).build());
+      clockMicros += stepMicros;
+    }
+    dates.tick(epoch, tick.time());
+    for (Slice slice : tick.slices()) {
       Table table = tables.get(slice.table());
       if (table != null && !catalog.isDropped(slice.table())) {
-        table.expire(slice, clockMicros, tick.time());
+        table.expire(epoch, slice, clockMicros, tick.time());
       }
     }
   }
 
-  /** Any thread may call. */
+  void forgetOutcomes(Command.Forget forget, long epoch) {
+    producers.forget(forget, epoch);
+  }
+
+  /** The shard has kept changes of an epoch for subscribers. */
+  void needsDate(long epoch) {
+    lastToDate = Math.max(lastToDate, epoch);
+  }
+
+  /** As of the last closed epoch. Any thread may call. */
   ExpiryPlan expiryPlan() {
     return expiryPlan;
   }
 
-  Map<RelationId, Batch> close(long epoch, CatalogVersion catalog, Delta delta) {
+  /** Ends an epoch's inputs, and gives the changes of each table that had any. */
+  Map<RelationId, Batch> close(long epoch, CatalogVersion catalog) {
     follow(catalog);
     intents.closed(epoch);
-    expiryPlan =
-        catalog.tableDates().hasRetention() ? ExpiryPlan.of(tables.values()) : ExpiryPlan.NONE;
-    if (clockMicros != savedClockMicros) {
-      delta.add(
-          Store.CLOCK.number(0),
-          new BatchBuilder(List.of(Type.BIGINT), 1)
-              .add(clockMicros - savedClockMicros, 0L)
-              .build());
-      savedClockMicros = clockMicros;
+    sourcePlaces.close(epoch);
+    if (producers.close(epoch)) {
+      needsDate(epoch);
     }
-    producers.moveChangesTo(delta);
-    sourcePlaces.moveChangesTo(delta);
     Map<RelationId, Batch> changed = new TreeMap<>();
     tables.forEach((id, table) -> {
-      Batch changes = table.close(epoch, delta);
+      Batch changes = table.close();
       if (changes != null) {
         changed.put(id, changes);
       }
     });
+    List<ExpiryPlan.Due> slices = new ArrayList<>();
+    tables.values().forEach(table -> table.planExpiry(slices::add));
+    expiryPlan =
+        new ExpiryPlan(
+            slices,
+            producers.nextSlice(),
+            producers.earliestEpoch(),
+            dates.dates(),
+            lastToDate > dates.dates().lastEpoch());
     return changed;
-  }
-
-  void load(long store, Batch changes, CatalogVersion catalog) {
-    switch (Store.of(store)) {
-      case CLOCK -> {
-        clockMicros += Arrays.stream(changes.weights()).sum();
-        savedClockMicros = clockMicros;
-      }
-      case SOURCE_PLACES -> sourcePlaces.load(Store.idOf(store), changes);
-      case TOMBSTONES -> table(Store.tableOf(store), catalog).loadTombstones(changes);
-      default -> table(Store.tableOf(store), catalog).load(changes);
-    }
-  }
-
-  void loaded(CatalogVersion catalog) {
-    removeDropped(catalog);
-    follow(catalog);
-    tables.values().forEach(Table::loaded);
   }
 
   /** A table's changes as its subscribers see them. */
@@ -195,7 +228,7 @@ final class Tables {
 
   Map<RelationId, Long> sizes() {
     Map<RelationId, Long> sizes = new TreeMap<>();
-    tables.forEach((id, table) -> sizes.put(id, table.size()));
+    tables.forEach((id, table) -> sizes.put(id, table.rows().estimatedSize()));
     return sizes;
   }
 
@@ -203,16 +236,30 @@ final class Tables {
   void scan(RelationId id, long version, Arc arc, Consumer<Batch> out) {
     Table table = tables.get(id);
     if (table != null) {
-      table.scan(version, arc, out);
+      table.rows().read(version, (rows, to) -> rows.scan(arc, to), out);
+    }
+  }
+
+  /** The same for some distinct primary keys. */
+  void get(RelationId id, List<Column> keys, int size, long version, Consumer<Batch> out) {
+    Table table = tables.get(id);
+    if (table != null) {
+      table.rows().read(version, (rows, to) -> rows.get(keys, size, to), out);
     }
   }
 
   void scan(Rel.Scan scan, long version, Optional<Probe> keys, Consumer<Batch> out) {
     Table table = tables.get(scan.relation());
     if (table != null) {
-      Consumer<Batch> fit = rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan));
-      keys.ifPresentOrElse(
-          probe -> table.lookUp(version, probe, fit), () -> table.scan(version, Arc.WHOLE, fit));
+      table
+          .rows()
+          .read(
+              version,
+              (rows, to) ->
+                  keys.ifPresentOrElse(
+                      probe -> probe.forEachArc(arc -> rows.scan(arc, to)),
+                      () -> rows.scan(Arc.WHOLE, to)),
+              rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan)));
     }
   }
 
@@ -221,39 +268,23 @@ final class Tables {
     if (table == null) {
       return _ -> false;
     }
-    long[] cursor = {0};
+    Relation.Table definition = table.definition();
+    LongRead.Slices slices = table.rows().scanInSlices(version);
     return out -> {
       if (!tables.containsKey(scan.relation())) {
         throw Violations.dropped();
       }
-      // Each slice passes over all later changes, which must not be most of its work.
-      long sliceRows = SLICE_ROWS + table.changeCountAfter(version) / 16;
-      long length = Math.ceilDiv(Arc.TURN, 1 + table.size() / sliceRows);
-      Arc arc = new Arc(cursor[0], Math.min(Arc.TURN, cursor[0] + length));
-      table.scan(
-          version, arc, rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan)));
-      cursor[0] = arc.to();
-      return arc.to() < Arc.TURN;
+      return slices.advance(rows -> out.accept(RowIds.asScanned(rows, definition, scan)));
     };
   }
 
   long bytes() {
-    return producers.bytes() + tables.values().stream().mapToLong(Table::bytes).sum();
-  }
-
-  void tiers(Consumer<Tier> out) {
-    tables.values().forEach(table -> table.tiers(out));
+    return producers.bytes();
   }
 
   void removeDropped(CatalogVersion catalog) {
     tables.keySet().removeIf(catalog::isDropped);
     sourcePlaces.removeDropped(catalog.connectors());
-  }
-
-  void forgetBefore(long version) {
-    for (Table table : tables.values()) {
-      table.forgetBefore(version);
-    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
@@ -268,6 +299,6 @@ final class Tables {
   private Table table(RelationId id, CatalogVersion catalog) {
     follow(catalog);
     Relation.Table definition = (Relation.Table) catalog.require(id);
-    return tables.computeIfAbsent(id, _ -> new Table(definition));
+    return tables.computeIfAbsent(id, _ -> new Table(definition, state));
   }
 }

@@ -44,7 +44,7 @@ final class Chains {
     forEachStore(
         segment,
         (store, layout, rows) -> {
-          if (Store.of(store) != Store.HISTORY && isLive.test(store)) {
+          if (Store.of(store) != Store.CHANGES && isLive.test(store)) {
             sums.put(store, Observations.sum(List.of(rows), layout.sumCount()));
           }
         });

@@ -62,7 +62,6 @@ final class Incarnation implements ShardWorker.Hub {
   private long loaded;
   private long lastCut;
   private long savedThrough;
-  private long expiredThrough;
 
   /** {@code chain} is the shard's deltas by their cuts, which outlive it. */
   Incarnation(
@@ -172,7 +171,7 @@ final class Incarnation implements ShardWorker.Hub {
     assertThat(through).isLessThanOrEqualTo(finished + 1);
     savedThrough = through;
     Segment segment = Segment.inMemory(checkpoint.runs());
-    LongPredicate isLive = store -> Store.isLive(store, rules(through), 0);
+    LongPredicate isLive = store -> Store.isLive(store, rules(through));
     observations.see(
         List.of(checkpoint.after(), Chains.sum(segment, isLive)), "delta", index, through);
     chain.put(through, segment);
@@ -209,13 +208,13 @@ final class Incarnation implements ShardWorker.Hub {
     if (cut == 0) {
       return;
     }
-    long resumable = random.nextInt(3) == 0 ? random.nextLong(cut + 1) : 0;
-    expiredThrough = Math.max(expiredThrough, resumable);
+    long expiredThrough = random.nextInt(3) == 0 ? random.nextLong(cut + 1) : 0;
+    observations.changesForgotten.merge(index, expiredThrough, Math::max);
     worker.open(
         Chains.open(
             chain.headMap(cut, true).values(),
             cut,
-            store -> Store.isLive(store, rules(cut), resumable),
+            store -> Store.isLive(store, rules(cut)),
             random),
         rules(cut),
         () -> {});
@@ -223,6 +222,7 @@ final class Incarnation implements ShardWorker.Hub {
     closed = cut;
     finished = cut;
     runAllTasks();
+    worker.forgetChanges(expiredThrough);
     askAbout(cut, 3);
     runAllTasks();
   }
@@ -269,7 +269,9 @@ final class Incarnation implements ShardWorker.Hub {
                         relation,
                         epoch));
           } else {
-            assertThat(after < expiredThrough || !isWatched(relation, after, closed))
+            assertThat(
+                    after < observations.changesForgotten.getOrDefault(index, 0L)
+                        || !isWatched(relation, after, closed))
                 .as("%s", reply)
                 .isTrue();
           }

@@ -3,7 +3,6 @@ package dev.dunlin.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -15,8 +14,6 @@ import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -43,13 +40,13 @@ class KeyByKeyTest {
 
   private List<Long> replay(Shard shard) {
     CatalogVersion catalog = script.newLedger().rules().catalog();
-    Tables tables = new Tables(shard);
+    Tables tables = new Tables(shard, SavedTree.empty());
     tables.apply(insert(1, LongStream.of(TAKEN_KEY), "first"), 2, catalog);
     Outcome outcome = tables.apply(insert(2, keys(), "second"), 2, catalog);
     if (shard.holds(Hashing.combine(0, TAKEN_KEY))) {
       assertThat(((Outcome.Rejected) outcome).error().state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
     }
-    tables.close(2, catalog, newDelta());
+    tables.close(2, catalog);
     List<Long> keys = new ArrayList<>();
     tables.scan(
         TABLE,
@@ -82,12 +79,5 @@ class KeyByKeyTest {
         TABLE,
         Command.Report.COUNT,
         new Mutation.Insert(rows.build(), false));
-  }
-
-  private static Delta newDelta() {
-    return new Delta(0, new StateTree(_ -> true, SegmentSettings.DEFAULT)) {
-      @Override
-      void add(long store, Batch rows) {}
-    };
   }
 }

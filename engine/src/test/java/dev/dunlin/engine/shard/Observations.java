@@ -19,6 +19,10 @@ import java.util.stream.Collectors;
 final class Observations {
   private final Map<List<Object>, Object> expected = new HashMap<>();
   private final Map<Object, Integer> comparedByKind = new HashMap<>();
+
+  /** For each shard, the last version whose changes any of its lives was told to forget. */
+  final Map<Integer, Long> changesForgotten = new HashMap<>();
+
   private boolean recording = true;
 
   /** What rows add up to, in a form that can be compared. */

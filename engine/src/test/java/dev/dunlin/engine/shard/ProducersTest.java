@@ -2,18 +2,12 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.Batch;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
-import dev.dunlin.engine.rules.Rules;
-import dev.dunlin.segment.EncodedRun;
-import dev.dunlin.segment.Manifest;
-import dev.dunlin.segment.Segment;
-import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,13 +20,12 @@ import org.junit.jupiter.api.Test;
 class ProducersTest {
   private static final long BYTES_MAX = 64_000;
 
-  private final List<Segment> chain = new ArrayList<>();
-  private final Rules rules = new Script(3).newLedger().rules();
-  private final Deltas deltas = new Deltas(new StateTree(_ -> true, SegmentSettings.DEFAULT));
-  private Producers producers = new Producers();
+  private static final int PRODUCERS_MAX = 2000;
+  private static final long KEPT_EPOCHS = 10;
 
+  private final SavedTree saved = new SavedTree();
+  private Producers producers = new Producers(saved.tree());
   private long epoch = 1;
-  private long forgottenThrough;
 
   /**
    * Producers of every kind come, go and repeat themselves, while the shard is restored now and
@@ -77,12 +70,18 @@ class ProducersTest {
         assertThat(producers.bytes()).isLessThan(4 * BYTES_MAX);
       }
       if (write % 3_000 == 0) {
-        restore(random);
+        producers = new Producers(saved.reopenAt(epoch - 1));
       }
     }
     assertThat(seen).containsKeys("repeat", "too old");
     assertTooOld(producers.earlier(new WriteId("never seen, and not dated", 1), 0));
-    assertThat(chain.stream().mapToLong(Segment::length).sum()).isLessThan(8 * BYTES_MAX);
+    assertThat(
+            saved
+                .tree()
+                .open(Store.OUTCOMES.number(0), Producers.LAYOUT)
+                .latest()
+                .estimatedWeight())
+        .isLessThan(20 * (KEPT_EPOCHS + 2));
   }
 
   @Test
@@ -90,10 +89,10 @@ class ProducersTest {
     WriteId id = new WriteId("p", 1);
     producers.remember(id, 0, epoch, applied(10));
     producers.remember(id, 10, ++epoch, applied(20));
-    producers.forget(new Command.Forget(epoch - 1, 100));
+    forgetThrough(epoch - 1);
     assertTooOld(producers.earlier(id, 0));
     assertThat(producers.earlier(id, 20)).isNull();
-    producers.forget(new Command.Forget(epoch, 100));
+    forgetThrough(epoch);
     assertTooOld(producers.earlier(id, 20));
   }
 
@@ -104,7 +103,7 @@ class ProducersTest {
     producers.remember(id, 0, epoch, applied(Command.Write.END));
     Outcome registered = new Outcome.Registered(new Bytes(new byte[] {7}));
     producers.remember(id, Command.Register.PLACE, ++epoch, registered);
-    producers.forget(new Command.Forget(epoch - 1, 100));
+    forgetThrough(epoch - 1);
     assertThat(producers.earlier(id, Command.Register.PLACE)).isEqualTo(registered);
     assertTooOld(producers.earlier(id, 0));
   }
@@ -114,47 +113,12 @@ class ProducersTest {
   }
 
   private void closeEpoch() {
-    producers
-        .excess(epoch, BYTES_MAX)
-        .ifPresent(forget -> {
-          producers.forget(forget);
-          forgottenThrough = forget.through();
-        });
-    deltas.close(epoch, rules, false);
-    producers.moveChangesTo(deltas.of(epoch));
-    epoch++;
+    forgetThrough(epoch - KEPT_EPOCHS);
+    var _ = producers.close(epoch++);
   }
 
-  /** Compacts the chain, and starts again from it. */
-  private void restore(Random random) {
-    deltas.close(epoch, rules, true);
-    deltas.finish(epoch++);
-    while (deltas.hasWork()) {
-      deltas.advance().forEach(checkpoint -> chain.add(Segment.inMemory(checkpoint.runs())));
-    }
-    Manifest manifest = Chains.open(chain, epoch, _ -> true, random);
-    chain.clear();
-    producers = new Producers();
-    for (Store store :
-        random.nextBoolean()
-            ? List.of(Store.OUTCOMES, Store.FORGOTTEN)
-            : List.of(Store.FORGOTTEN, Store.OUTCOMES)) {
-      List<Batch> parts = new ArrayList<>();
-      manifest.scan(store.number(0), SegmentSettings.DEFAULT, parts::add);
-      parts.forEach(store == Store.OUTCOMES ? producers::loadOutcomes : producers::loadForgotten);
-      if (!parts.isEmpty()) {
-        Batch rows = Batch.concat(parts);
-        Batch kept = store == Store.OUTCOMES ? Producers.after(forgottenThrough, rows) : rows;
-        chain.add(
-            Segment.inMemory(
-                List.of(
-                    EncodedRun.of(
-                        store.number(0),
-                        Store.layoutOf(store.number(0), rules),
-                        kept,
-                        SegmentSettings.DEFAULT))));
-      }
-    }
+  private void forgetThrough(long through) {
+    producers.forget(new Command.Forget(through, PRODUCERS_MAX, Arc.WHOLE), epoch);
   }
 
   private static void assertTooOld(Outcome outcome) {

@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
@@ -124,7 +125,7 @@ class RecoveryTest {
     for (long epoch = 0; epoch < 11; epoch++) {
       LongStream.range(epoch * perEpoch, (epoch + 1) * perEpoch).forEach(write);
       if (epoch == 5) {
-        script.logEverywhere(new Command.Forget(2, 100));
+        script.logEverywhere(new Command.Forget(2, 100, Arc.WHOLE));
       }
       script.notice(new Command.Cut());
       script.closeEpoch();

@@ -61,7 +61,7 @@ final class ScriptedRun {
       }
       if (shard.finished > 0 && random.nextInt(10) == 0) {
         shard.askAbout(shard.finished, 4);
-        shard.worker.forget(shard.finished - 2, 0);
+        shard.worker.forget(shard.finished - 2);
       }
       if (random.nextInt(10) == 0) {
         raiseSafeCut();

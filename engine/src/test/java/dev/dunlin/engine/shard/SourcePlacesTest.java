@@ -11,7 +11,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class SourcePlacesTest {
-  private final SourcePlaces places = new SourcePlaces();
+  private final SourcePlaces places = new SourcePlaces(SavedTree.empty());
 
   @Test
   void aRowIsTakenOnceHoweverItsReadersCutThePartition() {

@@ -14,10 +14,10 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
-import dev.dunlin.store.Age;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TombstonesTest {
@@ -40,7 +40,7 @@ class TombstonesTest {
                   List.of(),
                   List.of()));
 
-  private final Table table = new Table(DECLARED);
+  private final Table table = new Table(DECLARED, SavedTree.empty());
 
   @Test
   void aDeleteUnderASlowClockOutlastsTheRevisionsBeforeIt() {
@@ -52,7 +52,7 @@ class TombstonesTest {
     expire(new ClusterTime(last, last));
 
     put(1, 4, NOW, last);
-    assertThat(table.size()).isZero();
+    assertThat(table.rows().estimatedSize()).isZero();
   }
 
   @Test
@@ -63,7 +63,7 @@ class TombstonesTest {
     expire(new ClusterTime(later, later));
 
     put(1, 4, later, later);
-    assertThat(table.size()).isOne();
+    assertThat(table.rows().estimatedSize()).isOne();
   }
 
   @Test
@@ -74,12 +74,12 @@ class TombstonesTest {
     long last = gone + RETENTION;
     expire(new ClusterTime(last, last));
     put(1, 1, gone, last);
-    assertThat(table.size()).isZero();
+    assertThat(table.rows().estimatedSize()).isZero();
 
     long later = last + SECOND;
     expire(new ClusterTime(later, later));
     put(1, 1, later, later);
-    assertThat(table.size()).isOne();
+    assertThat(table.rows().estimatedSize()).isOne();
   }
 
   @Test
@@ -87,9 +87,9 @@ class TombstonesTest {
     put(1, 2, NOW, NOW);
     long gone = NOW + RETENTION + SECOND;
     expire(new ClusterTime(gone, gone));
-    assertThat(table.size()).isZero();
+    assertThat(table.rows().estimatedSize()).isZero();
     put(1, 2, gone, gone);
-    assertThat(table.size()).isOne();
+    assertThat(table.rows().estimatedSize()).isOne();
   }
 
   @Test
@@ -104,25 +104,27 @@ class TombstonesTest {
             .writeList(
                 List.of(1),
                 (number, out) -> {
-                  Age.LAST.write(out.writeInt(number));
-                  Age.LAST.write(out);
+                  out.writeInt(number);
+                  // The two slices end after every time and hash.
+                  IntStream.range(0, 4).forEach(_ -> out.writeLong(Long.MAX_VALUE));
                 });
     Command.Tick tick = (Command.Tick) Command.decode(logged.toBytes());
-    table.expire(tick.slices().getFirst(), gone, tick.time());
-    assertThat(table.size()).isZero();
+    table.expire(1, tick.slices().getFirst(), gone, tick.time());
+    assertThat(table.rows().estimatedSize()).isZero();
 
     put(1, 1, gone, gone);
-    assertThat(table.size()).isOne();
+    assertThat(table.rows().estimatedSize()).isOne();
   }
 
   private void put(long weight, long revision, long atMicros, long clockMicros) {
     Mutation put =
         new Mutation.Put(
             new BatchBuilder(DECLARED.types(), 1).add(weight, 1L, revision, atMicros).build());
-    table.apply(table.effectsOf(put, clockMicros));
+    Judge judge = table.judgeFor(put.rows());
+    table.apply(1, judge, judge.effectsOf(put, clockMicros));
   }
 
   private void expire(ClusterTime now) {
-    table.expire(table.nextSlice().orElseThrow(), now.earliestMicros(), now);
+    table.planExpiry(due -> table.expire(1, due.slice(), now.earliestMicros(), now));
   }
 }

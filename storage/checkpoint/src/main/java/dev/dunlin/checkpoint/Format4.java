@@ -43,7 +43,7 @@ final class Format4 implements RunStream {
     deltas.stream()
         .flatMap(delta -> index(host, delta).stream())
         .filter(chunk -> sieve.isLive(chunk.store()))
-        .sorted(Comparator.comparingLong(Chunk::store))
+        .sorted(Comparator.comparingLong(chunk -> sieve.storeFor(chunk.store())))
         .forEach(chunks::add);
   }
 
@@ -80,16 +80,19 @@ final class Format4 implements RunStream {
   public List<byte[]> advance() {
     SegmentSettings settings = host.settings.segments();
     Chunk first = chunks.getFirst();
-    Layout layout = sieve.layoutOf(first.store()).withSums(Math.max(0, first.sumCount()));
+    long store = sieve.storeFor(first.store());
+    Layout layout = sieve.layoutOf(store).withSums(Math.max(0, first.sumCount()));
     List<Batch> parts = new ArrayList<>();
     long bytes = 0;
     while (!isDone()
-        && chunks.getFirst().store() == first.store()
+        && sieve.storeFor(chunks.getFirst().store()) == store
         && bytes < settings.memtableBytes()) {
-      parts.add(layout.placement().select(rows(host, chunks.removeFirst()), sieve::holds));
+      Chunk chunk = chunks.removeFirst();
+      parts.add(
+          layout.placement().select(sieve.convert(chunk.store(), rows(host, chunk)), sieve::holds));
       bytes += RowBytes.onHeap(parts.getLast());
     }
-    EncodedRun run = EncodedRun.of(first.store(), layout, Batch.concat(parts), settings);
+    EncodedRun run = EncodedRun.of(store, layout, Batch.concat(parts), settings);
     runs.add(run.info());
     return List.of(run.bytes().array());
   }

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.transaction;
 
+import static dev.dunlin.core.Invariants.check;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
@@ -7,11 +9,11 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.Mutation.CompareAndSet;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
-import dev.dunlin.store.KeyedRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,9 +119,10 @@ public final class Commit {
             part.rows()
                 .where(row ->
                     draft.table().key().isPresent() || expectations[row] != CompareAndSet.NO_ROW));
-    KeyedRows rows = new KeyedRows(stored.types(), stored.primaryKey());
-    rows.apply(saved.withKeysOf(contested.puts(), draft.table()));
-    Conflicts.check(contested, stored, rows);
+    Conflicts.check(
+        contested,
+        stored,
+        new KnownRows(stored.primaryKey(), saved.withKeysOf(contested.puts(), draft.table())));
   }
 
   private static CompareAndSet doomed(CompareAndSet part) {

@@ -2,15 +2,16 @@ package dev.dunlin.serve.transaction;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.RowBytes;
-import dev.dunlin.expr.Expr;
+import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Mutation.CompareAndSet;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
-import dev.dunlin.store.KeyedRows;
-import dev.dunlin.store.Tier;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.ScratchRows;
+import dev.dunlin.serve.room.ClientMemory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,18 +23,16 @@ import java.util.function.Consumer;
  * the lock.
  */
 final class Draft {
-  /** A scan gives about this much at a time. */
-  private static final long STEP_BYTES = 2 << 20;
-
-  private final KeyedRows entries;
+  private final ClientMemory memory;
+  private ScratchRows entries;
   private Relation.Table table;
-  private long writtenBytes;
   private boolean onlyInserts = true;
   private boolean isDiscarded;
 
-  Draft(Relation.Table table) {
+  Draft(Relation.Table table, ClientMemory memory) {
     this.table = table;
-    entries = Entries.newStore(RowIds.stored(table));
+    this.memory = memory;
+    entries = newStore();
   }
 
   synchronized Relation.Table table() {
@@ -46,14 +45,25 @@ final class Draft {
 
   /** Follows ALTER TABLE. A statement that was bound before it may bring the older definition. */
   synchronized void follow(Relation.Table other) {
-    List<Expr.Literal> fills = other.options().fills();
-    int known = table.options().fills().size();
-    if (fills.size() >= known) {
-      for (Expr.Literal fill : fills.subList(known, fills.size())) {
-        entries.addColumn(fill.type(), fill.cell());
-        entries.addColumn(fill.type(), fill.cell());
+    int added = other.fields().size() - table.fields().size();
+    if (added < 0 || isDiscarded) {
+      return;
+    }
+    table = other;
+    if (added > 0) {
+      try (ScratchRows narrow = entries) {
+        entries = newStore();
+        narrow
+            .latest()
+            .scan(
+                Arc.WHOLE,
+                rows -> {
+                  entries.add(widened(rows));
+                  if (entries.unsavedBytes() > memory.transactionBytesMax()) {
+                    entries.spill();
+                  }
+                });
       }
-      table = other;
     }
   }
 
@@ -67,52 +77,76 @@ final class Draft {
   }
 
   /** Looks up the keys of some rows. What it finds are {@link Entries}. */
-  synchronized KeyedRows.Found lookup(Batch rows) {
-    return entries.lookup(Entries.ofNew(AddedColumns.fit(rows, stored())));
+  synchronized KnownRows.Found lookup(Batch rows) {
+    Batch wanted = Entries.ofNew(AddedColumns.fit(rows, stored()));
+    return known(wanted).lookup(wanted);
   }
 
   /** Returns the entries that went, with weight -1, and those that came. */
   synchronized Batch put(Batch newEntries) {
-    writtenBytes += RowBytes.of(newEntries);
-    return entries.apply(newEntries);
+    Batch changes = known(newEntries).changesOf(newEntries);
+    entries.add(changes);
+    return changes;
   }
 
   /** Takes back the last {@link #put} that still stands, given what it returned. */
   synchronized void undo(Batch changes) {
-    Batch widened =
-        Entries.of((CompareAndSet) AddedColumns.fit(Entries.toChange(changes), stored()));
-    entries.apply(widened.where(row -> changes.weights()[row] > 0).negate());
-    entries.apply(widened.where(row -> changes.weights()[row] < 0));
+    if (!isDiscarded) {
+      entries.add(new Batch(widened(changes).columns(), changes.weights()).negate());
+    }
   }
 
   /** Gives every change once, a bounded part at a time. */
   synchronized void scan(Consumer<CompareAndSet> out) {
-    long step = Math.ceilDiv(Arc.TURN, 1 + writtenBytes / STEP_BYTES);
-    for (long from = 0; from < Arc.TURN && !isDiscarded; from += step) {
-      entries.scan(
-          new Arc(from, Math.min(Arc.TURN, from + step)),
-          rows -> out.accept(Entries.toChange(rows)));
+    if (!isDiscarded) {
+      entries.latest().scan(Arc.WHOLE, rows -> out.accept(Entries.toChange(rows)));
     }
   }
 
   synchronized boolean isEmpty() {
-    return isDiscarded || entries.size() == 0;
+    return isDiscarded || entries.latest().estimatedWeight() == 0;
   }
 
   synchronized long bytes() {
-    return entries.bytes();
+    return isDiscarded ? 0 : entries.heapBytes();
   }
 
-  Tier tier() {
-    return entries.tier();
+  /** The memory that {@link #spill} could free. */
+  synchronized long unsavedBytes() {
+    return isDiscarded ? 0 : entries.unsavedBytes();
   }
 
-  /** From now on it counts as empty, and no scan reads its files. */
+  synchronized void spill() {
+    entries.spill();
+  }
+
+  /** From now on it counts as empty, and has no files. */
   synchronized void discard() {
     isDiscarded = true;
+    entries.close();
   }
 
   synchronized boolean isDiscarded() {
     return isDiscarded;
+  }
+
+  private ScratchRows newStore() {
+    return new ScratchRows(
+        Layout.keyed(Entries.key(stored())), memory.disk(), memory.transactionBytesMax() / 2);
+  }
+
+  /** What it holds for the keys of some entries. */
+  private KnownRows known(Batch wanted) {
+    List<Integer> key = Entries.key(stored());
+    List<Batch> found = new ArrayList<>(List.of(wanted.slice(0, 0)));
+    if (!isDiscarded) {
+      Batch keys = KnownRows.distinctKeys(wanted, key);
+      entries.latest().get(keys.columns(), keys.size(), found::add);
+    }
+    return new KnownRows(key, Batch.concat(found));
+  }
+
+  private Batch widened(Batch narrow) {
+    return Entries.of((CompareAndSet) AddedColumns.fit(Entries.toChange(narrow), stored()));
   }
 }

@@ -5,10 +5,9 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
-import dev.dunlin.core.Type;
+import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.Mutation.CompareAndSet;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.store.KeyedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,18 +15,15 @@ import java.util.List;
 
 /**
  * The form in which a {@link Draft} holds a key's change: its weight, what it expects, and then
- * each column of the new row beside that of the row which was read. So a new column goes at the
- * end.
+ * each column of the new row beside that of the row which was read.
  */
 final class Entries {
   private static final int FIRST_CELL = 2;
 
   private Entries() {}
 
-  static KeyedRows newStore(Relation.Table stored) {
-    List<Type> types = new ArrayList<>(List.of(Type.BIGINT, Type.BIGINT));
-    stored.types().forEach(type -> types.addAll(List.of(type, type)));
-    return new KeyedRows(types, stored.primaryKey().stream().map(c -> FIRST_CELL + 2 * c).toList());
+  static List<Integer> key(Relation.Table stored) {
+    return stored.primaryKey().stream().map(c -> FIRST_CELL + 2 * c).toList();
   }
 
   static Batch of(CompareAndSet change) {
@@ -78,7 +74,7 @@ final class Entries {
   }
 
   /** The rows that a lookup did not find. */
-  static Batch missing(Batch rows, KeyedRows.Found found) {
+  static Batch missing(Batch rows, KnownRows.Found found) {
     BitSet isFound = new BitSet();
     Arrays.stream(found.places()).forEach(isFound::set);
     return rows.where(row -> !isFound.get(row));

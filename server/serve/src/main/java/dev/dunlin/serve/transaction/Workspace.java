@@ -2,11 +2,11 @@ package dev.dunlin.serve.transaction;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.gateway.CheckedWrites;
 import dev.dunlin.engine.shard.DryRun;
+import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
@@ -15,9 +15,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.serve.room.ClientMemory;
-import dev.dunlin.store.KeyedRows;
-import dev.dunlin.store.Spiller;
-import dev.dunlin.store.StateBudget;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,7 +26,7 @@ import java.util.function.Predicate;
 /**
  * The writes of one transaction, which wait for its {@link Commit}. Each runs at once, by the
  * shards' own logic, over the saved rows and the transaction's earlier changes. What does not fit
- * in memory goes to disk, as a shard's rows do.
+ * in memory goes to disk.
  */
 public final class Workspace implements AutoCloseable {
   private static final int ROWS_PER_STEP = 16_384;
@@ -36,7 +34,7 @@ public final class Workspace implements AutoCloseable {
   private final Map<RelationId, Draft> drafts = new LinkedHashMap<>();
   private final Database database;
   private final ClientMemory.Share share;
-  private final Spiller spiller;
+  private final ClientMemory memory;
   private final UndoLog undoLog;
   private long heldBytes;
   private boolean keepsUndo;
@@ -45,10 +43,7 @@ public final class Workspace implements AutoCloseable {
     this.database = database;
     share = memory.open("this transaction");
     undoLog = new UndoLog(memory.disk());
-    spiller =
-        new Spiller(
-            new StateBudget(memory.transactionBytesMax(), memory.disk()),
-            out -> drafts.values().forEach(draft -> out.accept(draft.tier())));
+    this.memory = memory;
   }
 
   public boolean hasChanges() {
@@ -62,12 +57,12 @@ public final class Workspace implements AutoCloseable {
   public Batch write(Relation.Table table, Mutation asBound, WriteId id, SavedRows saved) {
     share.grow(0);
     Mutation mutation = CheckedWrites.stored(table, asBound, id);
-    Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table));
+    Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table, memory));
     draft.follow(table);
     draft.note(asBound);
     boolean hasNewIds = table.key().isEmpty() && mutation instanceof Mutation.Put;
     Batch keys = hasNewIds ? mutation.rows().slice(0, 0) : mutation.rows();
-    KeyedRows.Found own = draft.lookup(keys);
+    KnownRows.Found own = draft.lookup(keys);
     Batch before =
         Batch.concat(
             List.of(
@@ -82,10 +77,9 @@ public final class Workspace implements AutoCloseable {
 
   /** A key goes on expecting the row that was read when it was first changed. */
   private static Batch entriesAfter(Batch before, Batch puts, Relation.Table stored) {
-    KeyedRows known = Entries.newStore(stored);
-    known.apply(before);
+    KnownRows known = new KnownRows(Entries.key(stored), before);
     Batch asNew = Entries.ofNew(puts);
-    KeyedRows.Found found = known.lookup(asNew);
+    KnownRows.Found found = known.lookup(asNew);
     CompareAndSet earlier = Entries.toChange(found.stored());
     Batch again = puts.gather(found.places(), 0, found.places().length);
     return Batch.concat(
@@ -101,16 +95,17 @@ public final class Workspace implements AutoCloseable {
       if (keepsUndo) {
         undoLog.add(draft, changes);
       }
-      spiller.credit(RowBytes.onHeap(some));
+
       spill();
     }
   }
 
   private void spill() {
-    long bytes;
-    do {
-      bytes = spiller.weighed(drafts.values().stream().mapToLong(Draft::bytes).sum());
-    } while (spiller.hasWork() && spiller.advance());
+    if (drafts.values().stream().mapToLong(Draft::unsavedBytes).sum()
+        > memory.transactionBytesMax()) {
+      Collections.max(drafts.values(), Comparator.comparingLong(Draft::unsavedBytes)).spill();
+    }
+    long bytes = drafts.values().stream().mapToLong(Draft::bytes).sum();
     share.growAnyway(bytes + undoLog.bytes() - heldBytes);
     heldBytes = bytes + undoLog.bytes();
   }
@@ -169,7 +164,7 @@ public final class Workspace implements AutoCloseable {
   public void close() {
     drafts.values().forEach(Draft::discard);
     undoLog.clear();
-    spiller.close();
+
     share.close();
   }
 }

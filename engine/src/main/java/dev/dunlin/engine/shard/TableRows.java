@@ -1,0 +1,101 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.RowCursor;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.TimeRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A table's rows in a shard's state tree. Each row is stored with the fewest added columns from
+ * which it can be {@link AddedColumns#narrowest made again}, and each such width has a store. So a
+ * new column rewrites nothing.
+ */
+final class TableRows {
+  private final Relation.Table table;
+  private final List<RowSet> byAddedColumns;
+  private final Batch noRows;
+
+  /** The table is in its {@link RowIds#stored stored} form. */
+  TableRows(Relation.Table table, StateTree state) {
+    this.table = table;
+    noRows = Batch.empty(table.types());
+    byAddedColumns =
+        IntStream.rangeClosed(0, table.options().fills().size())
+            .mapToObj(added -> state.open(Store.ofTable(table.id(), added), layout(table, added)))
+            .toList();
+  }
+
+  static Layout layout(Relation.Table table, int addedColumns) {
+    return Layout.keyed(table.primaryKey())
+        .withTime(
+            table
+                .options()
+                .retention()
+                .map(TableOptions.Retention::column)
+                .filter(column -> column < AddedColumns.firstWidth(table) + addedColumns)
+                .orElse(Layout.NO_TIME));
+  }
+
+  void add(long epoch, Batch changes) {
+    List<Batch> forms = AddedColumns.narrowest(changes, table);
+    for (int added = 0; added < forms.size(); added++) {
+      byAddedColumns.get(added).add(epoch, forms.get(added));
+    }
+  }
+
+  /** Reads the latest rows of some distinct keys. */
+  KnownRows of(Batch keys) {
+    List<Batch> found = new ArrayList<>();
+    read(Long.MAX_VALUE, (rows, out) -> rows.get(keys.columns(), keys.size(), out), found::add);
+    return new KnownRows(table.primaryKey(), found.isEmpty() ? noRows : Batch.concat(found));
+  }
+
+  /** Runs a read on each store, and gives what it finds with all the table's columns. */
+  void read(long version, BiConsumer<Snapshot, Consumer<Batch>> read, Consumer<Batch> out) {
+    for (RowSet rows : byAddedColumns) {
+      read.accept(rows.at(version), widening(out));
+    }
+  }
+
+  /** See {@link Sweep.Scanner}. */
+  void scan(Arc arc, TimeRange times, Consumer<Batch> out) {
+    for (RowSet rows : byAddedColumns) {
+      (rows.layout().timeColumn() == Layout.NO_TIME ? rows.latest() : rows.latest().within(times))
+          .scan(arc, widening(out));
+    }
+  }
+
+  LongRead.Slices scanInSlices(long version) {
+    Deque<RowCursor> left = new ArrayDeque<>();
+    byAddedColumns.forEach(rows -> left.add(rows.at(version).cursor(Arc.WHOLE)));
+    return out -> {
+      if (!left.getFirst().advance(widening(out))) {
+        left.removeFirst();
+      }
+      return !left.isEmpty();
+    };
+  }
+
+  /** After a split it counts the other half's rows too, until they are merged away. */
+  long estimatedSize() {
+    return byAddedColumns.stream().mapToLong(rows -> rows.latest().estimatedWeight()).sum();
+  }
+
+  private Consumer<Batch> widening(Consumer<Batch> out) {
+    return rows -> out.accept(AddedColumns.fit(rows, table));
+  }
+}
