@@ -12,6 +12,7 @@ import dev.dunlin.core.disk.Disk;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.epoch.Sizing;
+import dev.dunlin.engine.epoch.Straggling;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Resident;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class Engine {
   /** What a node logs when it stops acting under a roster that still names it. */
   public static final String DROPS_ITS_WORK =
-      "this node was cut off from the majority, and waits for a roster that starts its shards again";
+      "this node has stopped its shards, and waits for a roster that starts them again";
 
   static final long TICK_MILLIS = 100;
   private static final int TICKS_PER_SWEEP = 100;
@@ -61,6 +62,8 @@ public final class Engine {
   private final long process;
   private final Gateway gateway;
   private final Health health;
+  private final Straggling straggling;
+  private final WorkerTimes workerTimes;
   private final Disk logDisk;
   private final InputLog log;
   private final SyncPace syncPace;
@@ -100,6 +103,8 @@ public final class Engine {
             new FromMembership());
     gateway = new Gateway(environment, membership);
     health = new Health(environment, membership::setHealthy);
+    straggling = new Straggling(membership::setSlow);
+    workerTimes = new WorkerTimes(environment.workers(), environment.hub(), straggling);
     logDisk = health.watching(environment.disks().log());
     log = new InputLog(logDisk, new FromLog(), settings.log());
     syncPace = new SyncPace(environment.hub(), log::flush);
@@ -113,7 +118,7 @@ public final class Engine {
             new Ledger(gateway.events(), settings.recapBytesMin()),
             keeper,
             environment.hub(),
-            environment.workers(),
+            workerTimes.workers(),
             environment.memory(),
             environment.disks().cold());
     headroom = new Headroom(environment, residents);
@@ -348,6 +353,7 @@ public final class Engine {
   private void tick() {
     membership.hubMoved();
     health.probe(logDisk);
+    workerTimes.tick(seat == null ? List.of() : seat.ring.ownedBy(seat.self));
     gateway.events().tick();
     standDownIfCutOff();
     if (custody != null) {
@@ -419,7 +425,7 @@ public final class Engine {
     @Override
     public void damaged() {
       standDown();
-      membership.renew();
+      askForNewTerms();
     }
 
     @Override

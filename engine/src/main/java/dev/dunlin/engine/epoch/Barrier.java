@@ -23,12 +23,18 @@ import java.util.stream.IntStream;
  * @param storedCut the last cut that every shard has on three nodes
  * @param shortages the bits of all that any owner is short of
  * @param nodesByClock how many owners' clocks showed each time of day
+ * @param nodesByCost how many owners have each {@linkplain Straggling cost}
  */
 record Barrier(
-    List<Bytes> notices, long storedCut, long shortages, NavigableMap<Long, Long> nodesByClock) {
+    List<Bytes> notices,
+    long storedCut,
+    long shortages,
+    NavigableMap<Long, Long> nodesByClock,
+    NavigableMap<Long, Long> nodesByCost) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
+  private static final int COSTS = 3;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -53,25 +59,34 @@ record Barrier(
 
   /** One node's clock, in whole seconds so that the trees fold most of them to one row. */
   static Section clock(Instant now) {
-    long micros = now.getEpochSecond() * Timestamps.SECOND;
+    return counted(CLOCKS, now.getEpochSecond() * Timestamps.SECOND);
+  }
+
+  static Section cost(long cost) {
+    return counted(COSTS, cost);
+  }
+
+  private static Section counted(int lane, long value) {
     return new Section(
-        CLOCKS,
+        lane,
         new Section.EveryNode(),
         0,
-        new BatchBuilder(List.of(Type.BIGINT), 1).add(1, micros).build());
+        new BatchBuilder(List.of(Type.BIGINT), 1).add(1, value).build());
   }
 
   static Barrier of(List<Section> sections) {
     NavigableMap<Long, Long> nodesByClock = new TreeMap<>();
+    NavigableMap<Long, Long> nodesByCost = new TreeMap<>();
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
     long shortages = 0;
     for (Section section : sections) {
       Batch rows = section.rows();
       long[] first = ((LongColumn) rows.column(0)).values();
-      if (section.lane() == CLOCKS) {
+      if (section.lane() == CLOCKS || section.lane() == COSTS) {
+        NavigableMap<Long, Long> counts = section.lane() == CLOCKS ? nodesByClock : nodesByCost;
         for (int row = 0; row < first.length; row++) {
-          nodesByClock.merge(first[row], rows.weights()[row], Long::sum);
+          counts.merge(first[row], rows.weights()[row], Long::sum);
         }
         continue;
       }
@@ -92,6 +107,6 @@ record Barrier(
         }
       }
     }
-    return new Barrier(notices, storedCut, shortages, nodesByClock);
+    return new Barrier(notices, storedCut, shortages, nodesByClock, nodesByCost);
   }
 }

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * Finds whether this node holds the cluster up by being slow. Every epoch waits for it then.
  *
  * <p>A node's <em>cost</em> is the time that its workers spend on a part of the ring, going by its
- * median shard, so that a hot key does not count. Barriers carry all nodes' costs. A node is slow
+ * median worker, so that a hot key does not count. Barriers carry all nodes' costs. A node is slow
  * if its workers are busy and its cost is far above the usual one. Overload makes all nodes busy,
  * and none slow.
  */
@@ -36,25 +36,23 @@ public final class Straggling {
   /** Less work than this in a window is too little to compare. */
   private static final long WORK_MILLIS_MIN = 30;
 
-  /** What a worker did for one shard in a window. {@code share} is the shard's part of the ring. */
+  /** What a worker did in a window. {@code share} is its shards' part of the ring. */
   public record Work(long millis, double share) {}
 
-  private final int workerCount;
   private final Consumer<Boolean> setSlow;
   private OptionalLong cost = OptionalLong.empty();
   private OptionalLong usualCost = OptionalLong.empty();
   private boolean isSlow;
   private int windowsInARow;
 
-  public Straggling(int workerCount, Consumer<Boolean> setSlow) {
-    this.workerCount = workerCount;
+  public Straggling(Consumer<Boolean> setSlow) {
     this.setSlow = setSlow;
   }
 
-  /** Takes the work on each owned shard in a window of this length. */
-  public void measured(List<Work> shards, long windowMillis) {
+  /** Takes the work of each worker that has a shard, in a window of this length. */
+  public void measured(List<Work> workers, long windowMillis) {
     double[] costs =
-        shards.stream()
+        workers.stream()
             .mapToDouble(work -> (double) Math.max(WORK_MILLIS_MIN, work.millis()) / work.share())
             .sorted()
             .toArray();
@@ -65,8 +63,8 @@ public final class Straggling {
     long excess =
         cost.isPresent() && usualCost.isPresent() ? cost.getAsLong() - usualCost.getAsLong() : 0;
     boolean isBusy =
-        (double) shards.stream().mapToLong(Work::millis).sum()
-            >= BUSY_PART_MIN * (double) windowMillis * Math.min(workerCount, shards.size());
+        (double) workers.stream().mapToLong(Work::millis).sum()
+            >= BUSY_PART_MIN * (double) windowMillis * workers.size();
     boolean isOtherwise = isSlow ? excess <= QUICK_STEPS_MAX : isBusy && excess >= SLOW_STEPS_MIN;
     windowsInARow = isOtherwise ? windowsInARow + 1 : 0;
     if (windowsInARow >= (isSlow ? WINDOWS_TO_QUICK : WINDOWS_TO_SLOW)) {

@@ -44,18 +44,43 @@ public final class NodeProcess {
       after(lastMicros - scheduler.nowMicros(), task);
     }
 
+    /** Adds to the time that the queued tasks take. */
+    void occupy(long micros) {
+      lastMicros = Math.max(lastMicros, scheduler.nowMicros()) + micros;
+    }
+
     void stall(long micros) {
       lastMicros = Math.max(lastMicros, scheduler.nowMicros() + micros);
     }
 
     @Override
     public long nowMillis() {
-      return clockOffsetMillis + scheduler.nowMicros() / 1000;
+      long micros = scheduler.nowMicros() - unreadMicros;
+      unreadMicros = 0;
+      return clockOffsetMillis + micros / 1000;
     }
 
     @Override
     public void schedule(long delayMillis, Runnable task) {
       after(Math.max(0, delayMillis) * 1000, () -> execute(task));
+    }
+  }
+
+  /** A lane whose tasks may take time. */
+  private final class Worker extends Lane {
+    Worker() {
+      super(() -> cluster.layout().task().draw(random) + workerLagMicros);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      long micros = workerTaskMicros;
+      occupy(micros);
+      super.execute(() -> {
+        unreadMicros = micros;
+        task.run();
+        unreadMicros = 0;
+      });
     }
   }
 
@@ -82,6 +107,11 @@ public final class NodeProcess {
   private long rosterNumber;
   private long linkBacklogBytes;
   private long workerLagMicros;
+  private long workerTaskMicros;
+
+  /** A task runs at the end of its time, so its first reading of the clock is this much earlier. */
+  private long unreadMicros;
+
   private boolean isAlive = true;
   private boolean hadColdFlip;
 
@@ -98,7 +128,7 @@ public final class NodeProcess {
     background.add(keeper);
     List<Executor> workers = new ArrayList<>();
     for (int count = random.nextInt(layout.workersMax()) + 1; count > 0; count--) {
-      background.add(new Lane(() -> layout.task().draw(random) + workerLagMicros));
+      background.add(new Worker());
       workers.add(background.getLast());
     }
     cold = new MemoryScratch(machine::isNearlyFull);
@@ -182,6 +212,16 @@ public final class NodeProcess {
   /** A worker or the keeper takes no new task for a while, and the hub goes on. */
   public void stallOneThread(long micros) {
     background.get(random.nextInt(background.size())).stall(micros);
+  }
+
+  /** The same for all workers. */
+  public void stallWorkers(long micros) {
+    background.stream().filter(Worker.class::isInstance).forEach(lane -> lane.stall(micros));
+  }
+
+  /** Each task keeps its worker busy for this long, as on a slow machine. */
+  public void setWorkerTaskMicros(long micros) {
+    workerTaskMicros = micros;
   }
 
   /** As in one long task of the hub. The other threads go on. */
