@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The views that a run keeps up to date. */
-public record QuerySet(String name, List<StandingQuery> queries) {
+public record QuerySet(String name, List<StandingQuery> queries, boolean areAllSubscribed) {
   private static final Pattern VIEW =
       Pattern.compile(
           "CREATE\\s+MATERIALIZED\\s+VIEW\\s+(\\w+)\\s+AS\\s+(.*)",
@@ -57,7 +57,7 @@ public record QuerySet(String name, List<StandingQuery> queries) {
       }
       queries.add(new StandingQuery(view.group(1).toLowerCase(Locale.ROOT), view.group(2)));
     }
-    return new QuerySet(name, queries);
+    return new QuerySet(name, queries, false);
   }
 
   public QuerySet first(int count) {
@@ -65,12 +65,17 @@ public record QuerySet(String name, List<StandingQuery> queries) {
       throw new IllegalArgumentException(
           "the count must be from 1 to " + queries.size() + ", the size of " + name);
     }
-    return new QuerySet(name, queries.subList(0, count));
+    return new QuerySet(name, queries.subList(0, count), areAllSubscribed);
+  }
+
+  public QuerySet withAllSubscribed() {
+    return new QuerySet(name, queries, true);
   }
 
   /** The views that have a subscriber. There is always one, or freshness would have no meaning. */
   public List<StandingQuery> subscribed() {
-    List<StandingQuery> subscribed = queries.stream().filter(StandingQuery::isSubscribed).toList();
+    List<StandingQuery> subscribed =
+        queries.stream().filter(query -> areAllSubscribed || query.isSubscribed()).toList();
     return subscribed.isEmpty() ? queries.subList(0, 1) : subscribed;
   }
 }

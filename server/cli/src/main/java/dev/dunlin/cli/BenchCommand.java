@@ -59,6 +59,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--count", paramLabel = "N", description = "Use only the first N queries.")
   @Nullable Integer count;
 
+  @Option(names = "--subscribe-all", description = "Give every view a subscriber.")
+  boolean subscribesAll;
+
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
@@ -265,6 +268,7 @@ final class BenchCommand implements Callable<Integer> {
     if (queries != null) {
       all = QuerySet.read(queries);
     }
+    all = subscribesAll ? all.withAllSubscribed() : all;
     return count == null ? all : all.first(count);
   }
 
