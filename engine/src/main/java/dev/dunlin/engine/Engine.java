@@ -101,7 +101,7 @@ public final class Engine {
             environment.control().loop(),
             environment.random(),
             new FromMembership());
-    gateway = new Gateway(environment, membership);
+    gateway = new Gateway(environment, settings.lifetimes(), membership);
     health = new Health(environment, membership::setHealthy);
     straggling = new Straggling(membership::setSlow);
     workerTimes = new WorkerTimes(environment.workers(), environment.hub(), straggling);
@@ -116,6 +116,7 @@ public final class Engine {
     residents =
         new Residents(
             new Ledger(gateway.events(), settings.recapBytesMin()),
+            settings.lifetimes(),
             keeper,
             environment.hub(),
             workerTimes.workers(),

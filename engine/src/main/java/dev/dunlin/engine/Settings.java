@@ -1,6 +1,7 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.checkpoint.CheckpointSettings;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.log.Limits;
 
@@ -18,7 +19,8 @@ public record Settings(
     Limits log,
     CheckpointSettings checkpoints,
     BuildSettings builds,
-    long recapBytesMin) {
+    long recapBytesMin,
+    Lifetimes lifetimes) {
   /** The length of an epoch follows the number of members. */
   public static final long BY_SIZE = 0;
 
@@ -29,17 +31,25 @@ public record Settings(
           Limits.DEFAULT,
           CheckpointSettings.DEFAULT,
           BuildSettings.DEFAULT,
-          4 << 20);
+          4 << 20,
+          Lifetimes.DEFAULT);
 
   public Settings withEpochMillis(long millis) {
-    return new Settings(millis, checkpointMillis, log, checkpoints, builds, recapBytesMin);
+    return new Settings(
+        millis, checkpointMillis, log, checkpoints, builds, recapBytesMin, lifetimes);
   }
 
   public Settings withCheckpointMillis(long millis) {
-    return new Settings(epochMillis, millis, log, checkpoints, builds, recapBytesMin);
+    return new Settings(epochMillis, millis, log, checkpoints, builds, recapBytesMin, lifetimes);
   }
 
   public Settings withBuilds(BuildSettings others) {
-    return new Settings(epochMillis, checkpointMillis, log, checkpoints, others, recapBytesMin);
+    return new Settings(
+        epochMillis, checkpointMillis, log, checkpoints, others, recapBytesMin, lifetimes);
+  }
+
+  public Settings withLifetimes(Lifetimes others) {
+    return new Settings(
+        epochMillis, checkpointMillis, log, checkpoints, builds, recapBytesMin, others);
   }
 }

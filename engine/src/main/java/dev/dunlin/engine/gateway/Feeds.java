@@ -1,30 +1,28 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.message.FeedParcels;
-import org.jspecify.annotations.Nullable;
-import dev.dunlin.engine.rules.Rules;
-import dev.dunlin.engine.message.Tagged;
-
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.FeedParcels;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the cluster which relations this node's subscribers follow, and hands them what arrives.
@@ -34,7 +32,7 @@ import java.util.TreeMap;
  */
 final class Feeds {
   /** How long changes are still kept after the last subscriber here has gone. */
-  private static final long KEEP_MILLIS = 6 * 60_000;
+  private final long keepMillis;
 
   private final Desk desk;
   private final Map<RelationId, Feed> feeds = new TreeMap<>();
@@ -43,7 +41,8 @@ final class Feeds {
   /** The last version that the newest interruption may have lost. */
   private long unsureThrough;
 
-  Feeds(Desk desk) {
+  Feeds(Duration keep, Desk desk) {
+    keepMillis = keep.toMillis();
     this.desk = desk;
   }
 
@@ -52,7 +51,9 @@ final class Feeds {
     if (feed == null) {
       feed = new Feed(relation, desk.nowMillis());
       feeds.put(relation, feed);
-      request(feed); } feed.add(subscriber);
+      request(feed);
+    }
+    feed.add(subscriber);
   }
 
   /** The cluster is live again. Notices that it had not logged are lost. */
@@ -82,7 +83,7 @@ final class Feeds {
 
   /** The rules have changed by these notices, from {@code version} on. It may be a replay. */
   void rulesChanged(List<Command.Notice> notices, long version) {
- Set<Long> tickets = new HashSet<>();
+    Set<Long> tickets = new HashSet<>();
     for (Command.Notice notice : notices) {
       if (notice instanceof Command.Watch watch && watch.node().equals(desk.place().self())) {
         if (watch.interest() == Command.Interest.NONE) {
@@ -121,7 +122,8 @@ final class Feeds {
   }
 
   /** A node that is behind may still be building what a subscriber has followed elsewhere. */
-  private static boolean isBuilding(RelationId origin, Rules rules) { return rules.building().stream()
+  private static boolean isBuilding(RelationId origin, Rules rules) {
+    return rules.building().stream()
         .flatMap(change -> change.views().stream())
         .anyMatch(view -> view.id().equals(origin));
   }
@@ -129,8 +131,11 @@ final class Feeds {
   void arrive(int route, long epoch, List<Section> sections) {
     Map<RelationId, List<Tagged>> changes = FeedParcels.open(epoch, sections);
     for (Feed feed : feeds.values()) {
-        if (feed.comesBy(route, epoch)) {
-          feed.arrive(epoch, changes.getOrDefault(feed.origin, List.of()), unsureThrough); } } }
+      if (feed.comesBy(route, epoch)) {
+        feed.arrive(epoch, changes.getOrDefault(feed.origin, List.of()), unsureThrough);
+      }
+    }
+  }
 
   void tick() {
     Backlogs.trim(feeds.values(), desk.memory);
@@ -148,7 +153,7 @@ final class Feeds {
           .entrySet()
           .removeIf(entry -> {
             boolean expired =
-                desk.nowMillis() - entry.getValue() > KEEP_MILLIS
+                desk.nowMillis() - entry.getValue() > keepMillis
                     && !feeds.containsKey(entry.getKey());
             if (expired) {
               announce(entry.getKey(), Command.Interest.NONE);
@@ -178,7 +183,9 @@ final class Feeds {
     return true;
   }
 
-  private void request(Feed feed) { feed.stop(); feed.ticket = announce(feed.origin, Command.Interest.PUSH);
+  private void request(Feed feed) {
+    feed.stop();
+    feed.ticket = announce(feed.origin, Command.Interest.PUSH);
   }
 
   /** One node's notices all go to the first shard that it owns, so they keep their order. */

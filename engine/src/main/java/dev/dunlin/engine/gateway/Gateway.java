@@ -13,6 +13,7 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.HotKey;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.LocalSessions;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
@@ -76,7 +77,7 @@ public final class Gateway implements Database {
   /** The tenure in which the pending writes and definitions were taken. For the hub. */
   private Tenure pendingIn = Tenure.FIRST;
 
-  public Gateway(Environment environment, Sentry membership) {
+  public Gateway(Environment environment, Lifetimes lifetimes, Sentry membership) {
     this.membership = membership;
     desk = new Desk(environment);
     gathers = new Gathers(desk);
@@ -84,7 +85,7 @@ public final class Gateway implements Database {
     reads = new Reads(desk, gathers);
     lookout = new Lookout(desk, gathers);
     definitions = new Definitions(desk, gathers);
-    feeds = new Feeds(desk);
+    feeds = new Feeds(lifetimes.changes(), desk);
     history = new HistoryReads(desk, gathers);
     producer = "node-" + Long.toString(desk.newTicket(), Character.MAX_RADIX);
   }

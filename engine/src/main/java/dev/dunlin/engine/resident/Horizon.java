@@ -9,7 +9,7 @@ final class Horizon {
   private static final long STEP_MILLIS = 250;
   private static final long READABLE_MILLIS = 5_000;
   private static final long TIGHT_READABLE_MILLIS = 500;
-  private static final long RESUMABLE_MILLIS = 6 * 60_000;
+  private static final long LATE_PARCEL_MILLIS = 6 * 60_000;
 
   /** However slow epochs get, another node may still name a version this far back. */
   private static final long READABLE_EPOCHS_MIN = 8;
@@ -26,7 +26,7 @@ final class Horizon {
       return false;
     }
     finishedByMillis.put(nowMillis, finished);
-    finishedByMillis.headMap(nowMillis - 2 * RESUMABLE_MILLIS).clear();
+    finishedByMillis.headMap(nowMillis - 2 * LATE_PARCEL_MILLIS).clear();
     return true;
   }
 
@@ -46,9 +46,9 @@ final class Horizon {
             finished - READABLE_EPOCHS_MIN));
   }
 
-  /** The oldest version that a subscriber may still resume from. */
-  long resumable() {
-    return finishedByMillis.isEmpty() ? 0 : finishedAgo(RESUMABLE_MILLIS);
+  /** The oldest version for which a parcel may still come. */
+  long awaited() {
+    return finishedByMillis.isEmpty() ? 0 : finishedAgo(LATE_PARCEL_MILLIS);
   }
 
   private long finishedAgo(long millis) {

@@ -47,6 +47,7 @@ public final class Residents {
   }
 
   private final Ledger ledger;
+  private final Lifetimes lifetimes;
   private final Archive archive;
   private final Loop hub;
   private final List<WorkerThread> threads;
@@ -64,6 +65,7 @@ public final class Residents {
 
   public Residents(
       Ledger ledger,
+      Lifetimes lifetimes,
       Archive archive,
       Loop hub,
       List<Executor> threads,
@@ -72,6 +74,7 @@ public final class Residents {
     stateBudget = new StateBudget(memory.hotBytesMax(), cold);
     this.memory = memory;
     this.ledger = ledger;
+    this.lifetimes = lifetimes;
     this.archive = archive;
     this.hub = hub;
     this.threads = threads.stream().map(WorkerThread::new).toList();
@@ -83,7 +86,7 @@ public final class Residents {
   }
 
   public Lifetimes lifetimes() {
-    return Lifetimes.DEFAULT;
+    return lifetimes;
   }
 
   /** Of how many producers one shard may keep a trace, once their writes are forgotten. */
@@ -305,11 +308,10 @@ public final class Residents {
   private void moveHorizon() {
     if (horizon.note(finished(), hub.nowMillis())) {
       ownedWorkers.forEach(worker -> worker.forget(horizon.readable()));
-      // A feed's parcels may be late by any time, so trees forget only what nobody could resume
-      // from.
+      // A feed's parcels may come long after the shards have finished their epoch.
       if (listener != null) {
         listener.horizonMoved(
-            Math.min(ledger.safeCut(), Math.min(horizon.resumable(), horizon.readable())));
+            Math.min(ledger.safeCut(), Math.min(horizon.awaited(), horizon.readable())));
       }
     }
   }

@@ -1,9 +1,11 @@
 package dev.dunlin.cli;
 
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.Layout;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -70,6 +72,20 @@ public final class ClusterOptions {
   @Nullable Integer checkpointMillis;
 
   @Option(
+      names = "--remember-writes",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How long a repeat of a write gets its first answer. Default: 24h.")
+  @Nullable Duration rememberWrites;
+
+  @Option(
+      names = "--keep-changes",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How far back a subscriber can resume. Default: 1h.")
+  @Nullable Duration keepChanges;
+
+  @Option(
       names = "--build-slices",
       paramLabel = "N",
       description = "For tests: build in this many steps, and take any busy key for hot. 0 is off.")
@@ -109,6 +125,7 @@ public final class ClusterOptions {
             new Layout(Layout.defaultShardsPerNode(cores), Layout.GRID_WIDTH_DEFAULT, false),
             Math.toIntExact(Settings.DEFAULT.epochMillis()),
             Math.toIntExact(Settings.DEFAULT.checkpointMillis()),
+            Lifetimes.DEFAULT,
             0,
             List.of(),
             Optional.empty()));
@@ -127,6 +144,9 @@ public final class ClusterOptions {
             Objects.requireNonNullElse(standby, base.layout().standby())),
         Objects.requireNonNullElse(epochMillis, base.epochMillis()),
         Objects.requireNonNullElse(checkpointMillis, base.checkpointMillis()),
+        new Lifetimes(
+            Objects.requireNonNullElse(rememberWrites, base.lifetimes().writes()),
+            Objects.requireNonNullElse(keepChanges, base.lifetimes().changes())),
         Objects.requireNonNullElse(buildSlices, base.buildSlices()),
         Objects.requireNonNullElse(javaOptions, base.javaOptions()),
         Optional.ofNullable(credentials).map(Path::toAbsolutePath).or(base::credentials));

@@ -1,9 +1,11 @@
 package dev.dunlin.cli;
 
 import dev.dunlin.client.Login;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.DurableFiles;
 import dev.dunlin.node.Layout;
+import dev.dunlin.node.NodeOptions;
 import dev.dunlin.overlay.Founding;
 import java.io.IOException;
 import java.io.Reader;
@@ -11,6 +13,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -24,6 +27,7 @@ public record ClusterSettings(
     Layout layout,
     int epochMillis,
     int checkpointMillis,
+    Lifetimes lifetimes,
     int buildSlices,
     List<String> javaOptions,
     Optional<Path> credentials) {
@@ -38,6 +42,9 @@ public record ClusterSettings(
     if (coresPerNode < 1 || epochMillis < 0 || checkpointMillis < 1) {
       throw new CommandFailure(
           "--cores-per-node and --checkpoint-millis must be at least 1, and --epoch-millis at least 0");
+    }
+    if (!lifetimes.areInRange()) {
+      throw new CommandFailure(NodeOptions.LIFETIMES_RANGE);
     }
     if (!memoryPerNode.matches("[1-9][0-9]{0,6}[mMgG]")) {
       throw new CommandFailure("--memory-per-node must be a size such as 512m or 2g");
@@ -99,6 +106,9 @@ public record ClusterSettings(
               Boolean.parseBoolean(saved.getProperty("standby"))),
           Integer.parseInt(saved.getProperty("epoch-millis")),
           Integer.parseInt(saved.getProperty("checkpoint-millis")),
+          new Lifetimes(
+              duration(saved, "remember-writes-millis", Lifetimes.DEFAULT.writes()),
+              duration(saved, "keep-changes-millis", Lifetimes.DEFAULT.changes())),
           Integer.parseInt(saved.getProperty("build-slices", "0")),
           saved.getProperty("java-options", "").lines().toList(),
           Optional.ofNullable(saved.getProperty("credentials")).map(Path::of));
@@ -118,6 +128,8 @@ public record ClusterSettings(
     saved.setProperty("grid-width", Integer.toString(layout.gridWidth()));
     saved.setProperty("epoch-millis", Integer.toString(epochMillis));
     saved.setProperty("checkpoint-millis", Integer.toString(checkpointMillis));
+    saved.setProperty("remember-writes-millis", Long.toString(lifetimes.writes().toMillis()));
+    saved.setProperty("keep-changes-millis", Long.toString(lifetimes.changes().toMillis()));
     saved.setProperty("build-slices", Integer.toString(buildSlices));
     saved.setProperty("standby", Boolean.toString(layout.standby()));
     saved.setProperty("java-options", String.join("\n", javaOptions));
@@ -125,5 +137,11 @@ public record ClusterSettings(
     StringWriter text = new StringWriter();
     saved.store(text, "The options of `dunlin cluster start` for this folder");
     DurableFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static Duration duration(Properties saved, String name, Duration usual) {
+    return saved.containsKey(name)
+        ? Duration.ofMillis(Long.parseLong(saved.getProperty(name)))
+        : usual;
   }
 }

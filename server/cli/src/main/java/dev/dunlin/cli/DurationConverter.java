@@ -8,7 +8,7 @@ import picocli.CommandLine;
 
 /** Reads a span of time such as 500ms, 1.5s or 2m. A bare number is in seconds. */
 final class DurationConverter implements CommandLine.ITypeConverter<Duration> {
-  private static final Pattern SPAN = Pattern.compile("(\\d{1,6}(?:\\.\\d{1,6})?)(ms|s|m|h|)");
+  private static final Pattern SPAN = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,6})?)(ms|s|m|h|)");
 
   @Override
   public Duration convert(String text) {

@@ -3,12 +3,14 @@ package dev.dunlin.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.NodeOptions;
 import dev.dunlin.node.RunningNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -95,6 +97,20 @@ final class NodeCommand implements Callable<Integer> {
   private long checkpointMillis = Settings.DEFAULT.checkpointMillis();
 
   @Option(
+      names = "--remember-writes",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How long a repeat of a write gets its first answer. Default: 24h.")
+  private Duration rememberWrites = Lifetimes.DEFAULT.writes();
+
+  @Option(
+      names = "--keep-changes",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How far back a subscriber can resume. Default: 1h.")
+  private Duration keepChanges = Lifetimes.DEFAULT.changes();
+
+  @Option(
       names = "--build-slices",
       paramLabel = "N",
       description = "For tests: build every view in this many steps, however small its tables are.")
@@ -137,6 +153,7 @@ final class NodeCommand implements Callable<Integer> {
             Settings.DEFAULT
                 .withEpochMillis(epochMillis)
                 .withCheckpointMillis(checkpointMillis)
+                .withLifetimes(new Lifetimes(rememberWrites, keepChanges))
                 .withBuilds(
                     buildSlices == null ? BuildSettings.DEFAULT : BuildSettings.slow(buildSlices)));
     try (RunningNode node = RunningNode.start(options)) {

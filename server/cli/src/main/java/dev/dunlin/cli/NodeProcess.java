@@ -181,6 +181,8 @@ public final class NodeProcess {
     command.add("--grid-width=" + settings.layout().gridWidth());
     command.add("--epoch-millis=" + settings.epochMillis());
     command.add("--checkpoint-millis=" + settings.checkpointMillis());
+    command.add("--remember-writes=" + settings.lifetimes().writes().toSeconds() + "s");
+    command.add("--keep-changes=" + settings.lifetimes().changes().toSeconds() + "s");
     if (settings.buildSlices() > 0) {
       command.add("--build-slices=" + settings.buildSlices());
     }

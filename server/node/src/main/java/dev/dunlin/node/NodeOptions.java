@@ -34,9 +34,15 @@ public record NodeOptions(
     List<String> tlsNames,
     Settings settings) {
 
+  public static final String LIFETIMES_RANGE =
+      "--remember-writes and --keep-changes must be from 1m to ten years";
+
   private static final String ANY_HOST = "[0.:]+";
 
   public NodeOptions {
+    if (!settings.lifetimes().areInRange()) {
+      throw new NodeException(LIFETIMES_RANGE);
+    }
     if (cores < 1 || settings.epochMillis() < 0 || settings.checkpointMillis() < 1) {
       throw new NodeException(
           "--cores and --checkpoint-millis must be at least 1, and --epoch-millis at least 0");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.log.Limits;
@@ -13,6 +14,7 @@ import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Drive;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
+import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -34,7 +36,8 @@ class DiskGrowthTest {
           new Limits(20_000, 4_000),
           CheckpointSettings.TINY,
           BuildSettings.DEFAULT,
-          2_000);
+          2_000,
+          new Lifetimes(Duration.ofMinutes(6), Duration.ofMinutes(6)));
   private final Console console =
       new Console(
           new Layout(3, 3, 1, 1, true, settings, quick, quick, quick, 100),
@@ -52,9 +55,8 @@ class DiskGrowthTest {
     mostBytesIn(30);
     long late = mostBytesIn(10);
 
-    // Only the writes' outcomes stay, about 100 bytes each, until they fill their share of the
-    // heap.
-    assertThat(late - early).isLessThan(OUTCOME_BYTES_MAX * WRITES_PER_MINUTE * 40);
+    // Outcomes go too. This is room for a quarter of them, since merges come at uneven times.
+    assertThat(late - early).isLessThan(OUTCOME_BYTES_MAX * WRITES_PER_MINUTE * 10);
     assertThat(console.countRows(database, "SELECT * FROM c")).isEqualTo(40);
   }
 

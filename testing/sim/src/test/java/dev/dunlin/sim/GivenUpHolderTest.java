@@ -6,6 +6,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
@@ -32,7 +33,8 @@ class GivenUpHolderTest {
           Settings.DEFAULT.log(),
           Settings.DEFAULT.checkpoints(),
           Settings.DEFAULT.builds(),
-          Settings.DEFAULT.recapBytesMin());
+          Settings.DEFAULT.recapBytesMin(),
+          Lifetimes.DEFAULT);
 
   private final Console console = Console.quick(7, LONG_EPOCHS, 1L << 30);
   private final Cluster cluster = console.cluster;

@@ -7,6 +7,7 @@ import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.log.Limits;
 import dev.dunlin.plan.Relation;
@@ -41,7 +42,8 @@ class RetentionTest {
               new Limits(20_000, 4_000),
               CheckpointSettings.TINY,
               Settings.DEFAULT.builds(),
-              Settings.DEFAULT.recapBytesMin()),
+              Settings.DEFAULT.recapBytesMin(),
+              Lifetimes.DEFAULT),
           1L << 30);
   private final Database database = console.cluster.processes().getFirst().database();
   private long sequence;

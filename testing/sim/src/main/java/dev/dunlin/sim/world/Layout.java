@@ -2,6 +2,7 @@ package dev.dunlin.sim.world;
 
 import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.log.Limits;
 import dev.dunlin.segment.MergePolicy;
@@ -74,7 +75,8 @@ public record Layout(
             : new Limits(random.nextLong(2_000, 40_000), random.nextInt(500, 8_000)),
         random.nextInt(3) == 0 ? CheckpointSettings.DEFAULT : drawSmall(random),
         random.nextInt(4) == 0 ? BuildSettings.DEFAULT : BuildSettings.slow(random.nextInt(1, 30)),
-        random.nextInt(4) == 0 ? Settings.DEFAULT.recapBytesMin() : 0);
+        random.nextInt(4) == 0 ? Settings.DEFAULT.recapBytesMin() : 0,
+        Lifetimes.DEFAULT);
   }
 
   /** Thresholds that a few hundred rows reach. A slow copy keeps replicas incomplete for longer. */
