@@ -333,6 +333,7 @@ public final class Engine {
               log,
               residents,
               headroom,
+              straggling,
               gateway.events(),
               this::hangUp);
     }

@@ -17,6 +17,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.build.Foreman;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.epoch.Pace;
+import dev.dunlin.engine.epoch.Straggling;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.message.BuildOrder;
@@ -72,6 +73,7 @@ final class Run implements Cluster, Residents.Listener {
       InputLog log,
       Residents residents,
       Headroom headroom,
+      Straggling straggling,
       Gateway.Events gateway,
       BiConsumer<String, MalformedException> hangUp) {
     this.hangUp = hangUp;
@@ -96,7 +98,8 @@ final class Run implements Cluster, Residents.Listener {
             new Trunk(),
             new Pace(settings, seat.roster, hub),
             environment.calendar(),
-            headroom);
+            headroom,
+            straggling);
     requests = new Requests(seat.self, grid, environment, residents, epochs, gateway, this);
     boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     foreman =

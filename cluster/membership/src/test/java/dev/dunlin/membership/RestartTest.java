@@ -186,6 +186,32 @@ class RestartTest {
   }
 
   @Test
+  void aLossIsStillMadeGoodIfAnotherRosterComesFirst() {
+    for (int seed = 0; seed < 20; seed++) {
+      World world = World.running(seed, 9);
+      Roster before = world.newest();
+      Host loser = world.hosts.getFirst();
+      loser
+          .membership()
+          .report(
+              before.number(),
+              new Ring(before).keptBy(world.id(loser)).stream().map(Shard::id).toList(),
+              List.of());
+      // The message is lost just as the report's roster is decided.
+      world.drops =
+          (to, message) -> {
+            if (message instanceof Message.Accept && world.newest().equals(before)) {
+              loser.membership().linkBroken(world.hosts.getLast().address);
+            }
+            return false;
+          };
+      world.await(3_000, () -> !world.newest().equals(before));
+      assertThat(world.newest().routing()).isEqualTo(before.routing());
+      world.await(3_000, () -> world.newest().routing() > before.number());
+    }
+  }
+
+  @Test
   void aLateMessageOfAnEarlierProcessDisplacesNobody() {
     World world = World.running(1, 5);
     Host host = world.any();

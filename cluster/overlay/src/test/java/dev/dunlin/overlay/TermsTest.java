@@ -43,6 +43,13 @@ class TermsTest {
     assertThat(terms(next(away, Set.of(), FIRST, SECOND))).containsExactly(4L, 2L, 4L);
   }
 
+  /** A node builds its trees from the first roster of the term that it sees. */
+  @Test
+  void anotherGridEndsTheRoutingTerm() {
+    Roster narrow = new Roster(1, 3, START.members(), List.of(FIRST, SECOND), 3, false, 7);
+    assertThat(terms(Terms.assign(START, narrow, List.of()))).containsExactly(2L, 2L, 3L);
+  }
+
   @Test
   void aLostMessageEndsWhatItsTwoEndsShare() {
     assertThat(afterLoss(1, 2)).containsExactly(3L, 2L, 2L);

@@ -3,7 +3,6 @@ package dev.dunlin.engine.epoch;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
@@ -20,6 +19,7 @@ import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +53,7 @@ public final class Epochs {
   private final ShardWorker.Trunk trunk;
   private final Pace pace;
   private final Headroom headroom;
+  private final Straggling straggling;
   private final InstantSource calendar;
   private final Expiry expiry;
   private final Handshake handshake;
@@ -75,7 +76,9 @@ public final class Epochs {
       ShardWorker.Trunk trunk,
       Pace pace,
       InstantSource calendar,
-      Headroom headroom) {
+      Headroom headroom,
+      Straggling straggling) {
+    this.straggling = straggling;
     this.ring = ring;
     this.residents = residents;
     this.log = log;
@@ -271,14 +274,13 @@ public final class Epochs {
             requireNonNull(start).safeCut(),
             Math.min(storedCuts.getOrDefault(shard, 0L), resident.savedThrough()));
     List<Section> part =
-        Barrier.part(ring.shard(shard).first(), notices, storedCut, headroom.shortages());
-    trunk.send(
-        shard,
-        Routes.BARRIER,
-        epoch,
-        resident.equals(residents.owned().getFirst())
-            ? Lists.concat(part, List.of(Barrier.clock(calendar.instant())))
-            : part);
+        new ArrayList<>(
+            Barrier.part(ring.shard(shard).first(), notices, storedCut, headroom.shortages()));
+    if (resident.equals(residents.owned().getFirst())) {
+      part.add(Barrier.clock(calendar.instant()));
+      straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
+    }
+    trunk.send(shard, Routes.BARRIER, epoch, part);
   }
 
   private void takeBarriers() {
@@ -294,6 +296,7 @@ public final class Epochs {
         pace.cutCalled();
       }
       expiry.setTime(ClusterTime.of(barrier.nodesByClock(), nodesUp));
+      straggling.heard(barrier.nodesByCost());
       shortages = barrier.shortages();
       headroom.review();
       pace.setHurried(headroom.isTight());

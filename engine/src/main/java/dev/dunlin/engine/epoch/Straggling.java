@@ -33,8 +33,8 @@ public final class Straggling {
   private static final int WINDOWS_TO_SLOW = 3;
   private static final int WINDOWS_TO_QUICK = 10;
 
-  /** Less work than this in a window is too little to compare. */
-  private static final long WORK_MILLIS_MIN = 30;
+  /** Workers that do less than this do too little to compare. */
+  private static final double IDLE_PART_MAX = 0.02;
 
   /** What a worker did in a window. {@code share} is its shards' part of the ring. */
   public record Work(long millis, double share) {}
@@ -53,7 +53,7 @@ public final class Straggling {
   public void measured(List<Work> workers, long windowMillis) {
     double[] costs =
         workers.stream()
-            .mapToDouble(work -> (double) Math.max(WORK_MILLIS_MIN, work.millis()) / work.share())
+            .mapToDouble(work -> (double) Math.max(1, work.millis()) / work.share())
             .sorted()
             .toArray();
     cost =
@@ -62,10 +62,12 @@ public final class Straggling {
             : OptionalLong.of(steps(costs[(costs.length - 1) / 2] / (double) windowMillis));
     long excess =
         cost.isPresent() && usualCost.isPresent() ? cost.getAsLong() - usualCost.getAsLong() : 0;
-    boolean isBusy =
-        (double) workers.stream().mapToLong(Work::millis).sum()
-            >= BUSY_PART_MIN * (double) windowMillis * workers.size();
-    boolean isOtherwise = isSlow ? excess <= QUICK_STEPS_MAX : isBusy && excess >= SLOW_STEPS_MIN;
+    double busyPart =
+        workers.stream().mapToLong(Work::millis).average().orElse(0) / (double) windowMillis;
+    boolean isOtherwise =
+        isSlow
+            ? excess <= QUICK_STEPS_MAX || busyPart < IDLE_PART_MAX
+            : busyPart >= BUSY_PART_MIN && excess >= SLOW_STEPS_MIN;
     windowsInARow = isOtherwise ? windowsInARow + 1 : 0;
     if (windowsInARow >= (isSlow ? WINDOWS_TO_QUICK : WINDOWS_TO_SLOW)) {
       windowsInARow = 0;

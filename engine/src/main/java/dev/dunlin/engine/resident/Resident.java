@@ -1,7 +1,6 @@
 package dev.dunlin.engine.resident;
 
 import dev.dunlin.checkpoint.Sieve;
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
@@ -12,14 +11,9 @@ import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.EncodedRun;
 import dev.dunlin.segment.StateTree;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 
 /**
@@ -31,7 +25,6 @@ public final class Resident {
   final Shard range;
   final Executor thread;
   private final ShardWorker worker;
-  private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
 
   private final Deque<StateTree.Checkpoint> unsaved = new ArrayDeque<>();
   volatile boolean abandoned;
@@ -83,22 +76,6 @@ public final class Resident {
     return savedThrough;
   }
 
-  /** The notices in this shard's log in an epoch after the safe cut. */
-  public List<Bytes> noticesOf(long epoch) {
-    return noticesByEpoch.getOrDefault(epoch, List.of());
-  }
-
-  /**
-   * What to log for a notice. It gets a point of the ring, so that only one half of a shard passes
-   * it on.
-   */
-  public byte[] toLog(byte[] notice) {
-    return ByteBuffer.allocate(notice.length + Long.BYTES)
-        .put(notice)
-        .putLong(range.first())
-        .array();
-  }
-
   /** Takes the next input of the log. Nobody waits for one that is {@code replayed}. */
   public void take(byte[] command, Rules rules, boolean replayed) {
     hasRun = true;
@@ -111,9 +88,6 @@ public final class Resident {
       Command.Forget forget = (Command.Forget) Command.decode(command);
 
       worker.forgetOutcomes(forget);
-    } else if (range.holds(ByteBuffer.wrap(command).getLong(command.length - Long.BYTES))) {
-      Bytes notice = new Bytes(Arrays.copyOf(command, command.length - Long.BYTES));
-      noticesByEpoch.computeIfAbsent(closed + 1, _ -> new ArrayList<>()).add(notice);
     }
   }
 
@@ -163,7 +137,6 @@ public final class Resident {
   }
 
   void safe(long cut) {
-    noticesByEpoch.headMap(cut, true).clear();
     worker.safe(cut);
   }
 

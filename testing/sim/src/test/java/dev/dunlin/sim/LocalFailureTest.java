@@ -1,0 +1,120 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.NodeProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What goes on while one node of five is in trouble. Times are virtual, so they are exact. */
+class LocalFailureTest {
+  private static final long SECOND = 1_000_000;
+
+  private final Console console = Console.quick(5, Settings.DEFAULT, 1L << 30);
+  private final Cluster cluster = console.cluster;
+  private final Machine troubled = cluster.machines().getLast();
+  private final Database database = cluster.processes().getFirst().database();
+  private final List<CompletableFuture<Database.Saved>> writes = new ArrayList<>();
+  private long longestWaitMicros;
+
+  @BeforeEach
+  void createView() {
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
+    console.define(
+        database, "CREATE MATERIALIZED VIEW c AS SELECT k % 7, count(*) FROM t GROUP BY 1");
+    writeFor(3);
+  }
+
+  @Test
+  void otherShardsSaveWritesWhileANewOwnerCannotOpenItsState() {
+    Roster before = roster();
+    cluster.stop(troubled, Cluster.Ending.KILL);
+    console.scheduler.runUntil(() -> !member().isUp(), SECOND);
+    Ring earlier = new Ring(before);
+    List<NodeProcess> heirs =
+        roster().shards().stream()
+            .filter(shard -> !shard.owner().equals(earlier.shard(shard.id()).owner()))
+            .map(shard -> cluster.machine(roster(), shard.owner()).process().orElseThrow())
+            .toList();
+    heirs.forEach(heir -> heir.stallWorkers(5 * SECOND));
+    int earlierCount = writes.size();
+    writeFor(2);
+    List<CompletableFuture<Database.Saved>> meanwhile = writes.subList(earlierCount, writes.size());
+    assertThat(
+            meanwhile.stream()
+                .filter(CompletableFuture::isDone)
+                .map(saved -> saved.join().version())
+                .distinct())
+        .hasSizeGreaterThan(10);
+    assertThat(meanwhile).anyMatch(write -> !write.isDone());
+    requireAllSaved();
+  }
+
+  @Test
+  void aKillIsABlipAndTheReturnIsNotNoticed() {
+    cluster.stop(troubled, Cluster.Ending.KILL);
+    writeFor(10);
+    assertThat(longestWaitMicros).isLessThan(SECOND);
+    longestWaitMicros = 0;
+    cluster.start(troubled);
+    writeFor(15);
+    assertThat(ownedCount()).isEqualTo(2);
+    assertThat(longestWaitMicros).isLessThan(SECOND / 10);
+    requireAllSaved();
+  }
+
+  @Test
+  void aSlowNodeShedsItsShardsAndGetsThemBackWhenItIsQuick() {
+    NodeProcess process = troubled.process().orElseThrow();
+    process.setWorkerTaskMicros(10_000);
+    writeFor(20);
+    assertThat(member().slow()).isTrue();
+    assertThat(ownedCount()).isOne();
+    process.setWorkerTaskMicros(0);
+    writeFor(25);
+    assertThat(member().slow()).isFalse();
+    assertThat(ownedCount()).isEqualTo(2);
+    requireAllSaved();
+  }
+
+  private void writeFor(int seconds) {
+    for (int count = 0; count < seconds * 50; count++) {
+      long sentMicros = console.scheduler.nowMicros();
+      int key = writes.size() + 1;
+      writes.add(
+          console
+              .startWrite(database, key, "INSERT INTO t VALUES (" + key + ")")
+              .whenComplete((_, _) ->
+                  longestWaitMicros =
+                      Math.max(longestWaitMicros, console.scheduler.nowMicros() - sentMicros)));
+      console.scheduler.runFor(SECOND / 50);
+    }
+  }
+
+  private void requireAllSaved() {
+    assertThat(console.outcomes(writes)).containsOnly(Console.DONE);
+    assertThat(console.countRows(database, "SELECT * FROM t")).isEqualTo(writes.size());
+  }
+
+  private int ownedCount() {
+    return new Ring(roster()).ownedBy(member().id()).size();
+  }
+
+  private Member member() {
+    return roster().memberAt(troubled.address()).orElseThrow();
+  }
+
+  private Roster roster() {
+    return cluster.rosters().newest();
+  }
+}
