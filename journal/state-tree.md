@@ -20,13 +20,13 @@ compaction by hash partitions, the sampling that decided on it, and a successor'
 
 | question | chosen | other options, and why not |
 |---|---|---|
-| the engine | our own, 2,500 lines | RocksDB takes 4 to 9 us for a check and a put, cannot run in the simulator, and its merge operator would have to be native code. Not built: the first figure alone is a third of an event's budget |
+| the engine | our own | RocksDB takes 4 to 9 us for a check and a put, cannot run in the simulator, and its merge operator would have to be native code. Not built: the first figure alone is a third of an event's budget |
 | the order | store, then the low 32 bits of the key's hash, then 30 bits of a hash of the rest of the row | The top bits, which place a row, would let a split cut files by range. But builds and expiry walk *arcs* of the low bits, so that every shard does an even share of each step. A split filters on read until one merge has passed, which is rare |
-| rows of one key | always ordered by the row's hash | Only for stores with crowded keys, as the cold tier did. Hashing every row costs about 15 ns, and in return a sort is also the fold, and a key with millions of rows can be read in steps from a bare position |
+| rows of one key | always ordered by the row's hash | Only for stores with crowded keys, as the cold tier did. Hashing every row is under 2% of the profile below, and in return a sort is also the fold, and a key with millions of rows can be read in steps from a bare position |
 | versions | memtables keep the batches with their epochs, and a file is adopted only once no earlier version is wanted | An undo log, as before, which is a second copy of the same rows. Or an epoch in each stored row, which would stop partials from folding |
 | manifests | none on disk: the headers say which deltas tile a cut | A manifest file is one more thing that can be torn, old, or at odds with the files |
 | filters | one for each page of 32 blocks, sized from that page's keys | One for each run needs the count of keys before the merge, and cannot be cached in part |
-| small runs | one block has no stored index or filter | Thousands of stores write a few rows at each cut. A filter and a footer of about 130 B each would have been a third of all bytes |
+| small runs | one block has no stored index or filter | Thousands of stores write a few rows at each cut. By estimate, a filter and a footer of about 130 B each would be a third of all bytes |
 | a deleted file that is still read | stays open | Pinning it in the chain tied every split and discard to the workers' progress |
 
 Two owners can merge differently, so that their deltas overlap and do not nest. The first plan was to delete a delta as soon as a larger one covered it. On paper that loses data:
