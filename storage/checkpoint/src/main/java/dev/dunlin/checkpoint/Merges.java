@@ -32,6 +32,9 @@ final class Merges {
   /** How many times its own length a step is followed by rest, while merges keep up. */
   private static final int LEISURELY_REST = 2;
 
+  /** A merge is behind once the shard has grown by this part of its input since it began. */
+  private static final int LATE_PART = 4;
+
   private final Host host;
   private final Function<ShardId, @Nullable Replica> replicas;
   private final List<Running> running = new ArrayList<>();
@@ -115,19 +118,24 @@ final class Merges {
   }
 
   private boolean isLarge(List<Delta> inputs) {
-    return inputs.stream().mapToLong(delta -> delta.label().length()).sum()
-        > LARGE_PACKS * host.settings.packBytes();
+    return bytesOf(inputs) > LARGE_PACKS * host.settings.packBytes();
+  }
+
+  private static long bytesOf(List<Delta> deltas) {
+    return deltas.stream().mapToLong(delta -> delta.label().length()).sum();
   }
 
   private final class Running implements Compaction.Schedule {
     final Replica replica;
     final List<Delta> inputs;
     final Manifest manifest;
+    final long startCut;
 
     Running(Replica replica, List<Delta> inputs, Manifest manifest) {
       this.replica = replica;
       this.inputs = inputs;
       this.manifest = manifest;
+      startCut = replica.chain.inventory().end();
     }
 
     @Override
@@ -138,8 +146,15 @@ final class Merges {
     /** All shards fall due at about the same time, and in one burst would hold up the live work. */
     @Override
     public long restMillis(long workMillis) {
+      Map<Span, Long> lengths = replica.chain.inventory().lengths();
+      long grownBytes =
+          lengths.entrySet().stream()
+              .filter(delta -> delta.getKey().through() > startCut)
+              .mapToLong(Map.Entry::getValue)
+              .sum();
       boolean isBehind =
-          replica.chain.inventory().lengths().size() > host.settings.merges().crowd();
+          lengths.size() > host.settings.merges().crowd()
+              || grownBytes > bytesOf(inputs) / LATE_PART;
       return isBehind ? 0 : ((LEISURELY_REST + 1L) * running.size() - 1) * workMillis;
     }
 

@@ -30,7 +30,11 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   /** The largest input may be this many times its even share. */
   private static final double UNEVENNESS_MAX = 4.0 / 3;
 
-  private static final double GARBAGE_SHARE_MIN = 1.0 / 3;
+  /**
+   * Under a retention, each row is then rewritten three times, and the files peak at 5/3 of the
+   * rows.
+   */
+  private static final double GARBAGE_SHARE_MIN = 0.4;
 
   /** Past this many times the fan-in, segments are merged whatever their sizes. */
   private static final int CROWDED_FACTOR = 5;
