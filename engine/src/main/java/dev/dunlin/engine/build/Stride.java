@@ -29,9 +29,6 @@ final class Stride {
   /** Nothing says beforehand what a view's expressions cost, so its first step is a small one. */
   private static final double FIRST_SCALE = 1.0 / 16;
 
-  /** After a step that is this much too long, steps may shrink below their usual least. */
-  private static final long STALL_MILLIS = 250;
-
   /** Nothing says beforehand how many pairs a row makes in a join that multiplies. */
   private static final double AMPLIFIED_SCALE_MIN = 1.0 / 1024;
 
@@ -51,7 +48,10 @@ final class Stride {
   private long finished;
   private double ordinaryMillis;
   private double scale = 1;
-  private boolean hasStalled;
+
+  /** Some steps are long however small they are, so they do not shrink for ever. */
+  private double scaleMin = SCALE_MIN;
+
   private Map<Integer, Long> ends = Map.of();
   private List<BuildOrder.Move> unapplied = List.of();
 
@@ -102,10 +102,11 @@ final class Stride {
     for (Scan scan : scans) {
       if (scan.end() > ends.getOrDefault(scan.operator(), 0L)) {
         scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : FIRST_SCALE);
-        hasStalled = true;
+        scaleMin = FIRST_SCALE;
       }
     }
-    scale = Math.clamp(scale, amplified || hasStalled ? AMPLIFIED_SCALE_MIN : SCALE_MIN, SCALE_MAX);
+    scale = Math.clamp(scale, amplified ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);
+    scaleMin = Math.clamp(scale, scaleMin, SCALE_MIN);
     ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end));
     unapplied = scans.stream().map(scan -> move(scan, tableRows)).toList();
     if (scans.isEmpty()) {
@@ -143,7 +144,7 @@ final class Stride {
       double extraMax =
           Math.clamp(EXTRA_SHARE * ordinaryMillis, EXTRA_MILLIS_MIN, EXTRA_MILLIS_MAX);
       double extra = millis - ordinaryMillis;
-      hasStalled = extra > (hasStalled ? 2 * extraMax : STALL_MILLIS);
+
       double growth = scale < SCALE_MIN && extra <= extraMax / 4 ? 4 : 2;
       scale *= extra <= extraMax ? growth : extra <= 2 * extraMax ? 1 : 0.5;
     }
