@@ -1,0 +1,89 @@
+package dev.dunlin.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * With the meters off, a view can still fill the heap. Restarts must then bring the cluster back.
+ */
+@Timeout(240)
+class DeadlyViewTest {
+  private static final String REASON = "SELECT reason FROM dunlin.queries WHERE name = 'v'";
+
+  @TempDir Path directory;
+  private int restarts;
+
+  @AfterEach
+  void stop() {
+    Run.dunlin("cluster", "stop", "--dir", directory).assertSuccess();
+  }
+
+  @Test
+  void aViewThatTwiceStopsItsNodeIsSuspended() throws Exception {
+    Run.start(
+            directory,
+            "--nodes=3",
+            "--port=0",
+            "--cores-per-node=1",
+            "--memory-per-node=192m",
+            "--java-option=-Ddunlin.unmetered=true")
+        .assertSuccess();
+    List<NodeProcess> nodes = LocalCluster.open(directory).nodes();
+    String address = nodes.getFirst().address().toString();
+    try (Connection connection = Bystanders.connect(address);
+        Statement sql = connection.createStatement()) {
+      sql.execute("CREATE TABLE t (k INT PRIMARY KEY, x TEXT)");
+      sql.execute("CREATE TABLE other AS SELECT 7 AS n");
+      sql.execute("CREATE MATERIALIZED VIEW fine AS SELECT sum(n) FROM other");
+      String query = "SELECT x FROM t";
+      for (int times = 0; times < 10; times++) {
+        query = "SELECT x || x AS x FROM (" + query + ") s";
+      }
+      sql.execute("CREATE MATERIALIZED VIEW v AS " + query);
+      sql.execute(
+          "INSERT INTO t SELECT i, repeat(md5(i::text), 30) FROM generate_series(1, 5000) i");
+    } catch (SQLException _) {
+      // The node may die before it answers.
+    }
+    String reason = await(nodes, REASON);
+    assertThat(reason).contains("twice stopped by itself");
+    assertThat(await(nodes, "SELECT * FROM fine")).isEqualTo("7");
+    assertThat(restarts).isGreaterThan(1);
+  }
+
+  /** Starts the nodes that have died, as a supervisor would, until a query has an answer. */
+  private String await(List<NodeProcess> nodes, String query) throws InterruptedException {
+    while (true) {
+      Optional<String> answer = answer(nodes.getFirst().address().toString(), query);
+      if (answer.isPresent()) {
+        return answer.get();
+      }
+      if (nodes.stream().anyMatch(node -> node.process().isEmpty())) {
+        restarts++;
+        var _ = Run.start(directory);
+      }
+      Thread.sleep(200);
+    }
+  }
+
+  private static Optional<String> answer(String address, String query) {
+    try (Connection connection = Bystanders.connect(address);
+        Statement sql = connection.createStatement();
+        ResultSet rows = sql.executeQuery(query)) {
+      return rows.next() ? Optional.ofNullable(rows.getString(1)) : Optional.empty();
+    } catch (SQLException _) {
+      return Optional.empty();
+    }
+  }
+}
