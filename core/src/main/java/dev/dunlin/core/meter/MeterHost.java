@@ -37,8 +37,12 @@ public class MeterHost {
     return 0;
   }
 
-  /** Runs a task on a thread that no epoch waits for, with a host of its own. */
-  public void runInBackground(Runnable task) {
+  /**
+   * Runs a task on a thread that no epoch waits for, with a host of its own.
+   *
+   * @param turnsHad about how much its query has run or will. Those with less go first
+   */
+  public void runInBackground(long turnsHad, Runnable task) {
     task.run();
   }
 
@@ -50,6 +54,14 @@ public class MeterHost {
    */
   public long viewBytesMax() {
     return Long.MAX_VALUE / 4;
+  }
+
+  /** Notes a function call that was too slow on one of this thread's shards. */
+  public void noteSlow(Object call) {}
+
+  /** Whether that has just happened, so that the thread's other shards need not find it out too. */
+  public boolean wasJustSlow(Object call) {
+    return false;
   }
 
   /** Whether this operator was at work when the node stopped by itself, more than once. */

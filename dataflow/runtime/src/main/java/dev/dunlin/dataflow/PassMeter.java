@@ -39,6 +39,9 @@ final class PassMeter extends Meter {
   /** A view may always make this many rows of each that its operators are given or hold. */
   private static final int ROWS_FACTOR = 16;
 
+  /** A pass with this much input will be long, so it skips at once what nobody needs. */
+  private static final long LARGE_INPUT_ROWS = 50_000;
+
   private static final long FIRST_WEIGHING_ROWS = 32_768;
 
   /** How far some calls are over what they may always take. */
@@ -96,6 +99,9 @@ final class PassMeter extends Meter {
   boolean enter(Running next) {
     operator = next;
     verdict = host.isBarred(next.number) ? Overrun.Kind.STOPPED_NODE : null;
+    if (inputRows > LARGE_INPUT_ROWS && overruns.isAbandoned(next.number, epoch.plan)) {
+      verdict = Overrun.Kind.ABANDONED;
+    }
     host.running(next.number);
     enteredNanos = host.cpuNanos();
     return verdict == null;
@@ -145,7 +151,8 @@ final class PassMeter extends Meter {
 
   @Override
   public boolean admits(Object call) {
-    Overrun.Kind kind = overruns.whyStopped(call);
+    Overrun.Kind kind =
+        host.wasJustSlow(call) ? Overrun.Kind.SLOW_EXPRESSION : overruns.whyStopped(call);
     return kind == null || !haltUsersOf(call, kind);
   }
 
@@ -163,6 +170,9 @@ final class PassMeter extends Meter {
   private void stop(Object call, Overrun.Kind kind) {
     if (haltUsersOf(call, kind)) {
       overruns.stop(call, kind);
+      if (kind == Overrun.Kind.SLOW_EXPRESSION) {
+        host.noteSlow(call);
+      }
     }
   }
 

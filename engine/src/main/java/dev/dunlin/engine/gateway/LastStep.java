@@ -20,11 +20,12 @@ record LastStep<T>(List<Tagged> input, Supplier<T> work, CompletableFuture<T> re
 
   @Override
   public void run() {
-    if (input.stream().mapToLong(Tagged::heapBytes).sum() <= BRIEF_BYTES_MAX) {
+    long bytes = input.stream().mapToLong(Tagged::heapBytes).sum();
+    if (bytes <= BRIEF_BYTES_MAX) {
       attempt(true);
     }
     if (!result.isDone()) {
-      MeterHost.current().runInBackground(() -> attempt(false));
+      MeterHost.current().runInBackground(bytes / BRIEF_BYTES_MAX, () -> attempt(false));
     }
   }
 

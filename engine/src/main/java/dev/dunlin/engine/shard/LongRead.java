@@ -31,7 +31,7 @@ final class LongRead {
   private static final long BRIEF_NANOS = 2_000_000;
 
   /** A slice is longer than a few milliseconds only if it cannot be cut, as one partition. */
-  private static final long SCAN_NANOS_MAX = 700_000_000;
+  private static final long SCAN_NANOS_MAX = 400_000_000;
 
   /** The rows of a table or view at the read's version. */
   interface Slices {
@@ -72,6 +72,7 @@ final class LongRead {
   private final List<Piece> pieces = new ArrayList<>();
   private final StatementMeter meter = new StatementMeter(this::isCanceled);
   private List<PiecewiseRun> runs;
+  private long scannedRows;
   private long pieceRows;
   private long pieceBytes;
   private int scanning;
@@ -146,6 +147,11 @@ final class LongRead {
     return part;
   }
 
+  /** A slice of the rows takes about a turn. */
+  long turnsHad() {
+    return scannedRows / BRIEF_ROWS_MAX;
+  }
+
   boolean isSmall() {
     return meter.isSmall();
   }
@@ -168,6 +174,7 @@ final class LongRead {
         .advance(batch -> {
           long bytes = RowBytes.onHeap(batch);
           pieceRows += batch.size();
+          scannedRows += batch.size();
           pieceBytes += bytes;
           meter.charge(bytes);
           meter.check();

@@ -89,7 +89,7 @@ final class LongReads {
       return;
     }
     read.isAway = true;
-    MeterHost.current().runInBackground(() -> evaluate(read));
+    MeterHost.current().runInBackground(read.turnsHad(), () -> evaluate(read));
   }
 
   /** A read changes no state, so even a bug in one only fails it. */

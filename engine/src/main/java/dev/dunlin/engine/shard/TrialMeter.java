@@ -5,6 +5,8 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.OpenEnded;
 import java.util.function.Supplier;
 
 /**
@@ -12,7 +14,10 @@ import java.util.function.Supplier;
  * be applied on every replay, so its trial is the last chance.
  */
 final class TrialMeter extends Meter {
-  private static final long NANOS_MAX = 300_000_000;
+  private static final long NANOS_MAX = 100_000_000;
+
+  /** A function call may always take this long for a row. */
+  private static final long ROW_NANOS = 20_000;
 
   private final MeterHost host = MeterHost.current();
   private long spentNanos;
@@ -28,8 +33,9 @@ final class TrialMeter extends Meter {
 
   @Override
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {
-    spentNanos += nanos;
-    if (spentNanos > NANOS_MAX) {
+    // Plain arithmetic is slow only before the JVM has compiled it, or on huge numbers.
+    spentNanos = Math.max(0, spentNanos + nanos - ROW_NANOS * rowCount);
+    if (spentNanos > NANOS_MAX && (spentNanos > 10 * NANOS_MAX || OpenEnded.isIn((Expr) call))) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED, "the write's expressions take too long for so many rows")
           .withDetail("Simplify them, or write fewer rows at a time.");

@@ -14,7 +14,7 @@ import java.util.concurrent.Semaphore;
  * the middle of an expression, but only a few run at once. The one that has had the fewest turns
  * goes next, so a short query passes any number of long ones.
  */
-final class Background implements Executor, AutoCloseable {
+final class Background implements AutoCloseable {
   private static final long TURN_NANOS = 5_000_000;
 
   private final StatementMemory memory;
@@ -34,9 +34,8 @@ final class Background implements Executor, AutoCloseable {
     guarded = guard.over(threads);
   }
 
-  @Override
-  public void execute(Runnable work) {
-    enqueue(new Task(work));
+  void run(long turnsHad, Runnable work) {
+    enqueue(new Task(turnsHad, work));
   }
 
   @Override
@@ -58,7 +57,9 @@ final class Background implements Executor, AutoCloseable {
   private void fillPlaces() {
     for (; freePlaces > 0 && !waiting.isEmpty(); freePlaces--) {
       Task next = waiting.remove();
-      if (next.turns++ == 0) {
+      next.turns++;
+      if (!next.hasStarted) {
+        next.hasStarted = true;
         guarded.execute(next);
       } else {
         next.resumed.release();
@@ -71,11 +72,13 @@ final class Background implements Executor, AutoCloseable {
     private final Semaphore resumed = new Semaphore(0);
     private long turns;
     private long ticket;
+    private boolean hasStarted;
     private long turnEndNanos;
 
-    Task(Runnable work) {
+    Task(long turnsHad, Runnable work) {
       super(memory, Background.this);
       this.work = work;
+      turns = turnsHad;
     }
 
     @Override

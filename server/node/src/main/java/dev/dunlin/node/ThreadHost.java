@@ -4,7 +4,6 @@ import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.StatementMemory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.concurrent.Executor;
 
 /** The clocks and limits of one real thread that runs queries. */
 class ThreadHost extends MeterHost {
@@ -16,12 +15,12 @@ class ThreadHost extends MeterHost {
   /** Lets a test give a node a view that kills it, and a benchmark run without the clocks. */
   static final boolean IS_METERING = !Boolean.getBoolean("dunlin.unmetered");
 
-  private final Executor background;
+  private final Background background;
   private long readAtNanos = System.nanoTime() - READING_GAP_NANOS;
   private long readNanos;
   private long givenNanos;
 
-  ThreadHost(StatementMemory memory, Executor background) {
+  ThreadHost(StatementMemory memory, Background background) {
     super(memory);
     this.background = background;
   }
@@ -46,7 +45,7 @@ class ThreadHost extends MeterHost {
   }
 
   @Override
-  public final void runInBackground(Runnable task) {
-    background.execute(task);
+  public final void runInBackground(long turnsHad, Runnable task) {
+    background.run(turnsHad, task);
   }
 }

@@ -5,18 +5,22 @@ import dev.dunlin.core.meter.StatementMemory;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.util.OptionalInt;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The host of a thread that runs shards, and so their views. */
 final class WorkerHost extends ThreadHost {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final int NO_OPERATOR = -1;
+  private static final long JUST_NANOS = 2_000_000_000;
 
   private final long threadId = Thread.currentThread().threadId();
   private final long viewBytesMax;
   private final Suspects suspects;
   private final AtomicInteger running = new AtomicInteger(NO_OPERATOR);
+
+  private @Nullable Object slowCall;
+  private long slowAtNanos;
 
   // The watcher's own.
   private int watched = NO_OPERATOR;
@@ -24,7 +28,7 @@ final class WorkerHost extends ThreadHost {
   private long allocatedBeforeBytes;
 
   /** Call on the thread. */
-  WorkerHost(StatementMemory memory, Executor background, long viewBytesMax, Suspects suspects) {
+  WorkerHost(StatementMemory memory, Background background, long viewBytesMax, Suspects suspects) {
     super(memory, background);
     this.viewBytesMax = viewBytesMax;
     this.suspects = suspects;
@@ -33,6 +37,18 @@ final class WorkerHost extends ThreadHost {
   @Override
   public long viewBytesMax() {
     return IS_METERING ? viewBytesMax : super.viewBytesMax();
+  }
+
+  @Override
+  public void noteSlow(Object call) {
+    slowCall = call;
+    slowAtNanos = System.nanoTime();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // All shards run the same compiled call.
+  public boolean wasJustSlow(Object call) {
+    return call == slowCall && System.nanoTime() - slowAtNanos < JUST_NANOS;
   }
 
   @Override
