@@ -1,5 +1,6 @@
 package dev.dunlin.core.meter;
 
+import dev.dunlin.core.Batch;
 import java.util.function.Supplier;
 
 /**
@@ -14,11 +15,6 @@ public class Meter {
 
   public static Meter current() {
     return CURRENT.orElse(NONE);
-  }
-
-  /** Does some work that no meter hears of. */
-  public static void suspend(Runnable work) {
-    ScopedValue.where(CURRENT, NONE).run(work);
   }
 
   /** Does some work with this as the current meter. */
@@ -41,6 +37,11 @@ public class Meter {
 
   /** A function call has computed some rows, and made long values that much longer than it read. */
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {}
+
+  /** Computes a view's slow columns from some rows. A read may do that later, on another thread. */
+  public void runSlow(Batch input, Runnable work) {
+    work.run();
+  }
 
   /** An operator of a one-off query is between two batches, where it may wait or be stopped. */
   public void check() {}

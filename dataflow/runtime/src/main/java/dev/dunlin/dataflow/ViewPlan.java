@@ -4,14 +4,17 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.StepCodec;
 import dev.dunlin.expr.Evaluator;
+import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A view as a filter and a projection of one operator's state. */
@@ -21,6 +24,7 @@ final class ViewPlan {
   private final Arm tail;
   private final @Nullable Evaluator filter;
   private final Projection projection;
+  private final boolean mayBeSlow;
   private final Optional<Suspension> suspension;
 
   ViewPlan(RelationId id, List<Arm> arms, Arm tail, Optional<Suspension> suspension) {
@@ -33,6 +37,9 @@ final class ViewPlan {
             ? null
             : Evaluator.compile(Ops.and(List.copyOf(tail.conditions())));
     projection = Projection.compile(tail.columns());
+    mayBeSlow =
+        Stream.concat(tail.conditions().stream(), tail.columns().stream())
+            .anyMatch(OpenEnded::isIn);
   }
 
   void write(WireWriter out) {
@@ -77,8 +84,19 @@ final class ViewPlan {
     return tail;
   }
 
-  /** Gives the view's rows among those of its operator, if there are any. */
+  /**
+   * Gives the view's rows among those of its operator, if there are any. In a one-off read they may
+   * come after this has returned.
+   */
   void derive(Batch rows, Consumer<Batch> out) {
+    if (mayBeSlow) {
+      Meter.current().runSlow(rows, () -> compute(rows, out));
+    } else {
+      compute(rows, out);
+    }
+  }
+
+  private void compute(Batch rows, Consumer<Batch> out) {
     Batch kept = filter == null ? rows : filter.filter(rows);
     if (!kept.isEmpty()) {
       out.accept(projection.apply(kept));

@@ -4,7 +4,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.meter.Meter;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SlicedScan;
@@ -92,8 +91,7 @@ final class Answers {
     }
     Optional<Probe> keys = Lookup.of(fragment, rules).map(lookup -> lookup.within(shard));
     return rows -> {
-      // A scan may first bring the view's state up to date, which must not be stopped halfway.
-      Meter.suspend(() -> scan(scan, version, keys, rules.catalog(), rows));
+      scan(scan, version, keys, rules.catalog(), rows);
       return false;
     };
   }

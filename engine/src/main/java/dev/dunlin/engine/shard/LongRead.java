@@ -6,6 +6,7 @@ import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.StatementMeter;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
@@ -31,7 +32,7 @@ final class LongRead {
   private static final long BRIEF_NANOS = 2_000_000;
 
   /** A slice is longer than a few milliseconds only if it cannot be cut, as one partition. */
-  private static final long SCAN_NANOS_MAX = 400_000_000;
+  private static final long SCAN_NANOS_MAX = 700_000_000;
 
   /** The rows of a table or view at the read's version. */
   interface Slices {
@@ -70,6 +71,10 @@ final class LongRead {
   private final List<Slices> inputs;
   private final Allowance allowance;
   private final List<Piece> pieces = new ArrayList<>();
+
+  /** What gives the pieces the rest of their rows. */
+  private final List<Runnable> slowWork = new ArrayList<>();
+
   private final StatementMeter meter = new StatementMeter(this::isCanceled);
   private List<PiecewiseRun> runs;
   private long scannedRows;
@@ -114,7 +119,7 @@ final class LongRead {
 
   /** After the first scan, answers the whole read if that takes next to no time. */
   boolean tryToFinish() {
-    if (!isScanned() || pieceRows > BRIEF_ROWS_MAX) {
+    if (!isScanned() || pieceRows > BRIEF_ROWS_MAX || !slowWork.isEmpty()) {
       return false;
     }
     Optional<List<Tagged>> rows = meter.stepWithin(BRIEF_NANOS, this::runPieces);
@@ -168,21 +173,37 @@ final class LongRead {
     meter.close();
   }
 
+  /** A scan may bring a view's state up to date, so no expression in it is ever stopped. */
   private boolean scanInto(List<Batch> rows) {
-    return inputs
-        .get(scanning)
-        .advance(batch -> {
-          long bytes = RowBytes.onHeap(batch);
-          pieceRows += batch.size();
-          scannedRows += batch.size();
-          pieceBytes += bytes;
-          meter.charge(bytes);
-          meter.check();
-          rows.add(batch);
-        });
+    Meter postponing =
+        new Meter() {
+          @Override
+          public void runSlow(Batch input, Runnable work) {
+            hold(input);
+            slowWork.add(work);
+          }
+        };
+    return postponing.during(() ->
+        inputs
+            .get(scanning)
+            .advance(batch -> {
+              hold(batch);
+              rows.add(batch);
+            }));
+  }
+
+  private void hold(Batch batch) {
+    long bytes = RowBytes.onHeap(batch);
+    pieceRows += batch.size();
+    scannedRows += batch.size();
+    pieceBytes += bytes;
+    meter.charge(bytes);
+    meter.check();
   }
 
   private List<Tagged> runPieces() {
+    slowWork.forEach(Runnable::run);
+    slowWork.clear();
     List<Tagged> result = new ArrayList<>();
     for (Piece piece : pieces) {
       PiecewiseRun run = runs.get(piece.fragment());
@@ -213,8 +234,7 @@ final class LongRead {
 
   private static SqlException tooLongAtOnce() {
     return new SqlException(
-            SqlState.LIMIT_EXCEEDED,
-            "the view cannot be read: one partition has too many rows, or its columns are too slow to compute")
-        .withDetail("Give its window functions a finer PARTITION BY, or simplify its columns.");
+            SqlState.LIMIT_EXCEEDED, "the view cannot be read: one partition has too many rows")
+        .withDetail("Give its window functions a finer PARTITION BY.");
   }
 }
