@@ -56,6 +56,11 @@ public class MeterHost {
     return Long.MAX_VALUE / 4;
   }
 
+  /** The same for rows, which take the later stages long however large the heap is. */
+  public long burstBytesMax() {
+    return viewBytesMax();
+  }
+
   /** Notes a function call that was too slow on one of this thread's shards. */
   public void noteSlow(Object call) {}
 

@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import java.util.BitSet;
@@ -223,6 +224,9 @@ final class PassMeter extends Meter {
 
   /** Rows that have folded take little, so this goes by what is held and not by what was sent. */
   private void weigh() {
+    // A join has a fuse for its time, which keeps its view's rows.
+    boolean isJoin = operator != null && operator.node.operator().step() instanceof Step.Join;
+    long bytesMax = isJoin ? host.viewBytesMax() : host.burstBytesMax();
     Blame blame = new Blame();
     long[] heldRows = {0};
     waiting.accept((lane, rows) -> {
@@ -240,8 +244,7 @@ final class PassMeter extends Meter {
             epoch.plan,
             ROWS_FACTOR * sourceRows,
             (view, bytes) ->
-                overruns.addBurst(view, epoch.number, bytes, host.elapsedNanos())
-                    > host.viewBytesMax())
+                overruns.addBurst(view, epoch.number, bytes, host.elapsedNanos()) > bytesMax)
         .forEach(target -> order(target, Overrun.Kind.MANY_ROWS));
   }
 }

@@ -5,13 +5,18 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.message.Message;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Passes one shard's reads back and forth between its worker and the background. */
 final class LongReads {
+  /** Past this many, a new read waits for a turn, so that a burst of them holds up no write. */
+  private static final int STARTED_AT_ONCE_MAX = 4;
+
   private final ShardId shard;
   private final Turns turns;
   private final BiConsumer<NodeId, Message.Reply> reply;
@@ -19,6 +24,10 @@ final class LongReads {
   /** The oldest first. */
   private final List<LongRead> reads = new ArrayList<>();
 
+  /** The newest first: it may well be a short one, which should not wait for a whole burst. */
+  private final Deque<LongRead> unstarted = new ArrayDeque<>();
+
+  private boolean isTurnOfUnstarted;
   private int nextPlace;
   private boolean isScanQueued;
 
@@ -39,7 +48,12 @@ final class LongReads {
       return;
     }
     reads.add(read);
-    scan(read, true);
+    if (reads.size() <= STARTED_AT_ONCE_MAX) {
+      scan(read, true);
+    } else {
+      unstarted.push(read);
+      queueScan();
+    }
   }
 
   /** This version, or the oldest that a read still has to scan. */
@@ -135,6 +149,7 @@ final class LongReads {
 
   private void end(LongRead read) {
     reads.remove(read);
+    unstarted.remove(read);
     read.close();
     queueScan();
   }
@@ -147,20 +162,32 @@ final class LongReads {
     }
   }
 
-  /** While memory is crowded, the large reads wait for the oldest one to finish. */
   private void scanNext() {
     isScanQueued = false;
+    isTurnOfUnstarted = !isTurnOfUnstarted;
+    if ((isTurnOfUnstarted || !scanStarted()) && !unstarted.isEmpty()) {
+      scan(unstarted.pop(), true);
+      queueScan();
+    } else if (isTurnOfUnstarted) {
+      var _ = scanStarted();
+    }
+  }
+
+  /** While memory is crowded, the large reads wait for the oldest one to finish. */
+  private boolean scanStarted() {
     boolean isCrowded = MeterHost.current().statementMemory().isCrowded();
     for (int tried = 0; tried < reads.size(); tried++) {
       nextPlace = (nextPlace + 1) % reads.size();
       LongRead read = reads.get(nextPlace);
       if (!read.isAway
+          && !unstarted.contains(read)
           && read.partsTaken == read.partsSent
           && (nextPlace == 0 || !isCrowded || read.isSmall())) {
         scan(read, false);
         queueScan();
-        return;
+        return true;
       }
     }
+    return false;
   }
 }

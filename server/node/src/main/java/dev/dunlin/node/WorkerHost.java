@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class WorkerHost extends ThreadHost {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final int NO_OPERATOR = -1;
+
+  /** Rows of this size take a worker a few tenths of a second to send, apply and save. */
+  private static final long BURST_BYTES_MAX = 8 << 20;
+
   private static final long JUST_NANOS = 2_000_000_000;
 
   private final long threadId = Thread.currentThread().threadId();
@@ -37,6 +41,11 @@ final class WorkerHost extends ThreadHost {
   @Override
   public long viewBytesMax() {
     return IS_METERING ? viewBytesMax : super.viewBytesMax();
+  }
+
+  @Override
+  public long burstBytesMax() {
+    return IS_METERING ? Math.min(viewBytesMax, BURST_BYTES_MAX) : viewBytesMax();
   }
 
   @Override
