@@ -103,7 +103,12 @@ final class TextFunctions {
         .returns(TEXT, row -> Texts.replace(row.text(0), row.text(1), row.text(2)));
     table
         .define("repeat", TEXT, INTEGER)
-        .returns(TEXT, row -> Texts.repeat(row.text(0), row.whole(1)));
+        .returns(
+            TEXT,
+            row -> {
+              row.checkLength(row.text(0).length() * row.whole(1));
+              return Texts.repeat(row.text(0), row.whole(1));
+            });
     table
         .define("lpad", TEXT, INTEGER)
         .returns(TEXT, row -> Texts.padStart(row.text(0), row.whole(1), " "));

@@ -16,15 +16,27 @@ import java.math.BigDecimal;
 public final class Arguments {
   private final Type[] types;
   private final Column[] columns;
+  private final Growth growth;
   private int row;
 
-  Arguments(Type[] types, Column[] columns) {
+  /** Throws if a row's result may not be this long. */
+  interface Growth {
+    void check(int row, long length);
+  }
+
+  Arguments(Type[] types, Column[] columns, Growth growth) {
+    this.growth = growth;
     this.types = types;
     this.columns = columns;
   }
 
   void moveTo(int next) {
     row = next;
+  }
+
+  /** Throws if the result may not be this long, which saves making it first. */
+  public void checkLength(long length) {
+    growth.check(row, length);
   }
 
   public int count() {

@@ -85,7 +85,9 @@ public final class Boxed implements Kernel {
         result.raise(row, strict || Marks.isError(marks[row]) ? marks[row] : Marks.VALUE);
       }
     }
-    Arguments cursor = new Arguments(argumentTypes, columns);
+    Arguments cursor =
+        new Arguments(
+            argumentTypes, columns, (row, length) -> checkGrowth("text", length, columns, row));
     Meter meter = Meter.current();
     int row = 0;
     long nanos = meter.nanos();
@@ -116,7 +118,7 @@ public final class Boxed implements Kernel {
     try {
       Object value = cell(body.apply(cursor));
       int length = Lengths.of(value);
-      checkGrowth(value, length, columns, row);
+      checkGrowth(value instanceof String ? "text" : "number", length, columns, row);
       result.set(row, value);
       return length > SHORT_LENGTH_MAX
           ? Math.max(0, length - lengthsRead(columns, row).getMax())
@@ -129,11 +131,9 @@ public final class Boxed implements Kernel {
     return 0;
   }
 
-  private void checkGrowth(@Nullable Object made, int length, Column[] columns, int row) {
+  private void checkGrowth(String made, long length, Column[] columns, int row) {
     if (length > growthMax && length > growthMax + 2 * lengthsRead(columns, row).getSum()) {
-      throw new SqlException(
-          SqlState.LIMIT_EXCEEDED,
-          "a function makes too long a " + (made instanceof String ? "text" : "number"));
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a function makes too long a " + made);
     }
   }
 
