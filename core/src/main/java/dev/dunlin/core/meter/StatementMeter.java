@@ -3,6 +3,7 @@ package dev.dunlin.core.meter;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -16,6 +17,7 @@ public final class StatementMeter extends Meter implements AutoCloseable {
 
   private final StatementMemory memory = MeterHost.current().statementMemory();
   private final BooleanSupplier isCanceled;
+  private final AtomicLong statementBytes;
   private MeterHost host = MeterHost.current();
   private long deadlineNanos = Long.MAX_VALUE;
   private long heldBytes;
@@ -33,8 +35,12 @@ public final class StatementMeter extends Meter implements AutoCloseable {
     }
   }
 
-  /** Any thread may make {@code isCanceled} true. */
-  public StatementMeter(BooleanSupplier isCanceled) {
+  /**
+   * @param isCanceled may become true on any thread
+   * @param statementBytes what the statement's meters on all of this node's shards hold together
+   */
+  public StatementMeter(BooleanSupplier isCanceled, AtomicLong statementBytes) {
+    this.statementBytes = statementBytes;
     this.isCanceled = isCanceled;
   }
 
@@ -96,17 +102,15 @@ public final class StatementMeter extends Meter implements AutoCloseable {
       return;
     }
     heldBytes += bytes;
-    if (bytes == 0 || (memory.add(bytes) && heldBytes <= memory.statementBytesMax())) {
-      return;
-    }
-    if (bytes > 0 && heldBytes > memory.statementBytesMax()) {
+    boolean fits = memory.add(bytes);
+    if (statementBytes.addAndGet(bytes) > memory.statementBytesMax() && bytes > 0) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED,
               "the query is too large: its rows, groups and long texts take over %d MB"
                   .formatted(memory.statementBytesMax() >> 20))
           .withDetail("Narrow it with WHERE or LIMIT, or make it a materialized view.");
     }
-    if (bytes > 0 && !isSmall()) {
+    if (!fits && bytes > 0 && !isSmall()) {
       throw new SqlException(SqlState.OUT_OF_MEMORY, "other queries have taken a node's memory")
           .withDetail("Try again later, or ask for fewer rows.");
     }

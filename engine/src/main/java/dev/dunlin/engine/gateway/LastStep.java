@@ -7,6 +7,7 @@ import dev.dunlin.engine.message.Tagged;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -31,7 +32,7 @@ record LastStep<T>(List<Tagged> input, Supplier<T> work, CompletableFuture<T> re
 
   /** A query changes no state, so even a bug in one only fails it. */
   private void attempt(boolean isBrief) {
-    try (StatementMeter meter = new StatementMeter(result::isDone)) {
+    try (StatementMeter meter = new StatementMeter(result::isDone, new AtomicLong())) {
       (isBrief ? meter.stepWithin(BRIEF_NANOS, work) : Optional.of(meter.step(work)))
           .ifPresent(result::complete);
     } catch (RuntimeException failure) {

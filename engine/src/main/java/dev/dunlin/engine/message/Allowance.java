@@ -20,6 +20,7 @@ public final class Allowance {
   private final long bytesMax;
   private final LongPredicate hasRoomFor;
   private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong workingBytes = new AtomicLong();
 
   /**
    * @param hasRoomFor whether answers of this size fit beside all else that the node holds now
@@ -27,6 +28,11 @@ public final class Allowance {
   public Allowance(long bytesMax, LongPredicate hasRoomFor) {
     this.bytesMax = Math.min(BYTES_MAX, bytesMax);
     this.hasRoomFor = hasRoomFor;
+  }
+
+  /** What the shards hold while they work the answers out, as their meters count it. */
+  public AtomicLong workingBytes() {
+    return workingBytes;
   }
 
   public long takenBytes() {

@@ -75,7 +75,7 @@ final class LongRead {
   /** What gives the pieces the rest of their rows. */
   private final List<Runnable> slowWork = new ArrayList<>();
 
-  private final StatementMeter meter = new StatementMeter(this::isCanceled);
+  private final StatementMeter meter;
   private List<PiecewiseRun> runs;
   private long scannedRows;
   private long pieceRows;
@@ -97,6 +97,7 @@ final class LongRead {
     this.fragments = fragments;
     this.inputs = inputs;
     this.allowance = allowance;
+    meter = new StatementMeter(() -> isCanceled, allowance.workingBytes());
     runs = newRuns();
   }
 
