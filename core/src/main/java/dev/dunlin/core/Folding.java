@@ -69,7 +69,8 @@ public final class Folding {
     return new Batch(columns, ((LongColumn) sums.getLast()).values());
   }
 
-  private static boolean cannotOverflow(Column sum) {
+  /** Whether any of a column's cells can be added up as longs. */
+  public static boolean cannotOverflow(Column sum) {
     long bits = 0;
     if (sum instanceof LongColumn longs) {
       for (long value : longs.values()) {

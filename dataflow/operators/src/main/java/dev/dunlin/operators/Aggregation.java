@@ -3,8 +3,12 @@ package dev.dunlin.operators;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.aggregate.AggregateLayout;
-import dev.dunlin.operators.aggregate.Groups;
+import dev.dunlin.operators.aggregate.AggregateRun;
+import dev.dunlin.operators.aggregate.AggregateState;
+import dev.dunlin.operators.aggregate.SharedPartials;
+import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.segment.Layout;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,11 +65,29 @@ public final class Aggregation {
         : new Part(number, 0, rows.withColumns(rows.columns().subList(0, keyCount)));
   }
 
+  /** The partials of rows from which several aggregates like this one each take some. */
+  public SharedPartials share(Batch rows) {
+    return new SharedPartials(layout, rows);
+  }
+
+  /** How a part is stored, given a layout that finds rows by the group's key. */
+  public Layout layout(int part, Layout byKey) {
+    return layout.layout(part, byKey);
+  }
+
   /**
-   * An empty state. If there are no key columns, the state that holds the empty key has its one row
-   * even with no input, and gives it in its first flush.
+   * A state with an empty cache. If there are no key columns, the one that holds the empty key has
+   * its one row even with no input.
+   *
+   * @param timeColumn the key's window of time, or {@link Layout#NO_TIME}
+   * @param storesSummaries whether it has always stored what large groups work out from their
+   *     values
    */
-  public AggregateState newState(boolean holdsEmptyKey) {
-    return new AggregateState(new Groups(layout), keyCount, holdsEmptyKey && keyCount == 0);
+  public OperatorState newState(int timeColumn, boolean holdsEmptyKey, boolean storesSummaries) {
+    return new AggregateState(layout, timeColumn, holdsEmptyKey && keyCount == 0, storesSummaries);
+  }
+
+  public AggregateRun newRun() {
+    return new AggregateRun(layout);
   }
 }

@@ -7,6 +7,7 @@ import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
+import dev.dunlin.operators.aggregate.AggregateRun;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.plan.Rel;
@@ -150,27 +151,31 @@ public final class OneOff {
   private void aggregate(Rel.Aggregate aggregate, Consumer<Batch> out) {
     Grouped groups = new Grouped(aggregate, quota);
     stream(groups.input, groups::add);
-    groups.state.flush(out);
+    groups.run.finish(out);
   }
 
   private void partitioned(Rel.Partitioned step, Consumer<Batch> out) {
     Keyed input = Keyed.of(step.input(), step.partition());
     Batch rows = Batches.withSign(collect(input.rel()), 1);
     Rel.Partitioned keyed = Rels.over(step, input.rel(), 0, input.key());
-    PartitionedState state = PartitionedState.of(keyed);
-    if (state instanceof RepeatState series) {
-      quota.giveRows(series.copiesOf(rows));
-    }
-    state.add(keyed instanceof Rel.Rank rank ? contenders(rank, rows) : rows);
     List<Integer> shown =
         IntStream.concat(
                 IntStream.range(0, step.input().types().size()),
                 IntStream.range(rows.width(), keyed.types().size()))
             .boxed()
             .toList();
+    Consumer<Batch> narrow = given -> out.accept(given.withColumns(given.columns(shown)));
+    if (keyed instanceof Rel.Repeat repeat) {
+      RepeatState series = new RepeatState(repeat.count());
+      quota.giveRows(series.copiesOf(rows));
+      series.repeat(rows, narrow);
+      return;
+    }
+    PartitionedState state = PartitionedState.of(keyed);
+    state.add(keyed instanceof Rel.Rank rank ? contenders(rank, rows) : rows);
     state.flush(given -> {
-      quota.giveRows(state instanceof RepeatState ? 0 : given.size());
-      out.accept(given.withColumns(given.columns(shown)));
+      quota.giveRows(given.size());
+      narrow.accept(given);
     });
   }
 
@@ -199,8 +204,7 @@ public final class OneOff {
     /** What it takes: its keys, and then the columns of the aggregate's input. */
     final Rel input;
 
-    final AggregateState state;
-    private final Aggregation aggregation;
+    final AggregateRun run;
     private final Runnable meter;
 
     Grouped(Rel.Aggregate aggregate, Quota quota) {
@@ -208,19 +212,19 @@ public final class OneOff {
       List<Expr> columns = new ArrayList<>(aggregate.keys());
       columns.addAll(Ops.identity(aggregate.input().types()));
       input = new Rel.Project(aggregate.input(), columns);
-      aggregation =
+      run =
           new Aggregation(
-              Ops.types(columns),
-              keyCount,
-              aggregate.calls().stream()
-                  .map(call -> call.map(expr -> expr.shifted(keyCount)))
-                  .toList());
-      state = aggregation.newState(true);
-      meter = quota.meter(state::bytes);
+                  Ops.types(columns),
+                  keyCount,
+                  aggregate.calls().stream()
+                      .map(call -> call.map(expr -> expr.shifted(keyCount)))
+                      .toList())
+              .newRun();
+      meter = quota.meter(run::bytes);
     }
 
     void add(Batch rows) {
-      aggregation.partials(rows).forEach(part -> state.add(part.number(), part.rows()));
+      run.add(rows);
       meter.run();
     }
   }

@@ -43,7 +43,7 @@ public final class PiecewiseRun {
   /** Gives the rest. */
   public void finish(Consumer<Batch> out) {
     if (groups != null) {
-      groups.state.flush(out);
+      groups.run.finish(out);
     }
     result.forEach(out);
   }

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  * they were and as they are, and no places are stored. Rows whose first term is an error sort
  * first, so the walk knows of them before it gives a place.
  */
-public final class RankState implements PartitionedState.Sorted {
+public final class RankState implements PartitionedState {
   private static final int ROOT = 0;
 
   /** How many of a partition's rows this epoch has touched. */
@@ -36,11 +36,11 @@ public final class RankState implements PartitionedState.Sorted {
   private static final int CHANGE = WEIGHT + 1;
   private static final int TOUCHED = WEIGHT + 2;
 
-  private final RankKind kind;
-  private final int width;
+  final RankKind kind;
+  final int width;
   private final List<Integer> partition;
-  private final long placeMax;
-  private final SortColumns sorting;
+  final long placeMax;
+  final SortColumns sorting;
   private final RowStore partitions;
   private final RowIndex partitionIndex;
   private final SortedRows sorted;
@@ -95,29 +95,29 @@ public final class RankState implements PartitionedState.Sorted {
       walk(touchedPartitions.get(i), false, output);
     }
     output.emit();
-    settleTouched();
+    settle();
   }
 
   @Override
   public void load(Batch changes) {
     add(changes);
-    settleTouched();
+    settle();
   }
 
-  private void settleTouched() {
+  private void settle() {
     for (int i = 0; i < touchedRows.size(); i += 2) {
-      settle(touchedRows.get(i), touchedRows.get(i + 1));
+      settleRow(touchedRows.get(i), touchedRows.get(i + 1));
     }
     touchedPartitions.release();
     touchedRows.release();
   }
 
   @Override
-  public void snapshot(Arc arc, Consumer<Batch> out) {
+  public void snapshot(Consumer<Batch> out) {
     check(touchedRows.isEmpty(), "a snapshot of a ranking in the middle of an epoch");
     Output output = new Output(out);
     partitionIndex.scan(
-        arc,
+        Arc.WHOLE,
         owners -> {
           for (int owner : owners) {
             walk(owner, true, output);
@@ -141,7 +141,12 @@ public final class RankState implements PartitionedState.Sorted {
     return partitions.bytes() + partitionIndex.bytes() + rows.bytes();
   }
 
-  private void settle(int owner, int id) {
+  /** A row's weight with this epoch's changes. */
+  long newWeight(int id) {
+    return rows.number(id, WEIGHT) + rows.number(id, CHANGE);
+  }
+
+  private void settleRow(int owner, int id) {
     long weight = rows.addNumber(id, WEIGHT, rows.number(id, CHANGE));
     rows.setNumber(id, CHANGE, 0);
     rows.setNumber(id, TOUCHED, 0);

@@ -10,57 +10,37 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.store.RowBag;
-import dev.dunlin.store.Tier;
-import java.util.ArrayList;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.OperatorState;
+import dev.dunlin.operators.state.Stores;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The state of a {@link Rel.Repeat}: its input, each row once. */
-public final class RepeatState implements PartitionedState {
+/**
+ * Gives the numbered copies of a {@link Rel.Repeat}. Its input is stored only for later readers.
+ */
+public final class RepeatState implements OperatorState {
   private final Evaluator count;
-  private final RowBag rows;
-  private final List<Batch> changes = new ArrayList<>();
 
-  public RepeatState(List<Type> inputTypes, Expr count) {
+  public RepeatState(Expr count) {
     this.count = Evaluator.compile(count);
-    rows = new RowBag(inputTypes);
   }
 
   @Override
-  public void add(Batch more) {
-    rows.add(more);
-    changes.add(more);
-  }
-
-  @Override
-  public void flush(Consumer<Batch> out) {
-    if (!changes.isEmpty()) {
-      Batch net = Batches.net(changes);
-      repeat(net, out);
-      changes.clear();
+  public void apply(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
+    for (InputPart part : input) {
+      stores.add(0, part.rows());
+      if (changes != null) {
+        repeat(Batches.net(List.of(part.rows())), changes);
+      }
     }
   }
 
   @Override
-  public void load(Batch more) {
-    rows.add(more);
-  }
-
-  @Override
-  public void snapshot(Arc arc, Consumer<Batch> out) {
-    rows.scan(arc, batch -> repeat(batch, out));
-  }
-
-  @Override
-  public void tiers(Consumer<Tier> out) {
-    out.accept(rows.tier());
-  }
-
-  @Override
-  public long bytes() {
-    return rows.bytes();
+  public void snapshot(Stores stores, Arc arc, Consumer<Batch> rows) {
+    stores.saved(0).scan(arc, batch -> repeat(batch, rows));
   }
 
   /** How many rows these changes give at most. */
@@ -70,7 +50,7 @@ public final class RepeatState implements PartitionedState {
         .sum();
   }
 
-  private void repeat(Batch input, Consumer<Batch> out) {
+  void repeat(Batch input, Consumer<Batch> out) {
     LongColumn counts = (LongColumn) count.evaluate(input);
     IntArrayList places = new IntArrayList();
     ColumnBuilder numbers = new ColumnBuilder(Type.BIGINT, 0);

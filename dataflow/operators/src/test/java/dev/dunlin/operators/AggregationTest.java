@@ -6,7 +6,6 @@ import static dev.dunlin.operators.Revisions.pick;
 import static dev.dunlin.operators.Rows.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Folding;
@@ -15,10 +14,17 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Rows.Failed;
+import dev.dunlin.operators.aggregate.SharedPartials;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.OperatorState;
+import dev.dunlin.operators.state.Stores;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.AggregateCall.Kind;
 import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,19 +58,53 @@ class AggregationTest {
           Stream.generate(() -> randomCall(random)).limit(random.nextInt(7)).toList();
       Rel plan = new Rel.Aggregate(Plans.scan(0, TYPES), COLUMNS.subList(0, keyCount), calls);
       Aggregation aggregation = new Aggregation(TYPES, keyCount, calls);
-      AggregateState state = aggregation.newState(true);
+      int timeColumn = keyCount > 0 && random.nextBoolean() ? 0 : Layout.NO_TIME;
+      StoredOperator state =
+          StoredOperator.of(aggregation, keyCount, timeColumn, seed % 5 > 0, SegmentSettings.TINY);
       Revisions input = new Revisions(random, TYPES, random.nextInt(3));
       Reference reference = new Reference(List.of(input.present));
-      Rows result = new Rows();
+      // Heavy rows make a group large, so that it gets a summary and keeps runners-up.
+      input.weightFactor = seed % 2 == 0 ? 1 : 20;
       for (int epoch = 0; epoch < 20; epoch++) {
         List<Aggregation.Part> parts = new ArrayList<>();
-        input.next().forEach(rows -> parts.addAll(aggregation.partials(rows)));
+        input.next().forEach(rows -> parts.addAll(partials(aggregation, rows, random)));
         foldSome(parts, random);
-        parts.forEach(part -> state.add(part.number(), part.rows()));
-        result.checkEpoch(
-            state::flush, out -> state.snapshot(Arc.WHOLE, out), reference.run(plan), seed);
+        state.checkEpoch(input(parts), reference.run(plan), random, "seed " + seed);
       }
+      state.checkStoresFollowFromInput("seed " + seed);
     }
+  }
+
+  @Test
+  void windowsThatHaveGoneQuietLeaveTheCache() {
+    List<Type> types = List.of(Type.BIGINT, Type.TIMESTAMP);
+    Aggregation aggregation = new Aggregation(types, 2, List.of(countRows()));
+    StoredOperator state = StoredOperator.of(aggregation, 2, 1, true, SegmentSettings.DEFAULT);
+    long early = 0;
+    for (long window = 0; window < 60; window++) {
+      for (int epoch = 0; epoch < 20; epoch++) {
+        BatchBuilder rows = new BatchBuilder(types, 0);
+        for (long key = 0; key < 10; key++) {
+          rows.add(1, 10L * epoch + key, window);
+        }
+        state.apply(input(aggregation.partials(rows.build())));
+      }
+      state.state().age();
+      early = window == 5 ? state.state().bytes() : early;
+    }
+    assertThat(state.state().bytes()).isLessThanOrEqualTo(early);
+    state.apply(input(aggregation.partials(Rows.batch(types, row(7L, 0L), 1))));
+    assertThat(state.result.weights).hasSize(12_000).containsKey(row(7L, 0L, 2L));
+  }
+
+  @Test
+  void aLargeGroupIsOpenedWithoutItsValues() {
+    OneGroup max = new OneGroup(Kind.MAX, Type.BIGINT, Type.BIGINT);
+    max.after(1, LongStream.range(0, 50_000).boxed().toArray());
+    max.state.reopen();
+    assertThat(max.after(1, 7L)).isEqualTo(49_999L);
+    assertThat(max.state.stored(max.aggregation.partCount()).weights).hasSize(1);
+    assertThat(max.state.state().bytes()).isLessThan(1000);
   }
 
   @Test
@@ -120,9 +160,14 @@ class AggregationTest {
     Aggregation aggregation =
         new Aggregation(
             TYPES, 0, List.of(countRows(), aggregate(Kind.SUM, COLUMNS.get(0), Type.BIGINT)));
-    assertThat(Rows.from(aggregation.newState(true)::flush).weights)
-        .isEqualTo(Map.of(row(0L, null), 1L));
-    assertThat(Rows.from(aggregation.newState(false)::flush).weights).isEmpty();
+    for (boolean holdsEmptyKey : List.of(true, false)) {
+      OperatorState state = aggregation.newState(Layout.NO_TIME, holdsEmptyKey, true);
+      StateTree tree = new StateTree(_ -> true, SegmentSettings.TINY);
+      Stores stores = new Stores.Live(part -> tree.open(part, Layout.keyed(List.of())), 1);
+      state.begin();
+      assertThat(Rows.from(out -> state.apply(List.of(), stores, out)).weights)
+          .isEqualTo(holdsEmptyKey ? Map.of(row(0L, null), 1L) : Map.of());
+    }
   }
 
   @Test
@@ -136,17 +181,19 @@ class AggregationTest {
             List.of(
                 aggregate(Kind.SUM, value, Type.NUMERIC),
                 aggregate(Kind.MAX, value, Type.NUMERIC)));
-    AggregateState state = aggregation.newState(false);
+    StoredOperator state =
+        StoredOperator.of(aggregation, 1, Layout.NO_TIME, true, SegmentSettings.DEFAULT);
     BatchBuilder builder = new BatchBuilder(types, 0);
     IntStream.range(0, 30_000).forEach(i -> builder.add(1, "key " + i / 2, BigDecimal.valueOf(i)));
-    Rows result = new Rows();
     for (long sign : new long[] {1, -1}) {
       Batch rows = sign > 0 ? builder.build() : builder.build().negate();
-      aggregation.partials(rows).forEach(part -> state.add(part.number(), part.rows()));
-      state.flush(result::add);
-      assertThat(result.weights).hasSize(sign > 0 ? 15_000 : 0);
+      state.apply(input(aggregation.partials(rows)));
+      assertThat(state.result.weights).hasSize(sign > 0 ? 15_000 : 0);
     }
-    assertThat(state.bytes()).isLessThan(2000);
+    for (int age = 0; age < 10; age++) {
+      state.state().age();
+    }
+    assertThat(state.state().bytes()).isLessThan(2000);
   }
 
   @Test
@@ -165,6 +212,26 @@ class AggregationTest {
         .as("one count and the two halves of one sum, and one bag")
         .extracting(Aggregation.Part::sumCount)
         .containsExactly(3, 0);
+  }
+
+  /** As a leaf makes them, or as a root does that picks its rows from a shared batch. */
+  private static List<Aggregation.Part> partials(
+      Aggregation aggregation, Batch rows, Random random) {
+    if (random.nextBoolean()) {
+      return aggregation.partials(rows);
+    }
+    List<Aggregation.Part> parts = new ArrayList<>();
+    SharedPartials shared = aggregation.share(rows);
+    for (int remainder : List.of(0, 1)) {
+      int[] half = IntStream.range(0, rows.size()).filter(row -> row % 2 == remainder).toArray();
+      shared.select(
+          half, half.length, (part, sums, own) -> parts.add(new Aggregation.Part(part, sums, own)));
+    }
+    return parts;
+  }
+
+  private static List<InputPart> input(List<Aggregation.Part> parts) {
+    return parts.stream().map(part -> new InputPart(part.number(), part.rows())).toList();
   }
 
   private static AggregateCall randomCall(Random random) {
@@ -211,24 +278,21 @@ class AggregationTest {
   private static final class OneGroup {
     private final Type argument;
     private final Aggregation aggregation;
-    private final AggregateState state;
-    private final Rows result = new Rows();
+    private final StoredOperator state;
 
     OneGroup(Kind kind, Type argument, Type type) {
       this.argument = argument;
       aggregation =
           new Aggregation(
               List.of(argument), 0, List.of(aggregate(kind, new Expr.Input(0, argument), type)));
-      state = aggregation.newState(true);
+      state = StoredOperator.of(aggregation, 0, Layout.NO_TIME, true, SegmentSettings.DEFAULT);
     }
 
     Object after(long weight, Object... values) {
       BatchBuilder rows = new BatchBuilder(List.of(argument), values.length);
       Arrays.stream(values).forEach(value -> rows.add(weight, value));
-      for (Aggregation.Part part : aggregation.partials(rows.build())) {
-        state.add(part.number(), Folding.fold(part.rows(), part.sumCount()));
-      }
-      state.flush(result::add);
+      state.apply(input(aggregation.partials(rows.build())));
+      Rows result = state.result;
       assertThat(result.weights.values()).containsExactly(1L);
       return result.weights.keySet().iterator().next().getFirst();
     }

@@ -24,6 +24,9 @@ final class Revisions {
 
   final Rows present = new Rows();
 
+  /** New rows have this many times their usual weight. */
+  long weightFactor = 1;
+
   private final Random random;
   private final List<Type> types;
   private final int errorPercent;
@@ -54,7 +57,7 @@ final class Revisions {
         }
       }
       if (step > 0) {
-        change(changes, row, pick(random, List.of(1L, 1L, 1L, 2L, 3L)));
+        change(changes, row, weightFactor * pick(random, List.of(1L, 1L, 1L, 2L, 3L)));
       }
     }
     Collections.shuffle(changes, random);

@@ -1,13 +1,10 @@
 package dev.dunlin.operators;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,23 +86,5 @@ final class Rows {
 
   boolean hasErrors() {
     return weights.keySet().stream().flatMap(List::stream).anyMatch(cell -> cell instanceof Failed);
-  }
-
-  /**
-   * Adds what a state gives at an epoch's end, which must be just what leads to {@code expected}.
-   */
-  void checkEpoch(
-      Consumer<Consumer<Batch>> flush,
-      Consumer<Consumer<Batch>> snapshot,
-      Rows expected,
-      int seed) {
-    List<Batch> changes = new ArrayList<>();
-    flush.accept(changes::add);
-    changes.forEach(this::add);
-    assertThat(weights).as("seed %d", seed).isEqualTo(expected.weights);
-    assertThat(from(snapshot).weights).as("seed %d", seed).isEqualTo(weights);
-    assertThat(of(changes).weights)
-        .as("nothing cancels, seed %d", seed)
-        .hasSize(changes.stream().mapToInt(Batch::size).sum());
   }
 }

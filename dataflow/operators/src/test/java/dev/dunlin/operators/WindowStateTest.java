@@ -2,7 +2,6 @@ package dev.dunlin.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
@@ -10,14 +9,17 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
-import java.util.ArrayList;
-import java.util.Collections;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.SegmentSettings;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -115,32 +117,28 @@ class WindowStateTest {
     assertThat(state.bytes()).isLessThan(1000);
   }
 
-  /** Now and then goes on with a new state, which is loaded with all changes in another order. */
+  /** Puts a copy of the partition in front of the rows, as the planner does. */
   private static void follow(Rel.Partitioned plan, Random random, int errorPercent, int seed) {
     Revisions input = new Revisions(random, TYPES, errorPercent);
     Reference reference = new Reference(List.of(input.present));
-    PartitionedState state = PartitionedState.of(plan);
-    List<Batch> history = new ArrayList<>();
-    Rows result = new Rows();
+    List<Expr> columns = Lists.concat(plan.partition(), Ops.identity(TYPES));
+    int keyCount = plan.partition().size();
+    Rel.Partitioned keyed =
+        Rels.over(
+            plan,
+            new Rel.Project(ROWS, columns),
+            keyCount,
+            IntStream.range(0, keyCount).boxed().toList());
+    Projection widen = Projection.compile(columns);
+    StoredOperator state = StoredOperator.of(keyed, Layout.NO_TIME, true, SegmentSettings.TINY);
+    state.givesOnlyNetChanges = false;
     for (int epoch = 0; epoch < 20; epoch++) {
-      List<Batch> changes = input.next();
-      history.addAll(changes);
-      changes.forEach(state::add);
-      state.flush(result::add);
-      assertThat(result.weights)
-          .as("seed %d: %s", seed, plan)
-          .isEqualTo(reference.run(plan).weights);
-      if (random.nextInt(6) == 0) {
-        state = PartitionedState.of(plan);
-        Collections.shuffle(history, random);
-        history.forEach(state::load);
-      }
-      if (random.nextBoolean()) {
-        PartitionedState latest = state;
-        assertThat(Rows.from(out -> latest.snapshot(Arc.WHOLE, out)).weights)
-            .as("seed %d", seed)
-            .isEqualTo(result.weights);
-      }
+      List<Batch> changes = input.next().stream().map(widen::apply).toList();
+      state.checkEpoch(
+          StoredOperator.input(changes),
+          reference.run(keyed),
+          random,
+          "seed %d: %s".formatted(seed, plan));
     }
   }
 }

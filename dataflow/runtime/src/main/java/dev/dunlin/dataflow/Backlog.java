@@ -1,126 +1,211 @@
 package dev.dunlin.dataflow;
 
-import com.carrotsearch.hppc.IntArrayList;
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.Folding;
+import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.dunlin.operators.state.InputPart;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one family that no operator has needed yet, in the sections that brought them. An
- * epoch then costs nothing for each operator that waits. Rows leave for their operators' {@link
- * Timeline timelines} many epochs at a time, or earlier for one operator that is read.
+ * The input of the operators whose changes nobody takes. An epoch brings most operators only a few
+ * rows, and reaching an operator costs more than those rows do. So their input waits in a {@link
+ * Stretch} for each stage, and is folded and stored many epochs at a time, while the shard is idle.
+ * A read of a version inside a stretch adds the effect of the stretch's rows up to that version.
  */
 final class Backlog {
-  private static final int DEALT_ROWS_MAX = 32_768;
+  private static final int STRETCH_ROWS_MAX = 32_768;
 
-  /** In place of an operator's number, for a row that it has taken. */
-  private static final int TAKEN = -1;
+  /** A stretch that has waited for this many epochs is stored even if the shard is never idle. */
+  private static final int PATIENCE_EPOCHS = 8;
 
-  private final Deque<Entry> entries = new ArrayDeque<>();
-  private final boolean holdsWholeRows;
-  private long bytes;
+  /**
+   * An operator that is read this often in one age takes its input at once, which makes reads
+   * cheap.
+   */
+  private static final int READS_MAX = 16;
 
-  /** Some {@link Packed} rows, and the number of the operator that each is for. */
-  @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
-  private record Entry(long epoch, int part, int[] operators, byte[] rows) {
-    long bytes() {
-      return Packed.bytes(rows) + (long) Integer.BYTES * operators.length;
+  private final IntObjectHashMap<Running> operators;
+  private final LongFunction<Runnable> hold;
+
+  /** By stage, the operators that may wait unless an epoch says otherwise. */
+  private final Map<Integer, BitSet> candidates = new HashMap<>();
+
+  private final BitSet oftenRead = new BitSet();
+  private final BitSet waitingNow = new BitSet();
+
+  /** The operators that may have rows in a stretch that is not stored. */
+  private final BitSet behind = new BitSet();
+
+  private final Map<Integer, Stretch> openByStage = new TreeMap<>();
+  private final Deque<Stretch> due = new ArrayDeque<>();
+  private final Deque<Stretch> stored = new ArrayDeque<>();
+  private int lateEpochs;
+
+  /** {@code hold} keeps an epoch's checkpoint waiting, as {@link StateTree#hold} does. */
+  Backlog(IntObjectHashMap<Running> operators, LongFunction<Runnable> hold) {
+    this.hold = hold;
+    this.operators = operators;
+  }
+
+  /** Notes how an operator has changed, with the plan. Either node may be absent. */
+  void review(@Nullable Node before, @Nullable Node after) {
+    if (before != null) {
+      candidatesOf(before.operator().stage()).clear(before.operator().number());
     }
-  }
-
-  Backlog(boolean holdsWholeRows) {
-    this.holdsWholeRows = holdsWholeRows;
-  }
-
-  boolean isEmpty() {
-    return entries.isEmpty();
-  }
-
-  long bytes() {
-    return bytes;
-  }
-
-  boolean hasRowsThrough(long epoch) {
-    return !entries.isEmpty() && entries.getFirst().epoch() <= epoch;
-  }
-
-  /** Copies the rows at the first {@code count} of some places of a section. */
-  void add(long epoch, int part, Batch tagged, int[] places, int count) {
-    Batch own = count == tagged.size() ? tagged : tagged.gather(places, 0, count);
-    entries.addLast(
-        new Entry(epoch, part, Family.operators(own), Packed.pack(Family.untagged(own))));
-    bytes += entries.getLast().bytes();
-  }
-
-  /** Gives an operator all its rows. It looks only at the epochs since it last did. */
-  void giveTo(Running operator) {
-    Deque<Entry> unseen = new ArrayDeque<>();
-    for (Entry entry : entries.reversed()) {
-      if (entry.epoch() <= operator.takenThrough) {
-        break;
-      }
-      unseen.addFirst(entry);
-    }
-    IntArrayList places = new IntArrayList();
-    for (Entry entry : unseen) {
-      int[] tags = entry.operators();
-      for (int row = 0; row < tags.length; row++) {
-        if (tags[row] == operator.number) {
-          tags[row] = TAKEN;
-          places.add(row);
-        }
-      }
-      if (!places.isEmpty()) {
-        Batch rows = Packed.unpack(entry.rows()).gather(places.buffer, 0, places.size());
-        operator.timeline.postpone(entry.epoch(), entry.part(), rows);
-        places.clear();
-      }
-      operator.takenThrough = entry.epoch();
+    // What follows a join that multiplies is metered in each epoch.
+    if (after != null
+        && after.operator().step().canBeScanned()
+        && !after.hasFeeds()
+        && !Blame.isOpenEnded(after.operator().step())
+        && !after.operator().lineage().amplified()) {
+      candidatesOf(after.operator().stage()).set(after.operator().number());
     }
   }
 
   /**
-   * Gives some of the oldest rows to their operators, as the input of a version below which none
-   * will be read. Says how many rows those were.
-   *
-   * @param receivers the timeline of each operator that is still there
+   * The stretch that takes a stage's rows of an epoch, if any operators wait. They wait with all of
+   * the epoch's rows or with none.
    */
-  long deal(long version, IntFunction<@Nullable Timeline> receivers) {
-    Map<Integer, List<Entry>> byPart = new TreeMap<>();
-    long rowCount = 0;
-    long epoch = 0;
-    // An epoch leaves whole, so that no state takes some of its parts without the others.
-    while (hasRowsThrough(rowCount < DEALT_ROWS_MAX ? version : epoch)) {
-      Entry entry = entries.removeFirst();
-      bytes -= entry.bytes();
-      byPart.computeIfAbsent(entry.part(), _ -> new ArrayList<>()).add(entry);
-      rowCount += entry.operators().length;
-      epoch = entry.epoch();
+  @Nullable Stretch stretchFor(Epoch epoch, int stage, long rowCount, Set<Integer> halted) {
+    waitingNow.clear();
+    if (rowCount < STRETCH_ROWS_MAX) {
+      waitingNow.or(candidatesOf(stage));
+      waitingNow.andNot(oftenRead);
+      halted.forEach(waitingNow::clear);
+      epoch.removeUrgent(waitingNow);
     }
-    long last = epoch;
-    byPart.forEach((part, some) -> {
-      IntArrayList operators = new IntArrayList();
-      some.forEach(entry -> operators.add(entry.operators()));
-      Family.forEachMember(
-          operators.toArray(),
-          Batch.concat(some.stream().map(entry -> Packed.unpack(entry.rows())).toList()),
-          (number, rows) -> {
-            Timeline timeline = number == TAKEN ? null : receivers.apply(number);
-            if (timeline != null && holdsWholeRows) {
-              // A row that came and went costs a sorted state far more than finding that out.
-              timeline.postponeInSlices(last, rows.hasDeletes() ? Folding.consolidate(rows) : rows);
-            } else if (timeline != null) {
-              timeline.postpone(last, part, rows);
-            }
-          });
-    });
-    return rowCount;
+    Stretch open = openByStage.get(stage);
+    if (open != null && open.waiting.equals(waitingNow) && open.rowCount < STRETCH_ROWS_MAX) {
+      return open;
+    }
+    close(stage);
+    if (waitingNow.isEmpty()) {
+      return null;
+    }
+    open =
+        new Stretch((BitSet) waitingNow.clone(), epoch.number, hold.apply(epoch.number), operators);
+    openByStage.put(stage, open);
+    behind.or(waitingNow);
+    return open;
+  }
+
+  /** Ends a stage's stretch. No stretch may span a cut, or a change of the plan. */
+  void close(int stage) {
+    Stretch open = openByStage.remove(stage);
+    if (open != null && open.rowCount == 0) {
+      open.release.run();
+    } else if (open != null) {
+      due.addLast(open);
+    }
+  }
+
+  void closeAll() {
+    List.copyOf(openByStage.keySet()).forEach(this::close);
+  }
+
+  /** Stores all that waits for an operator which is about to take input, or to give its rows. */
+  void catchUp(Running operator) {
+    if (behind.get(operator.number)) {
+      behind.clear(operator.number);
+      closeIfEndsBy(operator, Long.MAX_VALUE);
+      storeThrough(operator, Long.MAX_VALUE);
+    }
+  }
+
+  /** Ends the open stretch that an operator waits in, if that has no epoch after a version. */
+  void closeIfEndsBy(Running operator, long version) {
+    int stage = operator.node.operator().stage();
+    Stretch open = openByStage.get(stage);
+    if (open != null && open.waiting.get(operator.number) && open.lastEpoch <= version) {
+      close(stage);
+    }
+  }
+
+  /** An operator's input up to a version that its stores lack at that version. */
+  List<InputPart> unstoredAt(Running operator, long version) {
+    if (++operator.recentReads >= READS_MAX) {
+      oftenRead.set(operator.number);
+    }
+    storeThrough(operator, version);
+    return Stream.concat(
+            openByStage.values().stream(),
+            Stream.concat(due.stream(), stored.stream())
+                .filter(stretch -> stretch.lastEpoch > version))
+        .filter(stretch -> stretch.firstEpoch <= version && stretch.waiting.get(operator.number))
+        .flatMap(stretch -> stretch.inputOf(operator.number, version).stream())
+        .toList();
+  }
+
+  /** To be called for each operator every few seconds. */
+  void age(Running operator) {
+    if (operator.recentReads == 0) {
+      oftenRead.clear(operator.number);
+    }
+    operator.recentReads = 0;
+  }
+
+  void countEpoch() {
+    lateEpochs = hasWork() ? lateEpochs + 1 : 0;
+  }
+
+  boolean hasWork() {
+    return !due.isEmpty();
+  }
+
+  boolean hasWorkThrough(long epoch) {
+    return hasWork() && due.stream().anyMatch(stretch -> stretch.firstEpoch <= epoch);
+  }
+
+  boolean isOverdue() {
+    return hasWork() && lateEpochs > PATIENCE_EPOCHS;
+  }
+
+  /** Works on about this many rows at most, and says how many it did work on. */
+  long advance(long budgetRows) {
+    long workRows = 0;
+    while (workRows < budgetRows && hasWork()) {
+      long more = due.getFirst().advance();
+      if (more == 0) {
+        Stretch done = due.removeFirst();
+        done.release.run();
+        if (done.firstEpoch < done.lastEpoch) {
+          stored.addLast(done);
+        }
+      }
+      workRows += more;
+    }
+    return workRows;
+  }
+
+  void forgetBefore(long version) {
+    stored.removeIf(stretch -> stretch.lastEpoch <= version);
+  }
+
+  long bytes() {
+    return Stream.of(openByStage.values(), due, stored)
+        .flatMap(Collection::stream)
+        .mapToLong(stretch -> stretch.bytes)
+        .sum();
+  }
+
+  private void storeThrough(Running operator, long version) {
+    for (Stretch stretch : due) {
+      if (stretch.lastEpoch <= version && stretch.waiting.get(operator.number)) {
+        stretch.store(operator.number);
+      }
+    }
+  }
+
+  private BitSet candidatesOf(int stage) {
+    return candidates.computeIfAbsent(stage, _ -> new BitSet());
   }
 }

@@ -40,6 +40,16 @@ final class Blame {
 
   /** Whether an operator itself computes a call, as opposed to its feeds. */
   static boolean uses(Step step, Object call) {
+    return ownExpressions(step).stream().anyMatch(expression -> contains(expression, call));
+  }
+
+  /** Such an operator must work under a meter, and not first when somebody reads it. */
+  static boolean isOpenEnded(Step step) {
+    return step instanceof Step.Partitioned
+        && ownExpressions(step).stream().anyMatch(OpenEnded::isIn);
+  }
+
+  private static List<Expr> ownExpressions(Step step) {
     List<Expr> own = new ArrayList<>();
     if (step instanceof Step.Join join) {
       own.add(join.condition());
@@ -52,7 +62,7 @@ final class Blame {
                 return expression;
               });
     }
-    return own.stream().anyMatch(expression -> contains(expression, call));
+    return own;
   }
 
   /**

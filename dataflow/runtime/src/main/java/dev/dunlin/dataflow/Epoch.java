@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,18 +54,19 @@ final class Epoch {
     return handoutsByStage.getOrDefault(stage, List.of());
   }
 
-  boolean isFirstOf(int operator) {
-    return operator >= firstNewOperator;
+  /**
+   * Takes out the operators whose input cannot wait: those that are watched, new or being built.
+   */
+  void removeUrgent(BitSet operators) {
+    watchers.removeFrom(operators);
+    operators.clear(firstNewOperator, Math.max(firstNewOperator, operators.length()));
+    fillsBefore.filling().forEach(operators::clear);
+    plan.fills().filling().forEach(operators::clear);
   }
 
   /** Whether a build may bring an operator rows in this epoch. */
   boolean fills(int operator) {
     return has(fillsBefore.filling(), operator) || has(plan.fills().filling(), operator);
-  }
-
-  /** Whether an operator lacked input before this epoch, so that no earlier version can be read. */
-  boolean wasUnready(int operator) {
-    return has(fillsBefore.unready(), operator);
   }
 
   private static boolean has(Set<Integer> operators, int operator) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,28 +57,28 @@ record Family(
   }
 
   /** Splits a family's rows, each of which starts with its operator's number. */
-  static void forEachMember(Batch tagged, MemberRows out) {
-    forEachMember(operators(tagged), untagged(tagged), out);
-  }
-
-  static void forEachMember(int[] tags, Batch rows, MemberRows out) {
+  static void forEachMember(Batch tagged, IntPredicate isWanted, MemberRows out) {
+    long[] tags = ((LongColumn) tagged.column(0)).values();
     IntIntHashMap members = new IntIntHashMap();
-    IntArrayList numbers = new IntArrayList();
+    // The first bucket takes the rows that are not wanted.
+    IntArrayList numbers = IntArrayList.from(-1);
     int[] memberOfRow = new int[tags.length];
     int member = 0;
     for (int row = 0; row < tags.length; row++) {
       // A member's rows come in runs.
       if (row == 0 || tags[row] != tags[row - 1]) {
-        member = members.getOrDefault(tags[row], numbers.size());
+        int number = (int) tags[row];
+        member = isWanted.test(number) ? members.getOrDefault(number, numbers.size()) : 0;
         if (member == numbers.size()) {
-          members.put(tags[row], member);
-          numbers.add(tags[row]);
+          members.put(number, member);
+          numbers.add(number);
         }
       }
       memberOfRow[row] = member;
     }
     Buckets buckets = new Buckets(memberOfRow, numbers.size());
-    for (member = 0; member < numbers.size(); member++) {
+    Batch rows = tagged.withColumns(tagged.columns().subList(1, tagged.width()));
+    for (member = 1; member < numbers.size(); member++) {
       out.accept(numbers.get(member), buckets.take(rows, member));
     }
   }
@@ -89,10 +90,6 @@ record Family(
       operators[row] = (int) tags[row];
     }
     return operators;
-  }
-
-  static Batch untagged(Batch tagged) {
-    return tagged.withColumns(tagged.columns().subList(1, tagged.width()));
   }
 
   static Family ofRows(int stage, List<Type> types, int keyCount) {

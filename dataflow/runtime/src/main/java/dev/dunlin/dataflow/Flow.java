@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
@@ -21,8 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +34,14 @@ final class Flow implements ShardFlow {
   private static final int TURN_ROWS = 4_096;
   private static final int OPERATORS_PER_WEIGHING = 256;
   private static final int WEIGHING_TURNS_MAX = 8;
+  private static final int AGE_EPOCHS = 256;
   private static final long SMALL_BYTES_MAX = 1 << 20;
 
   private final Shard shard;
   private final List<Epoch> open = new ArrayList<>();
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
   private final Map<RelationId, Running> tables = new TreeMap<>();
-  private final Sweeper sweeper = new Sweeper(operators);
-
-  /** They may read operators that have left the plan, whose cold state must stay till then. */
-  private final List<SlicedScan> scans = new ArrayList<>();
-
+  private final Backlog backlog = new Backlog(operators, this::holdEpoch);
   private final Halts halts = new Halts();
   private final Overruns overruns = new Overruns(halts, open);
   private final HotValues hotValues = new HotValues();
@@ -53,6 +51,7 @@ final class Flow implements ShardFlow {
   private List<Cursor> cursors = List.of();
   private @Nullable Watchers watchers;
   private long lastOpened;
+  private long finishedCut;
   private int turn;
   private boolean hasStageFinished;
   private long weighings;
@@ -86,7 +85,8 @@ final class Flow implements ShardFlow {
       long epoch, Plan epochPlan, Set<RelationId> watched, Map<RelationId, Batch> tableChanges) {
     check(epoch == lastOpened + 1, "epoch %d opened after %d", epoch, lastOpened);
     lastOpened = epoch;
-    sweeper.takeTurn(epoch);
+    backlog.countEpoch();
+    age(epoch);
     SharedPlan shared = (SharedPlan) epochPlan;
     if (watchers == null || !watchers.isFor(shared, watched)) {
       watchers = new Watchers(shared, watched);
@@ -129,7 +129,7 @@ final class Flow implements ShardFlow {
   @Override
   public boolean advance() {
     // Waiting input must not pile up behind a shard that is never idle.
-    long budgetRows = TURN_ROWS - (sweeper.isOverdue() ? sweeper.advance(TURN_ROWS / 2) : 0);
+    long budgetRows = TURN_ROWS - (backlog.isOverdue() ? backlog.advance(TURN_ROWS / 2) : 0);
     int idle = 0;
     while (!open.isEmpty() && budgetRows > 0) {
       if (!isCurrent(open.getFirst())) {
@@ -153,6 +153,11 @@ final class Flow implements ShardFlow {
     }
     overruns.publish(plan);
     publishProgress();
+    if (backlog.hasWorkThrough(finishedCut)) {
+      // A checkpoint waits for these rows, so they cannot wait for a pause.
+      backlog.advance(budgetRows);
+      return true;
+    }
     return budgetRows <= 0 || prepareArcs();
   }
 
@@ -174,12 +179,12 @@ final class Flow implements ShardFlow {
 
   @Override
   public boolean needsSweeping() {
-    return sweeper.hasWork();
+    return backlog.hasWork();
   }
 
   @Override
   public void sweep() {
-    sweeper.advance(Sweeper.SLICE_ROWS);
+    backlog.advance(TURN_ROWS);
   }
 
   @Override
@@ -188,16 +193,11 @@ final class Flow implements ShardFlow {
     if (viewPlan == null) {
       return false;
     }
-    Running operator = operators.get(viewPlan.tail().source());
-    checkReadable(viewPlan, version);
-    sweeper.catchUp(operator, version);
-    Consumer<Batch> derive = batch -> viewPlan.derive(batch, rows);
     if (keys.isPresent()) {
-      int keyCount = operator.node.operator().step().keyTypes().size();
-      operator.timeline.lookUp(
-          version, keys.get(), IntStream.range(0, keyCount).boxed().toList(), derive);
+      ViewRead read = read(viewPlan, version, keys.get()::select);
+      keys.get().forEachArc(arc -> read.scan(arc, rows));
     } else {
-      operator.timeline.scan(version, derive);
+      read(viewPlan, version, (all, _) -> all).scan(Arc.WHOLE, rows);
     }
     return true;
   }
@@ -205,11 +205,9 @@ final class Flow implements ShardFlow {
   @Override
   public SlicedScan scanInSlices(RelationId view, long version) {
     ViewPlan viewPlan = plan.views().get(view.number());
-    Running operator = operators.get(viewPlan.tail().source());
-    checkReadable(viewPlan, version);
-    sweeper.catchUp(operator, version);
-    scans.add(new SlicedScan(viewPlan, operator, version));
-    return scans.getLast();
+    // Otherwise rows that the scan takes for waiting could be stored under its version meanwhile.
+    backlog.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
+    return new SlicedScan(read(viewPlan, version, (all, _) -> all));
   }
 
   @Override
@@ -243,7 +241,7 @@ final class Flow implements ShardFlow {
         .map(each ->
             new OperatorUse(
                 each.number,
-                each.rowCount + each.timeline.postponedRowCount,
+                each.rowCount,
                 each.bytes,
                 each.cpuNanos,
                 lags.getOrDefault(each.node.operator().stage(), 0L)))
@@ -252,13 +250,12 @@ final class Flow implements ShardFlow {
 
   @Override
   public void forgetBefore(long version) {
-    scans.removeIf(scan -> scan.isDone() || scan.version < version);
-    sweeper.forgetBefore(Math.min(version, lastOpened - open.size()));
+    backlog.forgetBefore(version);
   }
 
   @Override
   public void tiers(Consumer<Tier> out) {
-    scans.forEach(scan -> scan.holder.tiers(out));
+
     for (ObjectCursor<Running> operator : operators.values()) {
       operator.value.holder.tiers(out);
     }
@@ -266,7 +263,7 @@ final class Flow implements ShardFlow {
 
   @Override
   public long recentBytes() {
-    return sweeper.bytes();
+    return backlog.bytes();
   }
 
   @Override
@@ -295,6 +292,33 @@ final class Flow implements ShardFlow {
         .map(node -> operators.get(node.operator().number()).holder)
         .mapToLong(holder -> holder instanceof JoinHolder join ? join.pairsTried() : 0)
         .sum();
+  }
+
+  private ViewRead read(
+      ViewPlan view, long version, BiFunction<Batch, List<Integer>, Batch> select) {
+    checkReadable(view, version);
+    Running operator = operators.get(view.tail().source());
+    // A suspended view's last version may be long past, but nothing has been added since.
+    boolean isLast = view.suspension().filter(why -> why.lastVersion() == version).isPresent();
+    long stored = isLast ? Long.MAX_VALUE : version;
+    return new ViewRead(view, operator, stored, backlog.unstoredAt(operator, stored), select);
+  }
+
+  private Runnable holdEpoch(long epoch) {
+    return shard.state().hold(epoch);
+  }
+
+  /** Each epoch takes a few of the operators. */
+  private void age(long epoch) {
+    for (int number = (int) (epoch % AGE_EPOCHS);
+        number < plan.nextOperator();
+        number += AGE_EPOCHS) {
+      Running operator = operators.get(number);
+      if (operator != null && operator.holder instanceof StateHolder holder) {
+        holder.state.age();
+        backlog.age(operator);
+      }
+    }
   }
 
   /**
@@ -346,7 +370,7 @@ final class Flow implements ShardFlow {
       return null;
     }
     epoch.delivered[stage] = null;
-    StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, sweeper, halts, shard);
+    StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, backlog, halts, shard);
     hotValues.add(sections, epoch.plan);
     pass.accept(sections);
     if (stage == Stage.TABLES && !epoch.tableChanges.isEmpty()) {
@@ -364,11 +388,15 @@ final class Flow implements ShardFlow {
   private void finish(Cursor cursor, Epoch epoch) {
     cursor.pass = null;
     cursor.epoch++;
+    if (shard.state().isCut(epoch.number)) {
+      backlog.close(cursor.stage.number());
+    }
     hasStageFinished = true;
     epoch.finish(cursor.stage, shard);
     if (epoch.isFinished()) {
       open.removeFirst();
       finishedPlan = epoch.plan;
+      finishedCut = shard.state().isCut(epoch.number) ? epoch.number : finishedCut;
       shard.epochFinished(epoch.number);
     }
   }
@@ -384,11 +412,13 @@ final class Flow implements ShardFlow {
   }
 
   private void switchTo(SharedPlan next, long epoch) {
+    backlog.closeAll();
     cursors = next.stages().stream().map(stage -> new Cursor(stage, epoch)).toList();
     next.nodes()
         .compareWith(
             plan.nodes(),
             (before, after) -> {
+              backlog.review(before, after);
               if (after == null) {
                 remove(requireNonNull(before).operator());
               } else if (before == null) {
@@ -413,7 +443,7 @@ final class Flow implements ShardFlow {
 
   private void update(Running operator, Node node) {
     operator.node = node;
-    sweeper.review(node);
+
     if (node.hasFeeds()) {
       operator.holder.want(Floors.NONE);
     }
@@ -429,7 +459,9 @@ final class Flow implements ShardFlow {
   }
 
   private void remove(Operator operator) {
-    sweeper.untrack(operators.remove(operator.number()));
+    // A cut from before this plan may still lack the operator's rows.
+    backlog.catchUp(operators.get(operator.number()));
+    operators.remove(operator.number());
     halts.remove(operator.number());
     if (operator.step() instanceof Step.Table table) {
       tables.remove(table.scan().relation());

@@ -226,8 +226,10 @@ final class Graph implements Normaliser.Operators {
       Step.Aggregate step = split.helper(measure);
       Operator helper =
           add(
-              placer.placeBefore(
-                  aggregate.stage(), nextOperator++, step, lineage(step), upstream(step)));
+              placer
+                  .placeBefore(
+                      aggregate.stage(), nextOperator++, step, lineage(step), upstream(step))
+                  .withPlanVersion(aggregate.planVersion()));
       Arm rows = Arm.of(helper.number(), family(helper).output(step, step.measures()));
       feeds.addAll(
           placer.taggedFeeds(family.input(split.fromHelper(measure, rows)), number, added));
@@ -331,7 +333,21 @@ final class Graph implements Normaliser.Operators {
   }
 
   private Operator create(Step step) {
-    return add(placer.place(nextOperator++, step, lineage(step), upstream(step), planVersion));
+    Lineage lineage = lineage(step);
+    if (step instanceof Step.Keep keep && planVersion > Relation.View.FIRST_PLAN_VERSION) {
+      // Its rows are stored by their key, so a reader gets them in that order.
+      lineage =
+          new Lineage(
+              lineage.tables(),
+              lineage.keys(),
+              Lineage.places(0, keep.keyCount()),
+              lineage.multiplies(),
+              lineage.amplified());
+    }
+    return add(
+        placer
+            .place(nextOperator++, step, lineage, upstream(step), planVersion)
+            .withPlanVersion(planVersion));
   }
 
   private Operator add(Operator operator) {

@@ -78,6 +78,13 @@ public final class Intake {
     return (int) store & ((1 << PART_BITS) - 1);
   }
 
+  /**
+   * The number of a store in the state tree, where the top byte tells operators' from the others.
+   */
+  static long inTree(int operator, int part) {
+    return 3L << 56 | store(operator, part);
+  }
+
   private static long store(long operator, int part) {
     return operator << PART_BITS | part;
   }
@@ -136,7 +143,9 @@ public final class Intake {
       sink.accept(store(side.join(), lane.part), lane.sumCount, rows);
     } else {
       Family.forEachMember(
-          rows, (operator, own) -> sink.accept(store(operator, lane.part), lane.sumCount, own));
+          rows,
+          _ -> true,
+          (operator, own) -> sink.accept(store(operator, lane.part), lane.sumCount, own));
     }
     return all.size();
   }

@@ -12,6 +12,7 @@ import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.match.Terms;
 import dev.dunlin.dataflow.normal.StepCodec;
 import dev.dunlin.expr.ExprCodec;
+import dev.dunlin.plan.Relation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,9 @@ final class NodeCodec {
   }
 
   private static void writeOperator(Operator operator, WireWriter out) {
-    StepCodec.write(operator.step(), out.writeInt(operator.number()));
+    // Format 4 has no plan version. A negative number tells the two apart.
+    StepCodec.write(
+        operator.step(), out.writeInt(~operator.planVersion()).writeInt(operator.number()));
     Lineage lineage = operator.lineage();
     out.writeList(lineage.tables(), RelationId::write)
         .writeList(lineage.keys(), (key, to) -> to.writeInts(key.stream().sorted().toList()))
@@ -113,8 +116,9 @@ final class NodeCodec {
   }
 
   private Operator readOperator(WireReader in) {
+    int first = in.readInt();
     return new Operator(
-        in.readInt(),
+        first < 0 ? in.readInt() : first,
         StepCodec.read(in),
         new Lineage(
             new TreeSet<>(in.readList(RelationId::read)),
@@ -124,7 +128,8 @@ final class NodeCodec {
             in.readBoolean()),
         in.readInt(),
         in.readList(this::readInlet),
-        in.readList(this::readFeed));
+        in.readList(this::readFeed),
+        first < 0 ? ~first : Relation.View.FIRST_PLAN_VERSION);
   }
 
   private static void writeInlet(Inlet inlet, WireWriter out) {

@@ -1,21 +1,47 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.plan.Relation;
 import java.util.List;
 
 /**
  * A step with its place in the plan. A number is never used twice.
  *
  * @param inlets one for each of the step's inputs, and more once it has been spread
+ * @param planVersion that of the view for which it was made
  */
 record Operator(
-    int number, Step step, Lineage lineage, int stage, List<Inlet> inlets, List<Feed> feeds) {
+    int number,
+    Step step,
+    Lineage lineage,
+    int stage,
+    List<Inlet> inlets,
+    List<Feed> feeds,
+    int planVersion) {
+
+  Operator(
+      int number, Step step, Lineage lineage, int stage, List<Inlet> inlets, List<Feed> feeds) {
+    this(number, step, lineage, stage, inlets, feeds, Relation.View.FIRST_PLAN_VERSION);
+  }
+
+  Operator withPlanVersion(int version) {
+    return new Operator(number, step, lineage, stage, inlets, feeds, version);
+  }
+
   Operator withInput(Step extended, List<Feed> others) {
-    return new Operator(number, extended, lineage, stage, inlets, others);
+    return new Operator(number, extended, lineage, stage, inlets, others, planVersion);
   }
 
   Operator withInlets(List<Inlet> others) {
-    return new Operator(number, step, lineage, stage, others, feeds);
+    return new Operator(number, step, lineage, stage, others, feeds, planVersion);
+  }
+
+  /**
+   * Whether it also stores some of what it works out from its input. One of format 4 cannot start
+   * to, since any owner's checkpoint of the same epochs must add up to the same rows.
+   */
+  boolean storesDerivedRows() {
+    return planVersion > Relation.View.FIRST_PLAN_VERSION;
   }
 
   /** Whether it is an aggregate with {@link ValueSplit helpers}. */
@@ -33,7 +59,7 @@ record Operator(
 
   /** The operator with the state that it has, and no more input. */
   Operator frozen() {
-    return new Operator(number, step, lineage, Stage.TABLES, inlets, List.of());
+    return new Operator(number, step, lineage, Stage.TABLES, inlets, List.of(), planVersion);
   }
 
   boolean isFrozen() {

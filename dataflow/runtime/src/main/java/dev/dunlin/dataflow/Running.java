@@ -4,10 +4,9 @@ package dev.dunlin.dataflow;
 final class Running {
   final int number;
 
-  final Timeline timeline;
   final long firstEpoch;
 
-  /** Whether views can be read from it, so that its changes must be kept for scans. */
+  /** Whether views can be read from it. */
   final boolean scanned;
 
   final Router router;
@@ -21,13 +20,10 @@ final class Running {
   /** Whether its stage has it in the queue of operators with input. */
   boolean queued;
 
-  /** Whether the sweeper has it. */
-  boolean tracked;
+  /** How often views were read from it in the last few seconds. */
+  int recentReads;
 
-  /** The last epoch of its family's {@link Backlog} from which it has taken its rows. */
-  long takenThrough;
-
-  /** The rows that it has taken at once, and given. */
+  /** The rows that it has taken and given. */
   long rowCount;
 
   /** The CPU time that it has taken, with its feeds. */
@@ -44,7 +40,7 @@ final class Running {
     this.firstEpoch = firstEpoch;
     number = node.operator().number();
     holder = Holder.of(this, shard);
-    timeline = new Timeline(holder);
+
     router = new Router(shard.ringShare());
     scanned = node.operator().step().canBeScanned();
   }

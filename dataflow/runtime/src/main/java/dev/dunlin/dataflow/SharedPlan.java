@@ -142,27 +142,18 @@ record SharedPlan(
 
   @Override
   public boolean isLoaded(long store) {
-    return true;
+    return Intake.isHalt(store) || inletOf(store) instanceof Inlet.JoinSide;
   }
 
   @Override
   public Layout layoutOf(long store) {
-    return Layout.unkeyed(placementOf(store));
-  }
-
-  /** A family's rows travel after their operator's number, and are stored without it. */
-  private Placement placementOf(long store) {
     if (isOnEveryShard(store)) {
-      return Placement.everywhere();
+      return Layout.unkeyed(Placement.everywhere());
     }
-    Inlet inlet = inletOf(store);
-    List<Integer> key = ((Section.ByKey) inlet.target()).columns();
-    if (inlet instanceof Inlet.JoinSide) {
-      return Placement.by(key);
-    }
-    List<Integer> stored =
-        key.stream().filter(column -> column > 0).map(column -> column - 1).toList();
-    return key.contains(0) ? Placement.by(Intake.operatorOf(store), stored) : Placement.by(stored);
+    return inletOf(store) instanceof Inlet.JoinSide side
+        ? Layout.unkeyed(Placement.by(((Section.ByKey) side.target()).columns()))
+        : StateHolder.layoutOf(
+            nodes.get(Intake.operatorOf(store)).operator(), Intake.partOf(store));
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One stage's work on one epoch, on one shard. */
@@ -24,7 +25,7 @@ final class StagePass {
 
   private final Epoch epoch;
   private final IntObjectHashMap<Running> operators;
-  private final Sweeper sweeper;
+  private final Backlog backlog;
   private final Halts halts;
   private final ShardFlow.Shard shard;
   private final PassMeter meter;
@@ -42,12 +43,12 @@ final class StagePass {
       Stage stage,
       Overruns overruns,
       IntObjectHashMap<Running> operators,
-      Sweeper sweeper,
+      Backlog backlog,
       Halts halts,
       ShardFlow.Shard shard) {
     this.epoch = epoch;
     this.operators = operators;
-    this.sweeper = sweeper;
+    this.backlog = backlog;
     this.halts = halts;
     this.shard = shard;
     this.stage = stage;
@@ -73,16 +74,25 @@ final class StagePass {
         announceHalt(halted);
       }
     }
-    Outbox matched = new Outbox();
+    long rowCount = 0;
     for (Section section : sections) {
-      if (Shuffle.hasLane(section.lane())) {
-        Shuffle shuffle = Shuffle.of(section.lane(), epoch.plan.nodes());
-        shuffle.fanout().send(shuffle.widen(section.rows()), matched::add);
+      rowCount += joinSideOf(section) == null ? section.rows().size() : 0;
+    }
+    Stretch stretch = backlog.stretchFor(epoch, stage.number(), rowCount, halts.operators());
+    IntPredicate isUrgent =
+        number -> (stretch == null || !stretch.waiting.get(number)) && !halts.has(number);
+    for (Section section : sections) {
+      Inlet.JoinSide side = joinSideOf(section);
+      if (side != null) {
+        accept(side, section);
       } else if (section.lane() != Halts.LANE) {
-        accept(section);
+        Splitter splitter = Splitter.of(section, epoch.plan);
+        splitter.split(section.rows(), isUrgent, this::addAtOnce);
+        if (stretch != null) {
+          stretch.add(epoch.number, section, splitter);
+        }
       }
     }
-    matched.sections().forEach(this::accept);
   }
 
   void add(Running operator, int part, Batch rows) {
@@ -107,8 +117,10 @@ final class StagePass {
   }
 
   private void handOut(Running operator, Handout handout) {
+    backlog.catchUp(operator);
     enqueue(operator);
     if (operator.scanned && operator.firstEpoch == epoch.number) {
+      ((StateHolder) operator.holder).state.begin();
       return;
     }
     for (Handout.Slice slice : handout.slices()) {
@@ -186,9 +198,10 @@ final class StagePass {
   }
 
   private boolean advance(Running operator) {
-    if (operator.scanned && !keepsChanges(operator) && !hasReaders(operator)) {
-      operator.holder.absorb();
-      return false;
+    if (operator.scanned
+        && !hasReaders(operator)
+        && !Blame.isOpenEnded(operator.node.operator().step())) {
+      return ((StateHolder) operator.holder).absorb(epoch.number);
     }
     return operator.holder.advance(epoch.number, changes -> pass(operator, changes));
   }
@@ -196,13 +209,6 @@ final class StagePass {
   private boolean hasReaders(Running operator) {
     return operator.node.feedsAnyRowsAt(epoch.plan.fills().cursorOf(operator.number))
         || epoch.watchers.watches(operator.number);
-  }
-
-  /** No view of a new operator, or of one that lacked input, exists at an earlier version. */
-  private boolean keepsChanges(Running operator) {
-    return operator.scanned
-        && operator.firstEpoch < epoch.number
-        && !epoch.wasUnready(operator.number);
   }
 
   private boolean advanceFused(Running operator, Multiplier join) {
@@ -250,23 +256,22 @@ final class StagePass {
     shard.changed(view.id(), epoch.number, Suspension.sign(Ops.types(view.tail().columns())));
   }
 
-  private void accept(Section section) {
-    Inlet inlet = epoch.plan.inletsByLane().get(section.lane());
-    Batch rows = halts.wanted(inlet, section.rows());
-    if (rows.isEmpty()) {
-      return;
-    }
-    shard.intake(epoch.number).add(inlet, section.withRows(rows), operators.size());
-    if (inlet instanceof Inlet.JoinSide side) {
-      add(operators.get(side.join()), side.side(), rows);
-    } else {
-      Batch urgent = sweeper.putOff(epoch.number, inlet, section.withRows(rows), this::canWait);
-      split(urgent, section.lane() - inlet.firstLane());
+  private Inlet.@Nullable JoinSide joinSideOf(Section section) {
+    return section.lane() != Halts.LANE
+            && !Shuffle.hasLane(section.lane())
+            && epoch.plan.inletsByLane().get(section.lane()) instanceof Inlet.JoinSide side
+        ? side
+        : null;
+  }
+
+  private void accept(Inlet.JoinSide side, Section section) {
+    if (!halts.has(side.join()) && !section.rows().isEmpty()) {
+      shard.intake(epoch.number).add(side, section, operators.size());
+      add(operators.get(side.join()), side.side(), section.rows());
     }
   }
 
   private void snapshot(Running operator, Arc arc, Consumer<Batch> rows) {
-    sweeper.catchUp(operator, epoch.number - 1);
     operator.holder.snapshot(
         epoch.number,
         arc,
@@ -277,25 +282,10 @@ final class StagePass {
         });
   }
 
-  private void split(Batch tagged, int part) {
-    Family.forEachMember(
-        tagged,
-        (number, rows) -> {
-          Running operator = operators.get(number);
-          sweeper.catchUp(operator, epoch.number - 1);
-          add(operator, part, rows);
-        });
-  }
-
-  /**
-   * The answer is the same for all of an operator's parts, so an epoch waits whole or not at all.
-   * Rows from a build could pile up to a long stall.
-   */
-  private boolean canWait(int operator) {
-    return sweeper.mayWait(operator)
-        && !epoch.watchers.watches(operator)
-        && !epoch.isFirstOf(operator)
-        && !epoch.fills(operator);
+  private void addAtOnce(int number, int part, Batch rows) {
+    Running operator = operators.get(number);
+    backlog.catchUp(operator);
+    add(operator, part, rows);
   }
 
   private void enqueue(Running operator) {
@@ -309,10 +299,6 @@ final class StagePass {
     workRows += changes.size();
     operator.rowCount += changes.size();
     meter.countSource(fuse == null ? changes.size() : 0);
-    if (keepsChanges(operator)) {
-      operator.timeline.addChange(epoch.number, changes);
-      sweeper.track(operator);
-    }
     Node node = operator.node;
     if (!node.feeds().isEmpty()) {
       operator.router.send(node, changes, sink);

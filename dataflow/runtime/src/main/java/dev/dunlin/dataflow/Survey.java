@@ -82,7 +82,7 @@ public record Survey(
         survey.halts.put(number, halted.firstEpochOf(number));
       }
       if (measure) {
-        survey.bytes.put(number, operator.holder.bytes());
+        survey.bytes.put(number, operator.holder.storedBytes());
         operator.holder.tiers(cold -> survey.bytes.merge(number, cold.thawedBytes(), Long::sum));
       }
       if (operator.holder instanceof JoinHolder join && plan.multiplying().contains(number)) {

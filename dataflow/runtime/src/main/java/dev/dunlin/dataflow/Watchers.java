@@ -45,6 +45,10 @@ final class Watchers {
     return operators.get(operator);
   }
 
+  void removeFrom(BitSet others) {
+    others.andNot(operators);
+  }
+
   List<ViewPlan> of(int operator) {
     return byOperator.getOrDefault(operator, List.of());
   }

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Shards joined by an exchange that folds, orders and delays at random. */
 final class FakeCluster {
+  static final int CUT_EPOCHS = 32;
+
   /** Sees what the shards give. */
   interface Observer {
     void changed(RelationId view, long epoch, Batch changes);
@@ -51,28 +53,39 @@ final class FakeCluster {
   private final List<Runnable> inFlight = new ArrayList<>();
   private final Set<Integer> blockedRoutes = new HashSet<>();
   private boolean hasPauses = true;
+  private int cutEpochs = CUT_EPOCHS;
   private long epoch;
   private long sentRows;
   private long scannedRows;
   private long sentSections;
 
   FakeCluster(int shardCount, Random random, Observer observer) {
+    this(shardCount, random, observer, SegmentSettings.TINY);
+  }
+
+  FakeCluster(int shardCount, Random random, Observer observer, SegmentSettings settings) {
     this.random = random;
     this.observer = observer;
     for (int index = 0; index < shardCount; index++) {
-      shards.add(new FakeShard(index));
+      shards.add(new FakeShard(index, settings));
     }
   }
 
   /** Opens the next epoch. Each shard will get to it in its own time. */
   long open(Plan plan, Set<RelationId> watched, Map<RelationId, Batch> changes) {
     long number = ++epoch;
+    boolean isCut = number % cutEpochs == 0;
     for (FakeShard shard : shards) {
       Map<RelationId, Batch> own = new HashMap<>();
       changes.forEach(
           (table, rows) -> own.put(table, split(rows, List.of(0)).take(rows, shard.index)));
       shard.history.add(own);
-      shard.unopened.add(() -> shard.flow.open(number, plan, watched, own));
+      shard.unopened.add(() -> {
+        shard.flow.open(number, plan, watched, own);
+        if (isCut) {
+          shard.cutAt(number);
+        }
+      });
     }
     return number;
   }
@@ -112,6 +125,7 @@ final class FakeCluster {
 
   /** From now on the shards move what state they can to disk. */
   void spill() {
+    cutEpochs = 5;
     StateBudget none = new StateBudget(1, new MemoryScratch(() -> false));
     shards.forEach(shard -> shard.spiller = new Spiller(none, shard.flow::tiers));
   }
@@ -138,7 +152,10 @@ final class FakeCluster {
   }
 
   void forgetBefore(long version) {
-    shards.forEach(shard -> shard.flow.forgetBefore(version));
+    for (FakeShard shard : shards) {
+      shard.flow.forgetBefore(version);
+      shard.state().forgetBefore(Math.min(version, shard.finished));
+    }
   }
 
   long finishedEverywhere() {
@@ -224,22 +241,37 @@ final class FakeCluster {
 
   private final class FakeShard implements ShardFlow.Shard {
     private final int index;
-    private final StateTree state = new StateTree(this::holds, SegmentSettings.TINY);
+    private final StateTree state;
     private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
     private final List<Map<RelationId, Batch>> history = new ArrayList<>();
     private final Deque<Runnable> unopened = new ArrayDeque<>();
+    private final Deque<Long> unsealed = new ArrayDeque<>();
     private boolean busy;
     private long finished;
     private long rowsTaken;
 
     private @Nullable Spiller spiller;
 
-    FakeShard(int index) {
+    FakeShard(int index, SegmentSettings settings) {
+      state = new StateTree(this::holds, settings);
       this.index = index;
+    }
+
+    void cutAt(long cut) {
+
+      state().cutAt(cut);
+      unsealed.add(cut);
     }
 
     void advance() {
       busy = flow.advance();
+      while (!unsealed.isEmpty() && unsealed.getFirst() <= finished) {
+        state().seal(unsealed.removeFirst());
+      }
+      while (state().hasWork()) {
+        state().advance();
+      }
+      var _ = state().takeCheckpoints();
       if (spiller != null) {
         spiller.weighed(flow.bytes());
         spiller.credit(random.nextInt(3_000));

@@ -57,7 +57,7 @@ class RandomViewsTest {
     }
     Random layouts = new Random(-seed);
     int nextView = 10;
-    for (int epoch = 0; epoch < Sweeper.ROUND_EPOCHS + 10; epoch++) {
+    for (int epoch = 0; epoch < FakeCluster.CUT_EPOCHS + 10; epoch++) {
       if (seed % 3 > 0 && random.nextInt(5) == 0) {
         run.buildSlowly(RandomPlans.TABLES.get(random.nextInt(RandomPlans.TABLES.size())));
       }

@@ -81,7 +81,7 @@ class SharingTest {
               + bound
               + " GROUP BY a");
     }
-    revise(4 * Sweeper.ROUND_EPOCHS);
+    revise(4 * FakeCluster.CUT_EPOCHS);
   }
 
   @Test
@@ -91,9 +91,9 @@ class SharingTest {
       add("SELECT a, max(b) FROM t WHERE id > " + bound + " GROUP BY a");
       add("SELECT id, a FROM t WHERE id > " + bound + " ORDER BY a, id LIMIT 3");
     }
-    revise(2 * Sweeper.ROUND_EPOCHS);
+    revise(2 * FakeCluster.CUT_EPOCHS);
     assertThat(run.cluster().recentBytes()).isPositive();
-    for (int epoch = 0; epoch < 3 * Sweeper.ROUND_EPOCHS; epoch++) {
+    for (int epoch = 0; epoch < 3 * FakeCluster.CUT_EPOCHS; epoch++) {
       run.epoch();
       run.cluster().settle();
     }

@@ -16,28 +16,46 @@ final class TimeBenchmark {
   private static final int CORRECTIONS = 50;
   private static final String ORDERED = "OVER (PARTITION BY k ORDER BY t";
   private static final Map<String, String> QUERIES =
-      Map.of(
-          "lag", "SELECT id, lag(amount) " + ORDERED + ") FROM p",
-          "trailing",
+      Map.ofEntries(
+          Map.entry("sum", "SELECT k, count(*), sum(amount) FROM p GROUP BY 1"),
+          Map.entry("max", "SELECT k, max(amount) FROM p GROUP BY 1"),
+          Map.entry("distinct", "SELECT k, count(DISTINCT amount) FROM p GROUP BY 1"),
+          Map.entry("float-sum", "SELECT k, sum(amount::float8) FROM p GROUP BY 1"),
+          Map.entry(
+              "top",
+              "SELECT * FROM (SELECT id, row_number() OVER (PARTITION BY k ORDER BY amount DESC) AS n FROM p) r WHERE n <= 10"),
+          Map.entry(
+              "latest",
+              "SELECT * FROM (SELECT k, id, row_number() OVER (PARTITION BY k ORDER BY t DESC) AS n FROM p) r WHERE n = 1"),
+          Map.entry("kept", "SELECT id, amount FROM p"),
+          Map.entry("lag", "SELECT id, lag(amount) " + ORDERED + ") FROM p"),
+          Map.entry(
+              "trailing",
               "SELECT id, count(*) OVER w, sum(amount) OVER w, max(amount) OVER w FROM p"
-                  + " WINDOW w AS (PARTITION BY k ORDER BY t RANGE '10 minutes' PRECEDING)",
-          "running-sum", "SELECT id, sum(amount) " + ORDERED + ") FROM p",
-          "running-max", "SELECT id, max(amount) " + ORDERED + ") FROM p",
-          "tumble",
-              "SELECT k, window_start, sum(amount) FROM TUMBLE(p, t, '1 minute') GROUP BY 1, 2",
-          "zoned",
+                  + " WINDOW w AS (PARTITION BY k ORDER BY t RANGE '10 minutes' PRECEDING)"),
+          Map.entry("running-sum", "SELECT id, sum(amount) " + ORDERED + ") FROM p"),
+          Map.entry("running-max", "SELECT id, max(amount) " + ORDERED + ") FROM p"),
+          Map.entry(
+              "tumble",
+              "SELECT k, window_start, sum(amount) FROM TUMBLE(p, t, '1 minute') GROUP BY 1, 2"),
+          Map.entry(
+              "zoned",
               "SELECT k, window_start, sum(amount) FROM"
-                  + " TUMBLE(p, t AT TIME ZONE 'UTC', '1 day', 'America/New_York') GROUP BY 1, 2",
-          "hop",
-              "SELECT k, window_start, sum(amount) FROM HOP(p, t, '1 minute', '1 hour') GROUP BY 1, 2",
-          "session",
+                  + " TUMBLE(p, t AT TIME ZONE 'UTC', '1 day', 'America/New_York') GROUP BY 1, 2"),
+          Map.entry(
+              "hop",
+              "SELECT k, window_start, sum(amount) FROM HOP(p, t, '1 minute', '1 hour') GROUP BY 1, 2"),
+          Map.entry(
+              "session",
               "SELECT k, window_start, window_end, sum(amount)"
-                  + " FROM SESSION(p PARTITION BY k, t, '5 minutes') GROUP BY 1, 2, 3",
-          "band",
+                  + " FROM SESSION(p PARTITION BY k, t, '5 minutes') GROUP BY 1, 2, 3"),
+          Map.entry(
+              "band",
               "SELECT a.k, count(*) FROM p a JOIN p b"
-                  + " ON a.k = b.k AND b.t BETWEEN a.t AND a.t + INTERVAL '1 second' GROUP BY 1",
-          "median",
-              "SELECT k, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) FROM p GROUP BY 1");
+                  + " ON a.k = b.k AND b.t BETWEEN a.t AND a.t + INTERVAL '1 second' GROUP BY 1"),
+          Map.entry(
+              "median",
+              "SELECT k, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) FROM p GROUP BY 1"));
 
   private TimeBenchmark() {}
 

@@ -6,6 +6,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.SegmentSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,7 +20,8 @@ final class TimedPayments implements FakeCluster.Observer {
   private static final long APART_MICROS = 10_000;
 
   private final SharedPlanner planner = new SharedPlanner();
-  private final FakeCluster cluster = new FakeCluster(1, new Random(1), this);
+  private final FakeCluster cluster =
+      new FakeCluster(1, new Random(1), this, SegmentSettings.DEFAULT);
   private final RelationId table;
   private final Set<RelationId> watched;
   private final int keys;

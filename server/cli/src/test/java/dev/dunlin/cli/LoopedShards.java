@@ -19,6 +19,10 @@ import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.Merge;
+import dev.dunlin.segment.MergePolicy;
+import dev.dunlin.segment.Segment;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
 import dev.dunlin.sql.BindContext;
@@ -88,7 +92,13 @@ final class LoopedShards {
     for (int index = 0; index < shards.size(); index++) {
       ShardFlow flow = shards.get(index).flow;
       flow.open(epoch, planner.plan(), watched, Map.of(id, owners.take(changes, index)));
-      flow.forgetBefore(epoch - (long) READABLE_SECONDS * epochsPerSecond);
+      if (isCut()) {
+
+        shards.get(index).state.cutAt(epoch);
+      }
+      long oldest = epoch - (long) READABLE_SECONDS * epochsPerSecond;
+      flow.forgetBefore(oldest);
+      shards.get(index).state.forgetBefore(oldest);
     }
     while (shards.stream().anyMatch(shard -> shard.finished < epoch)) {
       shards.forEach(shard -> shard.flow.advance());
@@ -111,6 +121,10 @@ final class LoopedShards {
       bytes = shards.stream().mapToLong(shard -> shard.flow.bytes()).sum();
     }
     return bytes;
+  }
+
+  private boolean isCut() {
+    return epoch % ((long) CUT_SECONDS * epochsPerSecond) == 0;
   }
 
   private Buckets split(Batch rows, List<Integer> key) {
@@ -166,13 +180,14 @@ final class LoopedShards {
     private final StateTree state = new StateTree(this::holds, SegmentSettings.DEFAULT);
     private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
     private Intake intake = new Intake(this::encode);
+    private final List<Segment> segments = new ArrayList<>();
     private long finished;
 
     void tidy() {
       while (flow.needsSweeping()) {
         flow.sweep();
       }
-      boolean isCut = epoch % ((long) CUT_SECONDS * epochsPerSecond) == 0;
+      boolean isCut = isCut();
       if (isCut) {
         intake.end();
       }
@@ -181,6 +196,29 @@ final class LoopedShards {
       }
       if (isCut) {
         intake = new Intake(this::encode);
+        state.seal(epoch);
+      }
+      while (state.hasWork()) {
+        state.advance();
+      }
+      state.takeCheckpoints().forEach(this::save);
+    }
+
+    /** Keeps the segments in memory, and merges them as a node would. */
+    private void save(StateTree.Checkpoint checkpoint) {
+      segments.add(Segment.inMemory(checkpoint.runs()));
+      savedBytes += segments.getLast().length();
+      while (true) {
+        Manifest manifest = new Manifest(checkpoint.through(), List.copyOf(segments), () -> {});
+        MergePolicy.Choice choice =
+            MergePolicy.DEFAULT.choose(manifest, _ -> true, _ -> true).orElse(null);
+        if (choice == null) {
+          state.offer(manifest);
+          return;
+        }
+        Merge merge = new Merge(manifest, choice, _ -> true, this::holds, SegmentSettings.DEFAULT);
+        segments.subList(choice.from(), choice.to()).clear();
+        segments.add(choice.from(), Segment.inMemory(merge));
       }
     }
 

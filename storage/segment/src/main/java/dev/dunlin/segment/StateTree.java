@@ -36,6 +36,10 @@ public final class StateTree {
     final Map<Long, Memtable> open = new LinkedHashMap<>();
     long through = Long.MAX_VALUE;
     int encodedCount;
+
+    /** One is for its epochs that have not finished. */
+    int holdCount = 1;
+
     boolean isSealed;
     boolean isTaken;
     boolean hasVersions = true;
@@ -58,6 +62,9 @@ public final class StateTree {
   private long readableFrom;
   private long memtableBytes;
   private long dueBytes;
+
+  /** A cut with nothing left to encode still has a checkpoint to take. */
+  private boolean hasNewSeal;
 
   /** An empty tree at epoch 0, for the shard that holds some points of the ring. */
   public StateTree(LongPredicate shardHolds, SegmentSettings settings) {
@@ -83,16 +90,36 @@ public final class StateTree {
     generations.add(new Generation(epoch));
   }
 
-  /** A cut's epoch has finished, and nothing more will be added up to it. */
+  public boolean isCut(long epoch) {
+    return generationOf(epoch).through == epoch;
+  }
+
+  /** A cut's epoch has finished. Nothing more will be added up to it, but under a {@link #hold}. */
   public void seal(long cut) {
-    Generation generation = generationOf(cut);
-    generation.isSealed = true;
-    generation.open.values().forEach(memtable -> queue(generation, memtable));
-    generation.open.clear();
+    release(generationOf(cut));
+  }
+
+  /**
+   * Lets rows of an unfinished epoch be added later. Its checkpoint waits until the result is run.
+   */
+  public Runnable hold(long epoch) {
+    Generation generation = generationOf(epoch);
+    check(!generation.isSealed, "a finished epoch was held");
+    generation.holdCount++;
+    return () -> release(generation);
+  }
+
+  private void release(Generation generation) {
+    if (--generation.holdCount == 0) {
+      generation.isSealed = true;
+      hasNewSeal = true;
+      generation.open.values().forEach(memtable -> queue(generation, memtable));
+      generation.open.clear();
+    }
   }
 
   public boolean hasWork() {
-    return !due.isEmpty();
+    return !due.isEmpty() || hasNewSeal;
   }
 
   /** Of the rows that wait for {@link #advance}. */
@@ -102,6 +129,7 @@ public final class StateTree {
 
   /** Encodes about a millisecond's worth of rows. */
   public void advance() {
+    hasNewSeal = false;
     for (long budgetRows = settings.stepRows(); budgetRows > 0 && hasWork(); ) {
       Memtable memtable = due.getFirst().memtable();
       long bytesBefore = memtable.heapBytes();

@@ -44,7 +44,7 @@ public final class RowIndex {
   }
 
   /** The id of each key's row, or {@link RowStore#NONE}. */
-  int[] find(List<Column> key, int size) {
+  public int[] find(List<Column> key, int size) {
     int[] ids = new int[size];
     if (slots.size() == 0) {
       Arrays.fill(ids, NONE);

@@ -2,40 +2,48 @@ package dev.dunlin.operators.aggregate;
 
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.operators.state.KeyCache;
 import dev.dunlin.plan.AggregateCall;
-import dev.dunlin.store.SortedRows;
+import dev.dunlin.segment.Layout;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The totals and bags that some aggregate calls need, each once, and where a group holds them. Part
  * 0 of the partials carries the row count, as its weight, and all the totals. Each bag is a part of
- * its own. Immutable once constructed.
+ * its own. Parts are stored under their numbers, so the order of the bags must stay as it is.
+ * Immutable once constructed.
  */
 public final class AggregateLayout {
-  /** The number that says a group has changed in this epoch. */
-  static final int TOUCHED = 0;
+  static final int ROW_COUNT = KeyCache.FIRST_NUMBER;
 
-  static final int ROW_COUNT = 1;
-
+  final List<Type> keyTypes;
   final int keyCount;
-
-  /** A group's cells: its key, and then its decimal totals. */
-  final List<Type> cellTypes;
-
   final List<Total> totals = new ArrayList<>();
   final List<Bag> bags = new ArrayList<>();
   final List<Bag> countedBags;
   final List<CallReader> readers = new ArrayList<>();
-  int numberCount = ROW_COUNT + 1;
 
+  /** Null if no call needs a group's values one by one. */
+  final @Nullable Summaries summaries;
+
+  int numberCount = ROW_COUNT + 1;
+  int objectCount;
+
+  /** The places of what follows from the bags of values. */
+  private final IntArrayList summaryNumbers = new IntArrayList();
+
+  private final IntArrayList summaryObjects = new IntArrayList();
   private final List<Operand> operands = new ArrayList<>();
   private final Map<List<Expr>, Integer> operandIndexes = new HashMap<>();
 
@@ -46,13 +54,23 @@ public final class AggregateLayout {
 
   public AggregateLayout(List<Type> keyTypes, List<AggregateCall> calls) {
     keyCount = keyTypes.size();
-    cellTypes = new ArrayList<>(keyTypes);
+    this.keyTypes = keyTypes;
     for (AggregateCall call : calls) {
       readers.add(reader(call));
     }
     countedBags = bags.stream().filter(Bag::isOnlyCounted).toList();
+    summaries =
+        summaryNumbers.isEmpty()
+            ? null
+            : new Summaries(
+                partCount(),
+                keyCount,
+                numberCount++,
+                summaryNumbers.toArray(),
+                summaryObjects.toArray());
   }
 
+  /** Of the partials. The summaries are stored as one more. */
   public int partCount() {
     return 1 + bags.size() + countedBags.size();
   }
@@ -63,26 +81,75 @@ public final class AggregateLayout {
     return place < 0 ? -1 : 1 + bags.size() + place;
   }
 
+  /** How a part is stored, given a layout that finds rows by the group's key. */
+  public Layout layout(int part, Layout byKey) {
+    Bag bag = bagOf(part);
+    if (bag != null && !bag.distinctTotals.isEmpty()) {
+      return byKey.withLookups(Layout.Lookups.ROWS);
+    }
+    return part == 0
+        ? byKey.withSums(totals.stream().mapToInt(total -> total.term().columnCount()).sum())
+        : byKey;
+  }
+
   /** Gives the parts that these rows add to, unfolded. */
   public void partials(Batch rows, PartConsumer out) {
     List<Column> key = rows.columns().subList(0, keyCount);
+    Operand.Selection[] selections = select(rows);
+    Batch summed = totals(rows, selections);
+    out.accept(0, summed.width() - keyCount, summed);
+    for (Bag bag : bags) {
+      Batch additions = bag.additions(key, selections[bag.operand], rows.weights());
+      Batch changes = additions == null ? null : Bag.withWeight(additions);
+      if (changes != null) {
+        out.accept(bag.part(), 0, changes);
+      }
+    }
+  }
+
+  Operand.Selection[] select(Batch rows) {
     Operand.Selection[] selections = new Operand.Selection[operands.size()];
     for (int operand = 0; operand < selections.length; operand++) {
       selections[operand] = operands.get(operand).select(rows);
     }
+    return selections;
+  }
+
+  /** Part 0 of these rows' partials. */
+  Batch totals(Batch rows, Operand.Selection[] selections) {
     List<Column> columns = new ArrayList<>(keyCount + 2 * totals.size());
-    columns.addAll(key);
+    columns.addAll(rows.columns().subList(0, keyCount));
     for (Total total : totals) {
       Operand.Selection selection = selections[total.operand()];
       total.term().contribute(selection.values, selection.weights, columns);
     }
-    out.accept(0, columns.size() - keyCount, rows.withColumns(columns));
-    for (Bag bag : bags) {
-      Batch changes = bag.changes(key, selections[bag.operand], rows.weights());
-      if (changes != null) {
-        out.accept(1 + bag.index, 0, changes);
+    return rows.withColumns(columns);
+  }
+
+  @Nullable Bag bagOf(int part) {
+    return part > 0 && part <= bags.size() ? bags.get(part - 1) : null;
+  }
+
+  /** The tests for some calls' floors, or none if one of those calls has no cheap test. */
+  List<Floor> floors(Map<Integer, BigDecimal> byCall) {
+    List<Floor> floors = new ArrayList<>();
+    byCall.forEach((call, least) -> readers.get(call).floor(least).ifPresent(floors::add));
+    return floors.size() == byCall.size() ? floors : List.of();
+  }
+
+  /** Looser tests that need only part 0. A group has no more distinct values than rows. */
+  List<Floor> withoutBags(List<Floor> floors) {
+    List<Floor> looser = new ArrayList<>();
+    for (Floor floor : floors) {
+      if (!summaryNumbers.contains(floor.number())) {
+        looser.add(floor);
+      } else if (floor.wide()) {
+        return List.of();
+      } else {
+        looser.add(new Floor(ROW_COUNT, false, floor.least()));
       }
     }
+    return looser;
   }
 
   private CallReader reader(AggregateCall call) {
@@ -90,27 +157,36 @@ public final class AggregateLayout {
         && !call.distinct()
         && call.argument().equals(Ops.TRUE)
         && call.filter().equals(Ops.TRUE)) {
-      return CallReader.counter(ROW_COUNT);
+      return new CallReader.Counter(ROW_COUNT);
     }
     int operand = operand(call);
     Type argumentType = call.argument().type();
     CallReader value =
         switch (call.kind()) {
-          case COUNT -> CallReader.counter(total(call, Term.COUNT).place());
+          case COUNT -> new CallReader.Counter(total(call, Term.COUNT).place());
           case SUM -> sumReader(call);
           case ORDERED -> orderedReader(call);
           case MIN, MAX ->
-              CallReader.extreme(
-                  sortedBag(operand, Bag.Content.VALUES, argumentType),
-                  call.kind() == AggregateCall.Kind.MAX);
+              extreme(
+                  operand, Bag.Content.VALUES, argumentType, call.kind() == AggregateCall.Kind.MAX);
         };
-    return new CallReader.UnlessError(value, sortedBag(operand, Bag.Content.ERRORS, Type.BIGINT));
+    return new CallReader.UnlessError(
+        value, extreme(operand, Bag.Content.ERRORS, Type.BIGINT, true));
   }
 
   private CallReader orderedReader(AggregateCall call) {
-    Bag values = sortedBag(operand(call), Bag.Content.VALUES, call.argument().type());
-    values.counted = true;
-    return new OrderedReader(values, requireNonNull(call.reading()), call.distinct());
+    Bag bag = bag(operand(call), Bag.Content.VALUES, call.argument().type());
+    OrderedValues values = null;
+    for (Picker picker : bag.pickers) {
+      values = picker instanceof OrderedValues known ? known : values;
+    }
+    if (values == null) {
+      values = new OrderedValues(bag.type, objectCount++);
+      bag.pickers.add(values);
+    }
+    Pick pick = newPick(bag);
+    values.addCall(requireNonNull(call.reading()), call.distinct(), pick);
+    return pick;
   }
 
   private CallReader sumReader(AggregateCall call) {
@@ -122,7 +198,7 @@ public final class AggregateLayout {
         call.type(),
         total(call, Term.COUNT),
         SumReader.terms(argumentType).stream().map(term -> total(call, term)).toList(),
-        variesInScale ? sortedBag(operand(call), Bag.Content.SCALES, Type.BIGINT) : null);
+        variesInScale ? extreme(operand(call), Bag.Content.SCALES, Type.BIGINT, true) : null);
   }
 
   private int operand(AggregateCall call) {
@@ -146,20 +222,49 @@ public final class AggregateLayout {
         return total;
       }
     }
-    if (term.form == Term.Form.DECIMAL) {
-      home.add(new Total(operand, term, cellTypes.size()));
-      cellTypes.add(Type.NUMERIC);
-    } else {
-      home.add(new Total(operand, term, numberCount));
-      numberCount += term.form == Term.Form.WIDE ? 2 : 1;
+    int place =
+        term.form == Term.Form.DECIMAL ? newObject(call.distinct()) : newNumber(call.distinct());
+    if (term.form == Term.Form.WIDE) {
+      newNumber(call.distinct());
     }
+    home.add(new Total(operand, term, place));
     return home.getLast();
   }
 
-  private Bag sortedBag(int operand, Bag.Content content, Type type) {
+  private Pick extreme(int operand, Bag.Content content, Type type, boolean isHighest) {
     Bag bag = bag(operand, content, type);
-    bag.sorted = true;
-    return bag;
+    for (Picker picker : bag.pickers) {
+      if (picker instanceof Extreme known && known.isHighest == isHighest) {
+        return known.pick;
+      }
+    }
+    Pick pick = newPick(bag);
+    int runnersUp = content == Bag.Content.VALUES ? objectCount++ : Extreme.NO_RUNNERS_UP;
+    bag.pickers.add(new Extreme(pick, isHighest, runnersUp));
+    return pick;
+  }
+
+  /** A group has few kinds of error and few scales, so those are not worth a summary. */
+  private Pick newPick(Bag bag) {
+    boolean isInSummary = bag.content == Bag.Content.VALUES;
+    return new Pick(
+        bag.type,
+        newNumber(isInSummary),
+        bag.type.heldAsLong() ? newNumber(isInSummary) : newObject(isInSummary));
+  }
+
+  private int newNumber(boolean isInSummary) {
+    if (isInSummary) {
+      summaryNumbers.add(numberCount);
+    }
+    return numberCount++;
+  }
+
+  private int newObject(boolean isInSummary) {
+    if (isInSummary) {
+      summaryObjects.add(objectCount);
+    }
+    return objectCount++;
   }
 
   private Bag bag(int operand, Bag.Content content, Type type) {
@@ -168,8 +273,7 @@ public final class AggregateLayout {
         return bag;
       }
     }
-    bags.add(new Bag(bags.size(), operand, content, type, numberCount));
-    numberCount += SortedRows.OWNER_NUMBERS;
+    bags.add(new Bag(bags.size(), operand, content, type));
     return bags.getLast();
   }
 }

@@ -6,6 +6,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,58 +29,62 @@ final class Bag {
   final Content content;
   final Type type;
 
-  /** Where a group keeps its sorted values, if anything needs them sorted. */
-  final int rootNumber;
-
   /** Totals over the bag's distinct values. */
   final List<Total> distinctTotals = new ArrayList<>();
 
-  boolean sorted;
+  final List<Picker> pickers = new ArrayList<>();
 
-  /** Whether sorted values are found by their place. */
-  boolean counted;
-
-  Bag(int index, int operand, Content content, Type type, int rootNumber) {
+  Bag(int index, int operand, Content content, Type type) {
     this.index = index;
     this.operand = operand;
     this.content = content;
     this.type = type;
-    this.rootNumber = rootNumber;
+  }
+
+  /** The rows that have a weight, or null if none has. */
+  static @Nullable Batch withWeight(Batch rows) {
+    long[] weights = rows.weights();
+    int count = 0;
+    for (long weight : weights) {
+      count += weight != 0 ? 1 : 0;
+    }
+    return count == 0
+        ? null
+        : count == weights.length ? rows : rows.where(row -> weights[row] != 0);
+  }
+
+  int part() {
+    return 1 + index;
   }
 
   boolean isOnlyCounted() {
-    return !sorted && distinctTotals.size() == 1 && distinctTotals.getFirst().term() == Term.COUNT;
+    return pickers.isEmpty()
+        && distinctTotals.size() == 1
+        && distinctTotals.getFirst().term() == Term.COUNT;
   }
 
-  /** What these rows add to the bag, as (key, value, weight). Null if nothing. */
-  @Nullable Batch changes(List<Column> key, Operand.Selection selection, long[] rowWeights) {
+  /**
+   * What each row adds to the bag, as (key, value, weight). Null if it is known that none adds any.
+   */
+  @Nullable Batch additions(List<Column> key, Operand.Selection selection, long[] rowWeights) {
     return switch (content) {
-      case VALUES -> rows(key, selection.values, selection.weights, selection.weights);
-      case SCALES -> rows(key, scales(selection.values), selection.weights, selection.weights);
-      case ERRORS ->
-          selection.errors == null
-              ? null
-              : rows(key, new LongColumn(selection.errors), rowWeights, selection.errors);
+      case VALUES -> rows(key, selection.values, selection.weights);
+      case SCALES -> rows(key, scales(selection.values), selection.weights);
+      case ERRORS -> selection.errors == null ? null : errors(key, selection.errors, rowWeights);
     };
   }
 
-  /** The rows where {@code wanted} is not 0. */
-  private static @Nullable Batch rows(
-      List<Column> key, Column values, long[] weights, long[] wanted) {
-    int[] kept = new int[wanted.length];
-    int count = 0;
-    for (int row = 0; row < wanted.length; row++) {
-      kept[count] = row;
-      count += wanted[row] != 0 ? 1 : 0;
-    }
-    if (count == 0) {
-      return null;
-    }
+  private static Batch errors(List<Column> key, long[] marks, long[] rowWeights) {
+    long[] weights = new long[marks.length];
+    Arrays.setAll(weights, row -> marks[row] == 0 ? 0 : rowWeights[row]);
+    return rows(key, new LongColumn(marks), weights);
+  }
+
+  private static Batch rows(List<Column> key, Column values, long[] weights) {
     List<Column> columns = new ArrayList<>(key.size() + 1);
     columns.addAll(key);
     columns.add(values);
-    Batch all = new Batch(columns, weights);
-    return count == wanted.length ? all : all.gather(kept, 0, count);
+    return new Batch(columns, weights);
   }
 
   private static Column scales(Column values) {

@@ -1,15 +1,16 @@
 package dev.dunlin.operators.aggregate;
 
-import dev.dunlin.store.RowStore;
+import dev.dunlin.operators.state.KeyTable;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 
 /**
  * A test of a group's total that costs no result.
  *
  * @param wide whether the next number is the total's high half
  */
-public record Floor(int number, boolean wide, long least) {
+record Floor(int number, boolean wide, long least) {
   private static final BigDecimal LOWEST = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal HIGHEST = BigDecimal.valueOf(Long.MAX_VALUE);
 
@@ -19,7 +20,15 @@ public record Floor(int number, boolean wide, long least) {
     return new Floor(number, wide, unscaled.setScale(0, RoundingMode.FLOOR).longValueExact());
   }
 
-  boolean mayBeReached(RowStore groups, int id) {
-    return groups.number(id, number) >= least || (wide && groups.number(id, number + 1) != 0);
+  /** Whether a group may have reached one of some floors, or there are none. */
+  static boolean mayBeReached(List<Floor> floors, KeyTable groups, int id) {
+    for (int at = 0; at < floors.size(); at++) {
+      Floor floor = floors.get(at);
+      if (groups.number(id, floor.number) >= floor.least
+          || (floor.wide && groups.number(id, floor.number + 1) != 0)) {
+        return true;
+      }
+    }
+    return floors.isEmpty();
   }
 }

@@ -1,15 +1,12 @@
 package dev.dunlin.operators.aggregate;
 
-import static dev.dunlin.store.RowStore.NONE;
-
 import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
-import dev.dunlin.store.RowStore;
-import dev.dunlin.store.SortedRows;
+import dev.dunlin.operators.state.KeyTable;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -24,18 +21,19 @@ final class SumReader implements CallReader {
   private final Type type;
   private final Total count;
   private final List<Total> totals;
-  private final @Nullable Bag scales;
+  private final @Nullable Pick largestScale;
 
   /** The largest cell of {@link #type}, if that is an integer or a long NUMERIC. */
   private final long cellMax;
 
   /** {@code totals} are those of {@link #terms}, in order. */
-  SumReader(Type argumentType, Type type, Total count, List<Total> totals, @Nullable Bag scales) {
+  SumReader(
+      Type argumentType, Type type, Total count, List<Total> totals, @Nullable Pick largestScale) {
     this.argumentType = argumentType;
     this.type = type;
     this.count = count;
     this.totals = totals;
-    this.scales = scales;
+    this.largestScale = largestScale;
     cellMax =
         switch (type.kind()) {
           case SMALLINT -> Short.MAX_VALUE;
@@ -57,15 +55,15 @@ final class SumReader implements CallReader {
   }
 
   @Override
-  public Column read(Groups groups, int[] ids) {
+  public Column read(KeyTable groups, int[] ids) {
     ColumnBuilder column = new ColumnBuilder(type, ids.length);
     for (int id : ids) {
-      if (count.asLong(groups.store, id) == 0) {
+      if (count.asLong(groups, id) == 0) {
         column.addMark(Marks.NULL);
       } else {
         switch (type.kind()) {
-          case REAL, DOUBLE -> addFloat(groups.store, id, column);
-          case INTERVAL -> addInterval(groups.store, id, column);
+          case REAL, DOUBLE -> addFloat(groups, id, column);
+          case INTERVAL -> addInterval(groups, id, column);
           default -> addExact(groups, id, column);
         }
       }
@@ -81,19 +79,19 @@ final class SumReader implements CallReader {
         : Optional.empty();
   }
 
-  private void addExact(Groups groups, int id, ColumnBuilder column) {
+  private void addExact(KeyTable groups, int id, ColumnBuilder column) {
     Total total = totals.getFirst();
     int argumentScale = scaleOf(argumentType);
     if (type.heldAsLong()
         && total.term() == Term.LONG
         && argumentScale == scaleOf(type)
-        && total.fitsLong(groups.store, id)) {
-      addInRange(total.asLong(groups.store, id), column);
+        && total.fitsLong(groups, id)) {
+      addInRange(total.asLong(groups, id), column);
       return;
     }
     int scale = scaleOf(type) != Type.ANY ? scaleOf(type) : largestScale(groups, id);
     BigDecimal sum =
-        total.asDecimal(groups.store, id, argumentScale).setScale(scale, RoundingMode.HALF_UP);
+        total.asDecimal(groups, id, argumentScale).setScale(scale, RoundingMode.HALF_UP);
     if (!type.heldAsLong()
         && (type.precision() == Type.ANY || sum.precision() <= type.precision())) {
       column.add(sum);
@@ -113,16 +111,11 @@ final class SumReader implements CallReader {
     }
   }
 
-  private int largestScale(Groups groups, int id) {
-    if (scales == null) {
-      return scaleOf(argumentType);
-    }
-    SortedRows present = groups.sorted(scales);
-    int largest = present == null ? NONE : present.last(id);
-    return present == null || largest == NONE ? 0 : (int) present.rows().longCell(largest, 0);
+  private int largestScale(KeyTable groups, int id) {
+    return largestScale == null ? scaleOf(argumentType) : (int) largestScale.asLong(groups, id);
   }
 
-  private void addFloat(RowStore groups, int id, ColumnBuilder column) {
+  private void addFloat(KeyTable groups, int id, ColumnBuilder column) {
     boolean above = totals.get(2).asLong(groups, id) != 0;
     boolean below = totals.get(3).asLong(groups, id) != 0;
     double sum;
@@ -143,7 +136,7 @@ final class SumReader implements CallReader {
     column.addLong(Double.doubleToLongBits(sum));
   }
 
-  private void addInterval(RowStore groups, int id, ColumnBuilder column) {
+  private void addInterval(KeyTable groups, int id, ColumnBuilder column) {
     long months = totals.get(0).asLong(groups, id);
     long days = totals.get(1).asLong(groups, id);
     boolean fits = months == (int) months && days == (int) days;

@@ -43,6 +43,10 @@ enum Term {
     this.form = form;
   }
 
+  int columnCount() {
+    return form == Form.WIDE ? 2 : 1;
+  }
+
   /** Appends this term of each value, times its weight: two columns if it is wide, or else one. */
   void contribute(Column values, long[] weights, List<Column> out) {
     switch (this) {

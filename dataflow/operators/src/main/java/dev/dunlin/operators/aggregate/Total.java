@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.store.RowStore;
+import dev.dunlin.operators.state.KeyTable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -12,20 +12,24 @@ import java.util.List;
 /**
  * One term's total in each group.
  *
- * @param place where a group holds it: a cell if it is decimal, or else one or two numbers
+ * @param place where a group holds it: an object if it is decimal, or else one or two numbers
  */
 record Total(int operand, Term term, int place) {
-  /** Adds to the groups what {@link Term#contribute} gave, and returns how many columns that is. */
-  int add(RowStore groups, int[] ids, List<Column> columns, int at) {
-    switch (term.form) {
-      case COUNTER -> addCounts(groups, ids, place, longs(columns.get(at)));
-      case WIDE -> addWide(groups, ids, longs(columns.get(at)), longs(columns.get(at + 1)));
-      case DECIMAL -> addDecimals(groups, ids, columns.get(at));
+  /** Adds to the groups what {@link Term#contribute} gave for each total, from some column on. */
+  static void addAll(
+      List<Total> totals, KeyTable groups, int[] ids, List<Column> columns, int first) {
+    int at = first;
+    for (Total total : totals) {
+      switch (total.term.form) {
+        case COUNTER -> addCounts(groups, ids, total.place, longs(columns.get(at)));
+        case WIDE -> total.addWide(groups, ids, longs(columns.get(at)), longs(columns.get(at + 1)));
+        case DECIMAL -> total.addDecimals(groups, ids, columns.get(at));
+      }
+      at += total.term.columnCount();
     }
-    return term.form == Term.Form.WIDE ? 2 : 1;
   }
 
-  static void addCounts(RowStore groups, int[] ids, int number, long[] counts) {
+  static void addCounts(KeyTable groups, int[] ids, int number, long[] counts) {
     for (int row = 0; row < ids.length; row++) {
       if (counts[row] != 0) {
         groups.addNumber(ids[row], number, counts[row]);
@@ -33,19 +37,28 @@ record Total(int operand, Term term, int place) {
     }
   }
 
+  /** Gives a decimal total the one form that does not depend on which values have come and gone. */
+  void normalize(KeyTable groups, int[] ids) {
+    for (int at = 0; term.form == Term.Form.DECIMAL && at < ids.length; at++) {
+      if (groups.object(ids[at], place) instanceof BigDecimal total) {
+        groups.setObject(ids[at], place, total.stripTrailingZeros());
+      }
+    }
+  }
+
   /** A counter, or a wide total that {@link #fitsLong}. */
-  long asLong(RowStore groups, int id) {
+  long asLong(KeyTable groups, int id) {
     return groups.number(id, place);
   }
 
-  boolean fitsLong(RowStore groups, int id) {
+  boolean fitsLong(KeyTable groups, int id) {
     return groups.number(id, place + 1) == 0;
   }
 
   /** A decimal total, or a wide one taken as unscaled. */
-  BigDecimal asDecimal(RowStore groups, int id, int scale) {
+  BigDecimal asDecimal(KeyTable groups, int id, int scale) {
     if (term.form == Term.Form.DECIMAL) {
-      return groups.objectCell(id, place) instanceof BigDecimal total ? total : BigDecimal.ZERO;
+      return groups.object(id, place) instanceof BigDecimal total ? total : BigDecimal.ZERO;
     }
     long low = asLong(groups, id);
     if (fitsLong(groups, id)) {
@@ -55,7 +68,7 @@ record Total(int operand, Term term, int place) {
     return new BigDecimal(high.shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)), scale);
   }
 
-  private void addWide(RowStore groups, int[] ids, long[] lows, long[] highs) {
+  private void addWide(KeyTable groups, int[] ids, long[] lows, long[] highs) {
     for (int row = 0; row < ids.length; row++) {
       long change = lows[row];
       long after = groups.addNumber(ids[row], place, change);
@@ -68,12 +81,12 @@ record Total(int operand, Term term, int place) {
     }
   }
 
-  private void addDecimals(RowStore groups, int[] ids, Column changes) {
+  private void addDecimals(KeyTable groups, int[] ids, Column changes) {
     for (int row = 0; row < ids.length; row++) {
       BigDecimal change = (BigDecimal) requireNonNull(changes.cell(row));
       if (change.signum() != 0) {
         BigDecimal total = asDecimal(groups, ids[row], 0).add(change);
-        groups.setObjectCell(ids[row], place, total.signum() == 0 ? null : total);
+        groups.setObject(ids[row], place, total.signum() == 0 ? null : total);
       }
     }
   }

@@ -67,6 +67,23 @@ public final class RowOrder implements SortedRows.Order {
     return 0;
   }
 
+  /** SQL's order, in which only values that are the same bit for bit are equal. */
+  public static int compareExactly(Type type, long first, long second) {
+    int comparison = Ordering.compareLongs(type, first, second);
+    return comparison != 0 ? comparison : Long.compare(first, second);
+  }
+
+  /** The same for boxed cells. */
+  public static int compareExactly(Type type, Object first, Object second) {
+    if (first instanceof Long number) {
+      return compareExactly(type, number.longValue(), ((Long) second).longValue());
+    }
+    int comparison = Ordering.compareObjects(type, first, second);
+    return comparison != 0 || first.equals(second)
+        ? comparison
+        : first.toString().compareTo(second.toString());
+  }
+
   private static long ascendingPrefix(Term term, Cells rows, int row) {
     int cell = term.cell();
     return switch (term.type().kind()) {
@@ -108,21 +125,16 @@ public final class RowOrder implements SortedRows.Order {
           term.nullsFirst() || Marks.isError(firstMark) || Marks.isError(secondMark);
       return markFirst ? Byte.compare(secondMark, firstMark) : Byte.compare(firstMark, secondMark);
     }
+    Type type = term.type();
     int comparison;
-    if (term.type().heldAsLong()) {
+    if (type.heldAsLong()) {
       long a = rows.longCell(first, cell);
       long b = rows.longCell(second, cell);
-      comparison = Ordering.compareLongs(term.type(), a, b);
-      if (comparison == 0 && exact) {
-        comparison = Long.compare(a, b);
-      }
+      comparison = exact ? compareExactly(type, a, b) : Ordering.compareLongs(type, a, b);
     } else {
       Object a = requireNonNull(rows.objectCell(first, cell));
       Object b = requireNonNull(rows.objectCell(second, cell));
-      comparison = Ordering.compareObjects(term.type(), a, b);
-      if (comparison == 0 && exact && !a.equals(b)) {
-        comparison = a.toString().compareTo(b.toString());
-      }
+      comparison = exact ? compareExactly(type, a, b) : Ordering.compareObjects(type, a, b);
     }
     return term.descending() ? -Integer.signum(comparison) : comparison;
   }

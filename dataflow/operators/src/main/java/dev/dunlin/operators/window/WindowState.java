@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * One shard's partitions of a {@link Rel.Window}. It stores the input and no results: a row's old
  * results are computed again, beside its new ones, when a change reaches its frame.
  */
-public final class WindowState implements PartitionedState.Sorted {
+public final class WindowState implements PartitionedState {
   private final int width;
   private final List<Integer> partition;
   private final List<Type> resultTypes;
@@ -97,10 +97,10 @@ public final class WindowState implements PartitionedState.Sorted {
   }
 
   @Override
-  public void snapshot(Arc arc, Consumer<Batch> out) {
+  public void snapshot(Consumer<Batch> out) {
     WindowOutput output = new WindowOutput(trees.rows, width, resultTypes, callOrder, out);
     ChangeWalk walk = new ChangeWalk(trees, before, after, countsRows, output);
-    trees.forEachRoot(arc, root -> walk.giveWhole(root, hasSeenErrors));
+    trees.forEachRoot(Arc.WHOLE, root -> walk.giveWhole(root, hasSeenErrors));
     output.emit();
   }
 

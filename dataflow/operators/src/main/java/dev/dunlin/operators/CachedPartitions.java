@@ -1,0 +1,157 @@
+package dev.dunlin.operators;
+
+import static java.util.Objects.requireNonNull;
+
+import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.operators.state.Ids;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.KeyCache;
+import dev.dunlin.operators.state.KeyTable;
+import dev.dunlin.operators.state.OperatorState;
+import dev.dunlin.operators.state.Stores;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.store.RowStore;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's partitions of a rank or of window functions. Their input rows are stored, and those
+ * of the partitions in use are also sorted in memory. A top-N has a {@link RankCut}, and then part
+ * 0 holds only the first rows of each partition.
+ */
+public final class CachedPartitions implements OperatorState {
+  /** Taking out more rows than this would be a long pause, so then the cache starts afresh. */
+  private static final int EVICTED_ROWS_MAX = 16_384;
+
+  private final Rel.Partitioned step;
+  private final List<Integer> key;
+  private final KeyTable keys;
+  private final KeyCache cache;
+  private final boolean isCut;
+
+  /** Null while the cache is empty, so an operator that nobody reads holds next to nothing. */
+  private @Nullable PartitionedState sorted;
+
+  /** The step's partition is its input's first columns. */
+  public CachedPartitions(Rel.Partitioned step, int timeColumn, boolean mayCut) {
+    isCut = mayCut && RankCut.suits(step);
+    this.step = step;
+    key = IntStream.range(0, step.partition().size()).boxed().toList();
+    keys = new KeyTable(step.input().types().subList(0, key.size()), RankCut.NUMBER_COUNT, 0);
+    cache = new KeyCache(keys, timeColumn);
+  }
+
+  @Override
+  public void apply(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
+    if (input.isEmpty()) {
+      return;
+    }
+    Batch given = input.getFirst().rows();
+    if (changes == null && !isCut) {
+      clear();
+      stores.add(0, given);
+      return;
+    }
+    // A row that came and went costs a sorted set far more than finding that out.
+    Batch rows = Batches.net(List.of(given));
+    PartitionedState partitions = sorted == null ? newSorted() : sorted;
+    sorted = partitions;
+    cache.begin(stores);
+    int[] ids = keys.findOrAdd(rows);
+    int[] misses = cache.misses();
+    stores.get(0, keys.keys(misses), misses.length, partitions::load);
+    int[] touched = Ids.where(ids, cache::use);
+    if (partitions instanceof RankState rank && isCut) {
+      RankCut cut = new RankCut(rank, keys, stores);
+      cut.open(misses);
+      cut.apply(rows, ids, touched, changes);
+    } else {
+      stores.add(0, rows);
+      partitions.add(rows);
+      partitions.flush(requireNonNull(changes));
+    }
+    if (cache.isOverfull()) {
+      clear();
+    }
+  }
+
+  @Override
+  public void snapshot(Stores stores, Arc arc, Consumer<Batch> rows) {
+    // A partition may go on in the next batch of the scan, so each batch's last one is held back.
+    PartitionedState[] some = {newSorted()};
+    stores
+        .saved(0)
+        .scan(
+            arc,
+            stored -> {
+              int last = startOfLastPoint(stored);
+              if (last > 0) {
+                some[0].load(stored.slice(0, last));
+                some[0].snapshot(rows);
+                some[0] = newSorted();
+              }
+              some[0].load(stored.slice(last, stored.size()));
+            });
+    some[0].snapshot(rows);
+  }
+
+  @Override
+  public void age() {
+    PartitionedState partitions = sorted;
+    if (partitions == null) {
+      return;
+    }
+    IntPredicate isQuiet = cache.age();
+    int[] quiet = Ids.where(Ids.range(0, keys.size()), isQuiet);
+    IntArrayList evicted = new IntArrayList();
+    for (int owner : partitions.partitions().find(keys.keys(quiet), quiet.length)) {
+      if (owner != RowStore.NONE) {
+        partitions.sorted().list(owner, EVICTED_ROWS_MAX - (long) evicted.size(), evicted);
+      }
+    }
+    if (quiet.length == keys.size() || evicted.size() == EVICTED_ROWS_MAX) {
+      clear();
+    } else if (quiet.length > 0) {
+      partitions.load(
+          partitions.sorted().read(evicted.toArray(), step.input().types().size()).negate());
+      cache.evict(isQuiet);
+    }
+  }
+
+  @Override
+  public void shrink() {
+    if (cache.isWorthEmptying()) {
+      clear();
+    }
+  }
+
+  @Override
+  public long bytes() {
+    return keys.bytes() + (sorted == null ? 0 : sorted.bytes());
+  }
+
+  private void clear() {
+    cache.clear();
+    sorted = null;
+  }
+
+  private PartitionedState newSorted() {
+    return PartitionedState.of(step);
+  }
+
+  /** Where the rows begin whose key has the same point on the circle as that of the last row. */
+  private int startOfLastPoint(Batch rows) {
+    long[] hashes = Hashing.hash(rows.columns(key), rows.size());
+    int start = hashes.length - 1;
+    while (start > 0 && (int) hashes[start - 1] == (int) hashes[start]) {
+      start--;
+    }
+    return start;
+  }
+}

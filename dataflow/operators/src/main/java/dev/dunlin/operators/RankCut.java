@@ -1,0 +1,266 @@
+package dev.dunlin.operators;
+
+import static dev.dunlin.store.RowStore.NONE;
+
+import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.Marks;
+import dev.dunlin.operators.order.RowOrder;
+import dev.dunlin.operators.state.Ids;
+import dev.dunlin.operators.state.KeyCache;
+import dev.dunlin.operators.state.KeyTable;
+import dev.dunlin.operators.state.Stores;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rel.RankKind;
+import dev.dunlin.store.Cells;
+import dev.dunlin.store.SortedRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts each partition of a top-N in two. Part 0 holds its <em>leaders</em>, which are just the rows
+ * that it shows. Part 1 holds the rest. So a read or a new owner needs only the leaders.
+ *
+ * <p>The cache has the first rows of a partition, a few more than it shows, and never parts rows
+ * that tie for a place. If those do not fill all places, it has the whole partition. So a row that
+ * sorts after the last cached row of a filled partition cannot change the result, and is stored
+ * with no read. The rest is read only when deletes have left too few rows in the cache.
+ *
+ * <p>The last cached row may lack some of its copies. That does no harm, since copies that are
+ * needed and missing leave the places unfilled.
+ */
+final class RankCut {
+  private static final int LEADERS = 0;
+  private static final int REST = 1;
+
+  /** An epoch's rows may change the cached ones, or lie beyond them. */
+  private static final int NEAR = 0;
+
+  private static final int FAR = 1;
+
+  /** The id plus one of a partition's last cached row if those fill all places, or else 0. */
+  private static final int LAST_CACHED = KeyCache.FIRST_NUMBER;
+
+  /** How many cached rows it has gained since it was last trimmed. */
+  private static final int GAINED = LAST_CACHED + 1;
+
+  /** How often its rest has been read. Each time doubles the spare rows that it keeps. */
+  private static final int REFILLS = LAST_CACHED + 2;
+
+  static final int NUMBER_COUNT = REFILLS + 1;
+
+  private static final long PLACES_MAX = 100_000;
+  private static final int SPARES_MIN = 4;
+  private static final int DOUBLINGS_MAX = 14;
+
+  private final RankState rank;
+  private final RowOrder order;
+  private final SortedRows sorted;
+  private final KeyTable partitions;
+  private final Stores stores;
+
+  /** For one call of the operator. {@code partitions} has the numbers above. */
+  RankCut(RankState rank, KeyTable partitions, Stores stores) {
+    this.rank = rank;
+    this.partitions = partitions;
+    this.stores = stores;
+    order = rank.sorting.order();
+    sorted = rank.sorted();
+  }
+
+  static boolean suits(Rel.Partitioned step) {
+    return step instanceof Rel.Rank rank
+        && rank.kind() != RankKind.CAPPED
+        && rank.placeMax() > 0
+        && rank.placeMax() <= PLACES_MAX;
+  }
+
+  /** Takes note of partitions whose leaders have just been loaded. */
+  void open(int[] ids) {
+    trim(ids);
+  }
+
+  /** {@code ids} has the partition of each row, and {@code touched} has each of those once. */
+  void apply(Batch rows, int[] ids, int[] touched, @Nullable Consumer<Batch> changes) {
+    Cells both = Cells.beside(sorted.rows(), Cells.of(rank.sorting.widen(rows).columns()));
+    int[] sides = new int[ids.length];
+    for (int row = 0; row < ids.length; row++) {
+      int last = lastCached(ids[row]);
+      sides[row] = last != NONE && compare(both, ~row, last) > 0 ? FAR : NEAR;
+      if (sides[row] == NEAR) {
+        partitions.addNumber(ids[row], GAINED, Long.signum(rows.weights()[row]));
+      }
+    }
+    Buckets buckets = new Buckets(sides, 2);
+    stores.add(REST, buckets.take(rows, FAR));
+    Batch near = buckets.take(rows, NEAR);
+    if (near.isEmpty()) {
+      return;
+    }
+    rank.add(near);
+    // Rows that become leaders at once cancel here, and never reach the rest.
+    List<Batch> toRest = new ArrayList<>(List.of(near));
+    if (near.hasDeletes()) {
+      refill(Ids.where(touched, id -> lastCached(id) != NONE), toRest);
+    }
+    List<Batch> shown = new ArrayList<>();
+    rank.flush(placed -> {
+      shown.add(placed.withColumns(placed.columns().subList(0, rank.width)));
+      if (changes != null) {
+        changes.accept(placed);
+      }
+    });
+    if (!shown.isEmpty()) {
+      Batch leaders = Batches.net(shown);
+      stores.add(LEADERS, leaders);
+      toRest.add(leaders.negate());
+    }
+    if (!toRest.isEmpty()) {
+      stores.add(REST, Batches.net(toRest));
+    }
+    trim(touched);
+  }
+
+  /** Reads more rows for those of some partitions that no longer fill their places. */
+  private void refill(int[] ids, List<Batch> unstored) {
+    int[] owners = ownersOf(ids);
+    for (int at = 0; at < ids.length; at++) {
+      boolean hasMore = true;
+      while (hasMore && walkPlaces(owners[at]) == NONE) {
+        unstored.forEach(rows -> stores.add(REST, rows));
+        unstored.clear();
+        hasMore = readAgain(ids[at], owners[at]);
+        partitions.addNumber(ids[at], REFILLS, 1);
+      }
+    }
+  }
+
+  /** Puts a partition's first stored rows in place of its cached ones. Says if it may have more. */
+  private boolean readAgain(int id, int owner) {
+    List<Column> key = partitions.keys(new int[] {id});
+    List<Batch> found = new ArrayList<>();
+    stores.get(LEADERS, key, 1, found::add);
+    // The leaders are still the old ones, so the rest may hold a delete for each of them.
+    long count = rank.placeMax + spares(id) + found.stream().mapToLong(Batch::size).sum();
+    List<Batch> best = new ArrayList<>();
+    stores.get(
+        REST,
+        key,
+        1,
+        more -> {
+          best.add(more);
+          Batch all = Batch.concat(best);
+          best.clear();
+          best.add(upTo(all, all, count));
+        });
+    boolean hasMore = !best.isEmpty() && best.getFirst().size() >= count;
+    if (hasMore) {
+      found.replaceAll(leaders -> upTo(leaders, best.getFirst(), count));
+    }
+    found.addAll(best);
+    IntArrayList cached = new IntArrayList();
+    sorted.list(owner, Integer.MAX_VALUE, cached);
+    int[] old = cached.toArray();
+    found.add(
+        new Batch(
+            sorted.rows().columns(old, rank.width),
+            Arrays.stream(old).mapToLong(row -> -rank.newWeight(row)).toArray()));
+    rank.add(Folding.consolidate(Batch.concat(found)));
+    return hasMore;
+  }
+
+  /** Those of some rows that sort no later than the {@code count}th of some others. */
+  private Batch upTo(Batch rows, Batch others, long count) {
+    int[] first = rank.sorting.firstRows(others, count);
+    Cells both =
+        Cells.beside(
+            Cells.of(rank.sorting.widen(rows).columns()),
+            Cells.of(rank.sorting.widen(others).columns()));
+    return rows.where(row -> compare(both, row, ~first[first.length - 1]) <= 0);
+  }
+
+  /** Takes surplus rows out of the cache, and notes each partition's last row. */
+  private void trim(int[] ids) {
+    int[] owners = ownersOf(ids);
+    IntArrayList surplus = new IntArrayList();
+    for (int at = 0; at < ids.length; at++) {
+      int id = ids[at];
+      int last = owners[at] == NONE ? NONE : walkPlaces(owners[at]);
+      if (last != NONE && partitions.number(id, GAINED) > spares(id)) {
+        last = listSurplus(last, spares(id), surplus);
+        partitions.setNumber(id, GAINED, 0);
+      } else if (last != NONE) {
+        last = sorted.last(owners[at]);
+      }
+      partitions.setNumber(id, LAST_CACHED, last + 1L);
+    }
+    if (!surplus.isEmpty()) {
+      rank.load(sorted.read(surplus.toArray(), rank.width).negate());
+    }
+  }
+
+  /** Goes on with a walk that has filled the places. Returns the last row that stays. */
+  private int listSurplus(int lastPlaced, long spares, IntArrayList surplus) {
+    int last = lastPlaced;
+    int next = sorted.walkOn(last);
+    for (long left = spares;
+        next != NONE && (left > 0 || compare(sorted.rows(), last, next) == 0);
+        left--) {
+      last = next;
+      next = sorted.walkOn(next);
+    }
+    for (; next != NONE; next = sorted.walkOn(next)) {
+      surplus.add(next);
+    }
+    return last;
+  }
+
+  /**
+   * Walks the cached rows up to the one that fills the last place, and returns it or {@code NONE}.
+   */
+  private int walkPlaces(int owner) {
+    long places = 0;
+    int previous = NONE;
+    for (int id = sorted.startWalk(owner); id != NONE; id = sorted.walkOn(id)) {
+      long weight = rank.newWeight(id);
+      if (weight > 0 && order.leadingError(sorted.rows(), id) == Marks.VALUE) {
+        if (rank.kind != RankKind.DENSE_RANK) {
+          places += Math.min(weight, PLACES_MAX);
+        } else if (previous == NONE || compare(sorted.rows(), previous, id) != 0) {
+          places++;
+        }
+        if (places >= rank.placeMax) {
+          return id;
+        }
+        previous = id;
+      }
+    }
+    return NONE;
+  }
+
+  /** Zero for rows that tie for a place. */
+  private int compare(Cells rows, int first, int second) {
+    return rank.kind == RankKind.ROW_NUMBER
+        ? order.compare(rows, first, second)
+        : order.compareTerms(rows, first, second);
+  }
+
+  private int lastCached(int id) {
+    return (int) partitions.number(id, LAST_CACHED) - 1;
+  }
+
+  private long spares(int id) {
+    long doublings = Math.min(partitions.number(id, REFILLS), DOUBLINGS_MAX);
+    return rank.placeMax / 2 + ((long) SPARES_MIN << doublings);
+  }
+
+  private int[] ownersOf(int[] ids) {
+    return rank.partitions().find(partitions.keys(ids), ids.length);
+  }
+}

@@ -1,0 +1,284 @@
+package dev.dunlin.operators.aggregate;
+
+import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Folding;
+import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.state.Ids;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.KeyCache;
+import dev.dunlin.operators.state.KeyTable;
+import dev.dunlin.operators.state.OperatorState;
+import dev.dunlin.operators.state.Stores;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's groups. The stores have their partials, which add up with no read. To give changes,
+ * it copies each group as it is first touched, updates it, and compares the results of the two.
+ */
+public final class AggregateState implements OperatorState {
+  static final int BATCH_GROUPS_MAX = 2048;
+
+  private static final int NO_COPY = -1;
+  private static final Batch EMPTY_KEY = Batch.inserts(List.of(), 1);
+
+  private final AggregateLayout layout;
+  private final @Nullable Summaries summaries;
+  private final Groups groups;
+  private final KeyTable table;
+  private final KeyCache cache;
+
+  /** For each bag whose distinct values are added up. */
+  private final @Nullable DistinctValues[] distinct;
+
+  /** That of the groups, and those of the distinct values. */
+  private final List<KeyCache> caches = new ArrayList<>(1);
+
+  /** Whether it has the one group of an aggregate with no key, which shows even with no rows. */
+  private final boolean showsWhenEmpty;
+
+  /** Whether that group's row has yet to be given. */
+  private boolean isNew;
+
+  private List<Floor> floors = List.of();
+
+  public AggregateState(
+      AggregateLayout layout, int timeColumn, boolean showsWhenEmpty, boolean storesSummaries) {
+    summaries = storesSummaries ? layout.summaries : null;
+    this.layout = layout;
+    this.showsWhenEmpty = showsWhenEmpty;
+    groups = new Groups(layout);
+    table = groups.table;
+    cache = new KeyCache(table, timeColumn);
+    caches.add(cache);
+    distinct = new DistinctValues[layout.bags.size()];
+    for (Bag bag : layout.bags) {
+      if (!bag.distinctTotals.isEmpty()) {
+        DistinctValues values = new DistinctValues(bag, layout.keyTypes, timeColumn);
+        distinct[bag.index] = values;
+        caches.add(values.cache);
+      }
+    }
+  }
+
+  @Override
+  public void showOnly(Floors wanted) {
+    floors = layout.floors(wanted.byCall());
+  }
+
+  @Override
+  public void begin() {
+    isNew = showsWhenEmpty;
+  }
+
+  @Override
+  public void apply(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
+    if (changes == null && summaries == null) {
+      caches.forEach(KeyCache::clear);
+      input.forEach(part -> stores.add(part.number(), part.rows()));
+    } else if (isNew || !input.isEmpty()) {
+      update(input, stores, changes);
+    }
+    isNew = false;
+  }
+
+  @Override
+  public void snapshot(Stores stores, Arc arc, Consumer<Batch> rows) {
+    boolean[] isEmpty = {true};
+    stores
+        .saved(0)
+        .scan(
+            arc,
+            totals -> {
+              isEmpty[0] = false;
+              show(totals, stores, rows);
+            });
+    if (isEmpty[0] && showsWhenEmpty && arc.holds(0)) {
+      Groups only = new Groups(layout);
+      only.emit(only.table.findOrAdd(EMPTY_KEY), rows);
+    }
+  }
+
+  @Override
+  public void age() {
+    caches.forEach(each -> each.evict(each.age()));
+  }
+
+  @Override
+  public void shrink() {
+    caches.stream().filter(KeyCache::isWorthEmptying).forEach(KeyCache::clear);
+  }
+
+  @Override
+  public long bytes() {
+    return caches.stream().mapToLong(KeyCache::bytes).sum();
+  }
+
+  private void show(Batch totals, Stores stores, Consumer<Batch> out) {
+    Groups some = new Groups(layout);
+    some.addTotals(0, totals, some.table.findOrAdd(totals));
+    List<Floor> rough = layout.withoutBags(floors);
+    int[] ids = Ids.where(Ids.range(0, some.table.size()), id -> isShown(some, id, rough));
+    some.loadBags(ids, summaries, stores);
+    some.emit(Ids.where(ids, id -> isShown(some, id, floors)), out);
+  }
+
+  private void update(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
+    List<Update> updates = new ArrayList<>(input.size() + 1);
+    cache.begin(stores);
+    for (InputPart part : input) {
+      Bag bag = layout.bagOf(part.number());
+      // A picker must not see a value that comes and goes within the call.
+      boolean needsNet = bag != null && !bag.pickers.isEmpty() && part.rows().hasDeletes();
+      Batch rows = needsNet ? Folding.consolidate(part.rows()) : part.rows();
+      updates.add(new Update(part.number(), bag, rows, table.findOrAdd(rows)));
+    }
+    groups.load(cache.misses(), summaries, stores);
+    int[] touched = isNew ? table.findOrAdd(EMPTY_KEY) : firstUses(updates);
+
+    int[] before = copyOldGroups(touched, changes != null);
+    add(updates, stores);
+    for (Update update : updates) {
+      if (update.bag != null) {
+        settle(update.bag, touched, stores);
+      }
+    }
+    if (changes != null) {
+      for (int from = 0; from < touched.length; from += BATCH_GROUPS_MAX) {
+        emit(touched, before, from, Math.min(touched.length, from + BATCH_GROUPS_MAX), changes);
+      }
+    }
+    if (summaries != null) {
+      summaries.save(table, touched, before, stores);
+    }
+    table.dropCopies();
+    cache.bound();
+  }
+
+  /** One part of the input, and the group of each of its rows. */
+  @SuppressWarnings("ArrayRecordComponent") // Updates are never compared.
+  private record Update(int part, @Nullable Bag bag, Batch rows, int[] ids) {}
+
+  private int[] firstUses(List<Update> updates) {
+    int rowCount = 0;
+    for (Update update : updates) {
+      rowCount += update.ids.length;
+    }
+    int[] touched = new int[rowCount];
+    int count = 0;
+    for (Update update : updates) {
+      for (int id : update.ids) {
+        if (cache.use(id)) {
+          touched[count++] = id;
+        }
+      }
+    }
+    return Ids.first(touched, count);
+  }
+
+  /** Most groups of a rule are below its floor before and after, and need no copy. */
+  private int[] copyOldGroups(int[] touched, boolean givesChanges) {
+
+    int[] copies = new int[touched.length];
+    for (int at = 0; at < touched.length; at++) {
+      int id = touched[at];
+      boolean isNeeded =
+          (givesChanges && !isNew && isShown(groups, id, floors))
+              || (summaries != null && summaries.isStored(table, id));
+      copies[at] = isNeeded ? table.copy(id) : NO_COPY;
+    }
+    return copies;
+  }
+
+  /** The bags go first, since the old row counts tell them which groups had no values. */
+  private void add(List<Update> updates, Stores stores) {
+    for (Update update : updates) {
+      if (update.bag != null) {
+        addValues(update.bag, update.rows, update.ids, stores);
+      }
+    }
+    for (Update update : updates) {
+      if (update.bag == null) {
+        groups.addTotals(update.part, update.rows, update.ids);
+      }
+      stores.add(update.part, update.rows);
+    }
+  }
+
+  private void addValues(Bag bag, Batch rows, int[] ids, Stores stores) {
+    Column values = rows.column(layout.keyCount);
+    for (Picker picker : bag.pickers) {
+      picker.change(table, ids, values, rows.weights());
+    }
+    DistinctValues known = distinct[bag.index];
+    if (known != null) {
+      long[] presence = known.add(rows, row -> groups.hasRows(ids[row]), stores);
+      groups.addDistinct(bag.distinctTotals, ids, values, presence);
+    }
+  }
+
+  private void settle(Bag bag, int[] ids, Stores stores) {
+    for (Picker picker : bag.pickers) {
+      int[] lost = Ids.where(ids, id -> !picker.settle(table, id));
+      if (lost.length > 0) {
+        groups.reread(bag, picker, lost, stores);
+      }
+    }
+  }
+
+  private void emit(int[] touched, int[] before, int from, int to, Consumer<Batch> out) {
+    int[] ids = new int[2 * (to - from)];
+    int count = 0;
+    for (int at = from; at < to; at++) {
+      if (before[at] != NO_COPY && isShown(groups, before[at], floors)) {
+        ids[count++] = before[at];
+      }
+      if (isShown(groups, touched[at], floors)) {
+        ids[count++] = touched[at];
+      }
+    }
+    if (count == 0) {
+      return;
+    }
+    long[] weights = new long[count];
+    for (int row = 0; row < count; row++) {
+      weights[row] = ids[row] < table.size() ? 1 : -1;
+    }
+    Batch rows = withoutUnchanged(new Batch(groups.results(Ids.first(ids, count)), weights));
+    if (!rows.isEmpty()) {
+      out.accept(rows);
+    }
+  }
+
+  /** A group's new row follows its old one. */
+  private static Batch withoutUnchanged(Batch rows) {
+    long[] weights = rows.weights();
+    IntArrayList unchanged = new IntArrayList(0);
+    for (int row = 1; row < weights.length; row++) {
+      if (weights[row - 1] < weights[row] && rows.sameRow(row - 1, rows, row)) {
+        unchanged.add(row - 1, row);
+      }
+    }
+    if (unchanged.isEmpty()) {
+      return rows;
+    }
+    int[] kept = new int[weights.length - unchanged.size()];
+    for (int row = 0, skipped = 0; row < weights.length; row++) {
+      if (skipped < unchanged.size() && unchanged.get(skipped) == row) {
+        skipped++;
+      } else {
+        kept[row - skipped] = row;
+      }
+    }
+    return rows.gather(kept, 0, kept.length);
+  }
+
+  private boolean isShown(Groups some, int id, List<Floor> tests) {
+    return (showsWhenEmpty || some.hasRows(id)) && Floor.mayBeReached(tests, some.table, id);
+  }
+}

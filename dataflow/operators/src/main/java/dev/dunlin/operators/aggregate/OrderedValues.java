@@ -1,0 +1,104 @@
+package dev.dunlin.operators.aggregate;
+
+import static dev.dunlin.operators.aggregate.AggregateLayout.ROW_COUNT;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Texts;
+import dev.dunlin.operators.order.RowOrder;
+import dev.dunlin.operators.state.KeyTable;
+import dev.dunlin.plan.Reading;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes percentiles and {@code string_agg}. Any change may move those anywhere, so a group that
+ * is in use has its whole bag in memory, sorted. Only {@link AggregateLayout}'s constructor adds
+ * calls.
+ */
+final class OrderedValues implements Picker {
+  private record Call(Reading reading, boolean isDistinct, Pick pick) {}
+
+  private final Comparator<Object> order;
+
+  /** The object that holds a group's values, once they have been read. */
+  private final int sorted;
+
+  private final List<Call> calls = new ArrayList<>();
+
+  OrderedValues(Type type, int sorted) {
+    order = (first, second) -> RowOrder.compareExactly(type, first, second);
+    this.sorted = sorted;
+  }
+
+  void addCall(Reading reading, boolean isDistinct, Pick pick) {
+    calls.add(new Call(reading, isDistinct, pick));
+  }
+
+  @Override
+  public void change(KeyTable groups, int[] ids, Column values, long[] weights) {
+    for (int id : ids) {
+      if (groups.object(id, sorted) == null && groups.number(id, ROW_COUNT) == 0) {
+        beginReading(groups, id, true);
+      }
+    }
+    read(groups, ids, values, weights);
+  }
+
+  @Override
+  public boolean settle(KeyTable groups, int id) {
+    if (!(groups.object(id, sorted) instanceof SortedValues values)) {
+      return false;
+    }
+    for (Call call : calls) {
+      if (values.weight() <= 0) {
+        call.pick.set(groups, id, null, 0);
+      } else if (call.reading.form() == Reading.Form.JOINED) {
+        String joined = join(values, call);
+        call.pick.set(
+            groups, id, joined, joined == null ? -Marks.error(SqlState.LIMIT_EXCEEDED) : 1);
+      } else {
+        call.pick.set(groups, id, values.at(call.reading.place(values.weight())), 1);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void beginReading(KeyTable groups, int id, boolean isLasting) {
+    groups.setObject(id, sorted, new SortedValues(order));
+  }
+
+  @Override
+  public void read(KeyTable groups, int[] ids, Column values, long[] weights) {
+    for (int row = 0; row < ids.length; row++) {
+      if (groups.object(ids[row], sorted) instanceof SortedValues known) {
+        groups.noteBytes(known.add(requireNonNull(values.cell(row)), weights[row]));
+      }
+    }
+  }
+
+  /** Null if the text would be too long. */
+  private static @Nullable String join(SortedValues values, Call call) {
+    StringJoiner joined = new StringJoiner(call.reading.separator());
+    long[] count = {0};
+    boolean fits =
+        values.allMatch((value, weight) -> {
+          String keyed = (String) value;
+          String text = keyed.substring(keyed.indexOf(Reading.KEY_END) + 1);
+          for (long left = call.isDistinct ? 1 : weight; left > 0; left--) {
+            if (Math.max(++count[0], joined.add(text).length()) > Texts.MADE_LENGTH_MAX) {
+              return false;
+            }
+          }
+          return true;
+        });
+    return fits ? joined.toString() : null;
+  }
+}

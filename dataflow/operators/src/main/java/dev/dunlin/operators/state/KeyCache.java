@@ -1,0 +1,144 @@
+package dev.dunlin.operators.state;
+
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Snapshot;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/**
+ * Decides which keys of a {@link KeyTable} stay in memory, and knows when a key that is not there
+ * is not stored either. Most new keys belong to a new window of time. So the cache keeps every key
+ * of the windows that are in use, and then needs no read for them.
+ */
+public final class KeyCache {
+  /** The table's number that says in which call a key was last used. */
+  private static final int LAST_USE = 0;
+
+  /** The first number that is the operator's own. */
+  public static final int FIRST_NUMBER = 1;
+
+  /** Past this, half of the keys go. It bounds the pause in which a table grows or is sifted. */
+  private static final int KEYS_MAX = 400_000;
+
+  /**
+   * A cache of so few keys may hold much for each, and would have to read all that again at once.
+   */
+  private static final int PRECIOUS_KEYS_MAX = 16;
+
+  private static final int IDLE_AGES_MAX = 8;
+  private static final int SAMPLES = 16;
+
+  /** The time of a key that has none. It is later than the bound of an empty store. */
+  private static final long TIMELESS = Long.MIN_VALUE + 1;
+
+  private final KeyTable table;
+  private final int timeColumn;
+
+  /** The time of one key of each recent call. */
+  private final long[] recentTimes = new long[SAMPLES];
+
+  /** Every stored key with a later time is in the table. */
+  private long completeAfter;
+
+  private long calls;
+  private long callsWhenAged;
+  private int idleAges;
+  private int firstNewId;
+
+  /** {@code timeColumn} is a column of the key, or {@link Layout#NO_TIME}. */
+  public KeyCache(KeyTable table, int timeColumn) {
+    this.table = table;
+    this.timeColumn = timeColumn;
+    Arrays.fill(recentTimes, Long.MAX_VALUE);
+  }
+
+  /** Starts a call of the operator. Every key that has any rows has some in part 0. */
+  public void begin(Stores stores) {
+    calls++;
+    firstNewId = table.size();
+    if (firstNewId == 0) {
+      Snapshot stored = stores.saved(0);
+      completeAfter =
+          stored.rowCount() == 0 ? Long.MIN_VALUE : Math.max(TIMELESS, stored.times().latest());
+    }
+  }
+
+  /** The keys that this call has added to the table, and that the stores may have rows for. */
+  public int[] misses() {
+    return Ids.where(Ids.range(firstNewId, table.size()), this::isMiss);
+  }
+
+  public boolean isMiss(int id) {
+    return id >= firstNewId && timeOf(id) <= completeAfter;
+  }
+
+  /** Notes a use, and says whether it is the key's first in this call. */
+  public boolean use(int id) {
+    if (table.number(id, LAST_USE) == calls) {
+      return false;
+    }
+    table.setNumber(id, LAST_USE, calls);
+    recentTimes[(int) (calls % SAMPLES)] = timeOf(id);
+    return true;
+  }
+
+  public boolean isOverfull() {
+    return table.size() > KEYS_MAX;
+  }
+
+  /** Whether emptying it would save memory for longer than an epoch. */
+  public boolean isWorthEmptying() {
+    return table.size() > PRECIOUS_KEYS_MAX || calls == callsWhenAged;
+  }
+
+  /** If it is overfull, evicts about the half of the keys that has been unused the longest. */
+  public void bound() {
+    if (isOverfull()) {
+      long[] uses = new long[SAMPLES];
+      Arrays.setAll(uses, at -> table.number(table.size() / SAMPLES * at, LAST_USE));
+      Arrays.sort(uses);
+      evict(id -> table.number(id, LAST_USE) <= uses[SAMPLES / 2]);
+    }
+  }
+
+  public long bytes() {
+    return table.bytes();
+  }
+
+  /**
+   * Starts a new age. Gives a test for the keys that were unused in the last, and are not current.
+   */
+  public IntPredicate age() {
+    long usedAfter = callsWhenAged;
+    idleAges = calls == callsWhenAged ? idleAges + 1 : 0;
+    callsWhenAged = calls;
+    if (idleAges >= IDLE_AGES_MAX) {
+      return _ -> true;
+    }
+    // A few samples are of late revisions, which must not make their old windows current.
+    long[] times = recentTimes.clone();
+    Arrays.sort(times);
+    long current = times[(int) Math.min(calls, SAMPLES) / 4];
+    return id -> table.number(id, LAST_USE) <= usedAfter && timeOf(id) < current;
+  }
+
+  public void evict(IntPredicate leaves) {
+    table.retain(id -> {
+      if (!leaves.test(id)) {
+        return true;
+      }
+      completeAfter = Math.max(completeAfter, timeOf(id));
+      return false;
+    });
+  }
+
+  public void clear() {
+    table.retain(_ -> false);
+  }
+
+  private long timeOf(int id) {
+    return timeColumn == Layout.NO_TIME
+        ? TIMELESS
+        : Math.max(TIMELESS, table.keyCell(id, timeColumn, TIMELESS));
+  }
+}

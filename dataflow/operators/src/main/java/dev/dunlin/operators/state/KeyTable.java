@@ -1,0 +1,368 @@
+package dev.dunlin.operators.state;
+
+import static dev.dunlin.core.Invariants.check;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A flat hash table. Each key has a row of numbers, which start at zero, and of objects, which
+ * start as null. Rows lie end to end in one array, so an update touches a slot and a row, and makes
+ * no garbage. Ids count up from 0, and change only in {@link #retain}.
+ */
+public final class KeyTable {
+  private static final long SCATTER = 0x9E3779B97F4A7C15L;
+  private static final int CAPACITY_MIN = 4;
+  private static final int OBJECT_BYTES = 48;
+  private static final int WARM_ROWS = 64;
+  private static final int IN_WORD = -1;
+
+  /** An object whose size varies. Its holder reports each change to {@link #noteBytes}. */
+  public interface Sized {
+    long bytes();
+  }
+
+  private final int keyCount;
+  private final int stride;
+  private final int objectStride;
+  private final int keyObjectCount;
+
+  /** For each key column its place among a row's objects, or {@link #IN_WORD}. */
+  private final int[] keyObjects;
+
+  /** A row's key, in which a hash stands for each object, and then its numbers. */
+  private long[] words = {};
+
+  private @Nullable Object[] objects = {};
+
+  /** Those of the keys' cells. Null until one is NULL or an error. */
+  private byte @Nullable [] marks;
+
+  /** Linear probing. A slot holds an id plus one, or 0. */
+  private int[] slots = new int[2];
+
+  private int size;
+
+  /** The rows from {@link #size} up to here are copies. */
+  private int end;
+
+  private int capacity;
+  private long objectBytes;
+
+  /** What warming has read. Keeping it stops the compiler from dropping those reads. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
+  public KeyTable(List<Type> keyTypes, int numberCount, int objectCount) {
+    keyCount = keyTypes.size();
+    keyObjects = new int[keyCount];
+    int found = 0;
+    for (int cell = 0; cell < keyCount; cell++) {
+      keyObjects[cell] = keyTypes.get(cell).heldAsLong() ? IN_WORD : found++;
+    }
+    keyObjectCount = found;
+    stride = keyCount + numberCount;
+    objectStride = keyObjectCount + objectCount;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public long bytes() {
+    return (long) Long.BYTES * words.length
+        + (long) Integer.BYTES * (slots.length + objects.length)
+        + objectBytes;
+  }
+
+  public void noteBytes(long more) {
+    objectBytes += more;
+  }
+
+  /** The id of each row's key, which is in its first columns. A new key gets the next id. */
+  public int[] findOrAdd(Batch rows) {
+
+    long[][] keyWords = new long[keyCount][];
+    boolean isPlain = keyObjectCount == 0;
+    for (int cell = 0; cell < keyCount; cell++) {
+      Column column = rows.column(cell);
+      keyWords[cell] = column instanceof LongColumn longs ? longs.values() : wordsOf(column);
+      if (column.marks() != null && marks == null) {
+        marks = new byte[capacity * keyCount];
+      }
+    }
+    isPlain &= marks == null;
+    int[] ids = new int[rows.size()];
+    for (int row = 0; row < ids.length; row++) {
+      if (row % WARM_ROWS == 0) {
+        warm(keyWords, ids, row, Math.min(ids.length, row + WARM_ROWS));
+      }
+      int mask = slots.length - 1;
+      int slot = slotOf(ids[row]);
+      int id = slots[slot] - 1;
+      while (id >= 0 && !(hasWords(id, keyWords, row) && (isPlain || hasCells(id, rows, row)))) {
+        slot = (slot + 1) & mask;
+        id = slots[slot] - 1;
+      }
+      ids[row] = id >= 0 ? id : add(slot, keyWords, rows, row);
+    }
+    return ids;
+  }
+
+  public long number(int id, int number) {
+    return words[id * stride + keyCount + number];
+  }
+
+  public void setNumber(int id, int number, long value) {
+    words[id * stride + keyCount + number] = value;
+  }
+
+  /** Returns what the number becomes. */
+  public long addNumber(int id, int number, long change) {
+    return words[id * stride + keyCount + number] += change;
+  }
+
+  public long[] numbers(int[] ids, int number) {
+    return wordsAt(ids, keyCount + number);
+  }
+
+  public @Nullable Object object(int id, int place) {
+    return objects[id * objectStride + keyObjectCount + place];
+  }
+
+  public void setObject(int id, int place, @Nullable Object object) {
+    objectBytes += bytesOf(object) - bytesOf(object(id, place));
+    objects[id * objectStride + keyObjectCount + place] = object;
+  }
+
+  /** One cell of a key that is held as a long, or {@code ifMarked}. */
+  long keyCell(int id, int cell, long ifMarked) {
+    return marks != null && marks[id * keyCount + cell] != Marks.VALUE
+        ? ifMarked
+        : words[id * stride + cell];
+  }
+
+  /** These rows' keys, in a list that the caller may add to. */
+  public List<Column> keys(int[] ids) {
+    List<Column> columns = new ArrayList<>();
+    for (int cell = 0; cell < keyCount; cell++) {
+      columns.add(
+          keyObjects[cell] == IN_WORD
+              ? new LongColumn(wordsAt(ids, cell), marksAt(ids, cell))
+              : new ObjectColumn(objectsAt(ids, keyObjects[cell]), marksAt(ids, cell)));
+    }
+    return columns;
+  }
+
+  /** Keeps a row as it is now, under another id, until {@link #dropCopies}. */
+  public int copy(int id) {
+    makeRoom();
+    move(id, end);
+    return end++;
+  }
+
+  public void dropCopies() {
+    cutTo(size);
+  }
+
+  /** Removes the rows that fail a test. The others get new ids. */
+  void retain(IntPredicate test) {
+    int kept = 0;
+    for (int id = 0; id < size; id++) {
+      if (test.test(id)) {
+        move(id, kept++);
+      }
+    }
+    if (kept == size) {
+      return;
+    }
+    cutTo(kept);
+    if (4L * kept < capacity) {
+      resize(2 * kept);
+    }
+    objectBytes = 0;
+    for (int at = 0; at < kept * objectStride; at++) {
+      objectBytes += bytesOf(objects[at]);
+    }
+    index();
+  }
+
+  /**
+   * Hashes some keys into {@code hashes}, and reads their slots and then their rows. Those reads do
+   * not wait for each other, so their misses in the processor's cache overlap.
+   */
+  private void warm(long[][] keyWords, int[] hashes, int from, int to) {
+    for (long[] column : keyWords) {
+      for (int row = from; row < to; row++) {
+        hashes[row] = mix(hashes[row], column[row]);
+      }
+    }
+    if (size > 0) {
+      long read = 0;
+      for (int row = from; row < to; row++) {
+        read += slots[slotOf(hashes[row])];
+      }
+      for (int row = from; row < to; row++) {
+        int start = Math.max(0, slots[slotOf(hashes[row])] - 1) * stride;
+        read += words[start] + words[start + stride - 1];
+      }
+      warmed += read;
+    }
+  }
+
+  private int add(int slot, long[][] keyWords, Batch rows, int row) {
+    check(end == size, "a key was added to a table that holds copies");
+    makeRoom();
+    int id = size++;
+    end = size;
+    for (int cell = 0; cell < keyCount; cell++) {
+      words[id * stride + cell] = keyWords[cell][row];
+      if (marks != null) {
+        marks[id * keyCount + cell] = rows.column(cell).mark(row);
+      }
+      if (keyObjects[cell] != IN_WORD) {
+        Object object = rows.column(cell).cell(row);
+        objects[id * objectStride + keyObjects[cell]] = object;
+        objectBytes += bytesOf(object);
+      }
+    }
+    slots[slot] = id + 1;
+    if (2 * size >= slots.length) {
+      index();
+    }
+    return id;
+  }
+
+  private boolean hasWords(int id, long[][] keyWords, int row) {
+    for (int cell = 0; cell < keyWords.length; cell++) {
+      if (words[id * stride + cell] != keyWords[cell][row]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Compares what the words do not tell. */
+  private boolean hasCells(int id, Batch rows, int row) {
+    for (int cell = 0; cell < keyCount; cell++) {
+      Column column = rows.column(cell);
+      if ((marks != null && marks[id * keyCount + cell] != column.mark(row))
+          || (keyObjects[cell] != IN_WORD
+              && !Objects.equals(
+                  objects[id * objectStride + keyObjects[cell]], column.cell(row)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void index() {
+    slots = new int[4 * Integer.highestOneBit(Math.max(1, size))];
+    for (int id = 0; id < size; id++) {
+      int hash = 0;
+      for (int cell = 0; cell < keyCount; cell++) {
+        hash = mix(hash, words[id * stride + cell]);
+      }
+      int slot = slotOf(hash);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      slots[slot] = id + 1;
+    }
+  }
+
+  private static int mix(int hash, long word) {
+    long product = (hash * SCATTER + word) * SCATTER;
+    return (int) (((product ^ (product >>> Integer.SIZE)) * SCATTER) >>> Integer.SIZE);
+  }
+
+  private int slotOf(int hash) {
+    return hash & (slots.length - 1);
+  }
+
+  private void makeRoom() {
+    if (end == capacity) {
+      resize(Math.max(CAPACITY_MIN, capacity + capacity / 2 + 1));
+    }
+  }
+
+  private void resize(int rowCount) {
+    capacity = rowCount;
+    words = Arrays.copyOf(words, Math.multiplyExact(capacity, stride));
+    objects = Arrays.copyOf(objects, Math.multiplyExact(capacity, objectStride));
+    marks = marks == null ? null : Arrays.copyOf(marks, capacity * keyCount);
+  }
+
+  private void move(int from, int to) {
+    System.arraycopy(words, from * stride, words, to * stride, stride);
+    if (objectStride > 0) {
+      System.arraycopy(objects, from * objectStride, objects, to * objectStride, objectStride);
+    }
+    if (marks != null) {
+      System.arraycopy(marks, from * keyCount, marks, to * keyCount, keyCount);
+    }
+  }
+
+  private void cutTo(int rowCount) {
+    Arrays.fill(words, rowCount * stride, end * stride, 0);
+    Arrays.fill(objects, rowCount * objectStride, end * objectStride, null);
+    if (marks != null) {
+      Arrays.fill(marks, rowCount * keyCount, end * keyCount, Marks.VALUE);
+    }
+    size = rowCount;
+    end = rowCount;
+  }
+
+  private long[] wordsAt(int[] ids, int offset) {
+    long[] found = new long[ids.length];
+    for (int row = 0; row < ids.length; row++) {
+      found[row] = words[ids[row] * stride + offset];
+    }
+    return found;
+  }
+
+  private @Nullable Object[] objectsAt(int[] ids, int offset) {
+    @Nullable Object[] found = new Object[ids.length];
+    for (int row = 0; row < ids.length; row++) {
+      found[row] = objects[ids[row] * objectStride + offset];
+    }
+    return found;
+  }
+
+  private byte @Nullable [] marksAt(int[] ids, int cell) {
+    byte[] found = null;
+    for (int row = 0; marks != null && row < ids.length; row++) {
+      byte mark = marks[ids[row] * keyCount + cell];
+      if (mark != Marks.VALUE) {
+        found = found == null ? new byte[ids.length] : found;
+        found[row] = mark;
+      }
+    }
+    return found;
+  }
+
+  private static long[] wordsOf(Column objects) {
+    long[] hashes = new long[objects.size()];
+    Arrays.setAll(hashes, row -> Hashing.word(objects.cell(row)));
+    return hashes;
+  }
+
+  /** About how much memory a boxed cell or a {@link Sized} object takes. */
+  public static long bytesOf(@Nullable Object object) {
+    if (object instanceof String text) {
+      return OBJECT_BYTES + (long) text.length();
+    }
+    return object == null ? 0 : object instanceof Sized sized ? sized.bytes() : OBJECT_BYTES;
+  }
+}

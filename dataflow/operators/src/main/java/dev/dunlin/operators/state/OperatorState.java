@@ -1,0 +1,46 @@
+package dev.dunlin.operators.state;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.operators.Floors;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An aggregate, rank, window or kept view on one shard. All its state is in its {@link Stores}.
+ * What it holds itself is a cache of them, which starts empty and may be dropped between any two
+ * calls.
+ *
+ * <p>What the stores add up to must follow from the sum of the input alone, and not from the cache
+ * or from how the input was cut into calls. The checkpoints of different owners are mixed freely.
+ */
+public interface OperatorState {
+
+  /**
+   * Stores some input. It has all that one or more epochs bring for its keys, with each part once.
+   *
+   * @param changes takes the changes of the operator's rows. Without it, far less work is needed
+   */
+  void apply(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes);
+
+  /** Gives the operator's rows whose keys hash onto an arc. It leaves the cache alone. */
+  void snapshot(Stores stores, Arc arc, Consumer<Batch> rows);
+
+  /** From now on, changes and snapshots may lack the rows below these floors. */
+  default void showOnly(Floors floors) {}
+
+  /** The operator is new. Its next changes include any row that it has without input. */
+  default void begin() {}
+
+  /** To be called every few seconds. What has gone quiet leaves the cache. */
+  default void age() {}
+
+  /** Frees what memory it can. */
+  default void shrink() {}
+
+  /** About how much memory the cache holds. */
+  default long bytes() {
+    return 0;
+  }
+}
