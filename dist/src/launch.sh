@@ -25,11 +25,31 @@ find_jdk() {
     "openjdk-25-jdk or openjdk@25), or point JAVA_HOME at yours."
 }
 
+# Names the code cache for these jars, this JDK and these options, if there is a place for it.
+code_cache() {
+  local jars=$1 folder=${DUNLIN_CACHE:-${CACHE_DIRECTORY:-}} key
+  if [[ -z $folder && -w $jars ]]; then folder=$jars; fi
+  if [[ -z $folder && -n ${HOME:-} ]]; then folder=$HOME/.cache/dunlin; fi
+  if [[ -z $folder || $folder == off ]]; then return; fi
+  key=$({
+    cat "$JAVA_HOME/release"
+    date -r "$jars/dunlin.jar" +%s
+    echo "$jars ${DUNLIN_JAVA_OPTIONS:-}"
+  } | cksum)
+  echo "$folder/node-${key%% *}.aot"
+}
+
 # Replaces the shell with the command. The first argument is the folder of its jars.
 launch() {
-  local jars=$1 options=(--enable-native-access=ALL-UNNAMED) extra
+  local jars=$1 options=(--enable-native-access=ALL-UNNAMED) extra cache
   shift
-  if [[ ${1:-} == node ]]; then options=("@$jars/node-jvm.options" -XX:MaxRAMPercentage=70); fi
+  if [[ ${1:-} == node || ${1:-} == warm ]]; then
+    cache=$(code_cache "$jars")
+    options=("@$jars/node-jvm.options" -XX:MaxRAMPercentage=70 "-Ddunlin.codeCache=$cache")
+    if [[ $1 == node && -f $cache ]]; then
+      options+=("-XX:AOTCache=$cache" -XX:+AOTCompileEagerly)
+    fi
+  fi
   read -r -a extra <<<"${DUNLIN_JAVA_OPTIONS:-}"
   exec "$JAVA_HOME/bin/java" "${options[@]}" ${extra[@]+"${extra[@]}"} -jar "$jars/dunlin.jar" "$@"
 }

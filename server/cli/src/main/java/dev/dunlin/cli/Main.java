@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       RotateCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      WarmCommand.class,
       DrainCommand.class,
       RemoveNodeCommand.class,
       SalvageCommand.class,

@@ -158,6 +158,7 @@ final class NodeCommand implements Callable<Integer> {
                     buildSlices == null ? BuildSettings.DEFAULT : BuildSettings.slow(buildSlices)));
     try (RunningNode node = RunningNode.start(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::handOver, "handover"));
+      CodeCache.ofLauncher().ifPresent(CodeCache::trainWhenIdle);
       node.awaitLeaving();
     }
     return 0;

@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -160,7 +159,7 @@ public final class NodeProcess {
     List<String> command = new ArrayList<>();
     // Both keep the process id. In a session of its own, a node gets no signal from the terminal.
     command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(NodeJvm.executable());
     // The marker comes first, because the system may show only the start of a command line.
     command.add(marker());
     command.add("-Xmx" + settings.memoryPerNode());
@@ -171,7 +170,7 @@ public final class NodeProcess {
     command.addAll(List.of("-XX:G1NewSizePercent=5", "-XX:G1MaxNewSizePercent=60"));
     command.addAll(settings.javaOptions());
     command.addAll(javaOptions);
-    command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));
+    command.addAll(List.of("-cp", NodeJvm.classPath(), Main.class.getName(), "node"));
     command.add("--dir=" + folder);
     command.add("--listen=" + address());
     command.add("--advertise=" + advertise);
@@ -202,18 +201,8 @@ public final class NodeProcess {
   private List<String> standardJavaOptions() throws IOException {
     String collector = "-XX:\\+Use\\w+GC";
     boolean chosen = settings.javaOptions().stream().anyMatch(option -> option.matches(collector));
-    try (InputStream in = requireNonNull(Main.class.getResourceAsStream("node-jvm.options"))) {
-      return new String(in.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-") && !(chosen && line.matches(collector)))
-          .toList();
-    }
-  }
-
-  private static String classPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-        .filter(entry -> !entry.isEmpty())
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
+    return NodeJvm.options().stream()
+        .filter(option -> !(chosen && option.matches(collector)))
+        .toList();
   }
 }

@@ -1,0 +1,131 @@
+package dev.dunlin.cli;
+
+import dev.dunlin.bench.Bench;
+import dev.dunlin.bench.churn.Churn;
+import dev.dunlin.bench.faults.FaultSource;
+import dev.dunlin.bench.load.Rig;
+import dev.dunlin.bench.load.Trial;
+import dev.dunlin.bench.tollgate.QuerySet;
+import dev.dunlin.bench.tollgate.Scale;
+import dev.dunlin.bench.tollgate.Scenario;
+import dev.dunlin.bench.tollgate.Workload;
+import dev.dunlin.client.Login;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.node.Address;
+import dev.dunlin.node.Credentials;
+import dev.dunlin.node.NodeOptions;
+import dev.dunlin.node.RunningNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Shows the JVM what nodes do, for a {@link CodeCache}. Three nodes in this process, on loopback
+ * and with credentials of their own, take a short run of the benchmark, and then one of them
+ * restarts.
+ */
+final class Rehearsal {
+  private static final int NODES = 3;
+  private static final int VIEWS = 300;
+  private static final Scale SCALE = new Scale(50_000, 20_000);
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Trial LOAD =
+      new Trial(20_000, Duration.ZERO, Duration.ofSeconds(20), PATIENCE, false);
+
+  private final Path folder;
+  private final Path credentials;
+  private final List<Address> addresses = Address.freeLoopbackRange(NODES);
+
+  private Rehearsal(Path folder) {
+    this.folder = folder;
+    credentials = folder.resolve("credentials");
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> RunningNode.halt(failure));
+    Thread.ofPlatform().daemon().start(Rehearsal::exitAtEndOfInput);
+    // A node's own start begins with the command line.
+    var _ = Main.commandLine();
+    try (Scratch scratch = new Scratch(null, Rehearsal::log)) {
+      new Rehearsal(scratch.folder()).play();
+    }
+    System.exit(0);
+  }
+
+  private static void log(String line) {
+    System.err.println(line);
+  }
+
+  private static void exitAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException _) {
+      // That is an end too.
+    }
+    System.exit(1);
+  }
+
+  private void play() throws IOException, InterruptedException, ExecutionException {
+    new Credentials(credentials).create(Instant.now(), Duration.ofDays(1));
+    System.setProperty(Login.FOLDER_PROPERTY, credentials.toString());
+    List<FutureTask<RunningNode>> nodes = addresses.stream().map(this::start).toList();
+    for (FutureTask<RunningNode> node : nodes) {
+      awaitReady(node.get());
+    }
+    Workload workload =
+        new Workload(QuerySet.named("full").first(VIEWS), Scenario.STEADY, SCALE, 1);
+    var _ =
+        new Bench(workload, LOAD, false, true, Optional.empty())
+            .run(
+                addresses.stream().map(Address::toString).toList(),
+                Rig.DEFAULT,
+                new Churn(PATIENCE, Duration.ZERO, Optional.empty()),
+                FaultSource.NONE,
+                Integer.MAX_VALUE,
+                folder,
+                Rehearsal::log);
+    nodes.getFirst().get().close();
+    try (RunningNode again = start(addresses.getFirst()).get()) {
+      awaitReady(again);
+    }
+    for (FutureTask<RunningNode> node : nodes) {
+      node.get().close();
+    }
+  }
+
+  /** Founders wait for each other, so each starts on a thread of its own. */
+  private FutureTask<RunningNode> start(Address address) {
+    NodeOptions options =
+        new NodeOptions(
+            folder.resolve("node-" + address.port()),
+            address,
+            address,
+            addresses,
+            Optional.empty(),
+            Optional.empty(),
+            /* cores= */ 2,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(credentials),
+            List.of(),
+            Settings.DEFAULT);
+    FutureTask<RunningNode> node = new FutureTask<>(() -> RunningNode.start(options));
+    Thread.ofPlatform().daemon().start(node);
+    return node;
+  }
+
+  private static void awaitReady(RunningNode node) throws InterruptedException {
+    while (!node.database().status().ready()) {
+      Thread.sleep(POLL);
+    }
+  }
+}
