@@ -87,7 +87,7 @@ final class Sweep {
         (double) (TAKEN_ROWS_MIN + written * 5 / 4) / (density < 0 ? rowsPerPoint : density);
     long passed =
         PASSED_PER_WRITTEN * written * TableDates.EXPIRY_PERIOD_EPOCHS / writtenRows.length;
-    double byPassed = (double) (PASSED_ROWS_MIN + passed) / rowsPerPoint;
+    double byPassed = (double) Math.max(PASSED_ROWS_MIN, passed) / rowsPerPoint;
     return new Arc(cursor, cursor + Math.clamp((long) Math.min(byTaken, byPassed), 1, Arc.TURN));
   }
 
@@ -105,7 +105,8 @@ final class Sweep {
     List<Batch> taken = new ArrayList<>();
     scanner.scan(
         arc,
-        isBusy ? new TimeRange(Long.MIN_VALUE, horizon - 1) : TimeRange.ALL,
+        // Earlier rows have all been taken, but may lie beside their retractions until a merge.
+        new TimeRange(earliest, isBusy ? horizon - 1 : Long.MAX_VALUE),
         rows -> {
           earliestInTurn = Math.min(earliestInTurn, leastTime(rows, horizon));
           LongColumn times = (LongColumn) rows.column(timeColumn);

@@ -257,8 +257,7 @@ final class Tables {
               version,
               (rows, to) ->
                   keys.ifPresentOrElse(
-                      probe -> probe.forEachArc(arc -> rows.scan(arc, to)),
-                      () -> rows.scan(Arc.WHOLE, to)),
+                      probe -> rows.getByHash(probe.hashes(), to), () -> rows.scan(Arc.WHOLE, to)),
               rows -> out.accept(RowIds.asScanned(rows, table.definition(), scan)));
     }
   }

@@ -99,7 +99,7 @@ public record Layout(
     return rows.where(row -> range.holds(timeAt(times, row)));
   }
 
-  private static long timeAt(LongColumn times, int row) {
+  static long timeAt(LongColumn times, int row) {
     return times.mark(row) == Marks.VALUE ? times.values()[row] : Long.MIN_VALUE;
   }
 }

@@ -3,6 +3,7 @@ package dev.dunlin.segment;
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,8 +82,11 @@ final class RecentRows {
     }
   }
 
-  /** Gives the rows of every key that has a position in a range. */
-  void read(long from, long to, long version, Consumer<Batch> out) {
+  /**
+   * Gives the rows of every key that has a position in a range. It may leave out those of other
+   * times.
+   */
+  void read(long from, long to, long version, TimeRange times, Consumer<Batch> out) {
     int end = rowCount(version);
     if (from == 0 && to == Positions.END) {
       entries.stream().filter(entry -> entry.end() <= end).map(Entry::rows).forEach(out);
@@ -91,18 +95,32 @@ final class RecentRows {
     IntArrayList rows = new IntArrayList();
     byKey().between(from >>> Positions.ROW_BITS, (to - 1) >>> Positions.ROW_BITS, rows);
     rows.removeAll((int row) -> row >= end);
-    gather(rows.toArray(), out);
+    gather(rows.toArray(), times, out);
   }
 
   /** Gives some rows by their numbers, and may change the array. */
   void gather(int[] rows, Consumer<Batch> out) {
+    gather(rows, TimeRange.ALL, out);
+  }
+
+  private void gather(int[] rows, TimeRange times, Consumer<Batch> out) {
     Arrays.sort(rows);
-    for (int from = 0, to = 0; from < rows.length; from = to) {
-      Entry entry = entryOf(rows[from]);
-      for (; to < rows.length && rows[to] < entry.end(); to++) {
-        rows[to] -= entry.start();
+    for (int next = 0; next < rows.length; ) {
+      Entry entry = entryOf(rows[next]);
+      LongColumn stored =
+          times.equals(TimeRange.ALL)
+              ? null
+              : (LongColumn) entry.rows().column(layout.timeColumn());
+      int count = 0;
+      for (; next < rows.length && rows[next] < entry.end(); next++) {
+        int row = rows[next] - entry.start();
+        if (stored == null || times.holds(Layout.timeAt(stored, row))) {
+          rows[count++] = row;
+        }
       }
-      out.accept(entry.rows().gather(rows, from, to));
+      if (count > 0) {
+        out.accept(entry.rows().gather(rows, 0, count));
+      }
     }
   }
 

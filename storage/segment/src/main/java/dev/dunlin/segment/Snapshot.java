@@ -41,6 +41,11 @@ public final class Snapshot {
     look(Targets.keys(rows.layout(), keys, size), out);
   }
 
+  /** The same for every key that has one of some distinct hashes. */
+  public void getByHash(long[] keyHashes, Consumer<Batch> out) {
+    look(Targets.hashes(rows.layout(), keyHashes), out);
+  }
+
   /** The stored weight of each of these rows, which are distinct. Their own weights are ignored. */
   public long[] weights(Batch wanted) {
     List<Batch> parts = new ArrayList<>(List.of(wanted));

@@ -3,7 +3,10 @@ package dev.dunlin.segment;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +46,31 @@ record Sources(
   /** The rows at the positions from one up to another, if any block may have some. */
   @Nullable SortedRows read(long from, long to) {
     List<Batch> parts = new ArrayList<>();
-    runs.forEach(
-        run -> run.read(run.firstBlock(from), run.endBlock(to), BatchCodec::read, parts::add));
-    recents.forEach(recent -> recent.read(from, to, version, parts::add));
+    runs.forEach(run -> run.read(run.firstBlock(from), run.endBlock(to), this::decode, parts::add));
+    recents.forEach(recent -> recent.read(from, to, version, times, parts::add));
     return parts.isEmpty()
         ? null
         : SortedRows.between(layout.select(Batch.concat(parts), times), layout, from, to);
+  }
+
+  /** Decodes those rows of a block that are within the times, if there are any. */
+  private @Nullable Batch decode(WireReader block) {
+    if (times.equals(TimeRange.ALL)) {
+      return BatchCodec.read(block);
+    }
+    LongColumn stored =
+        (LongColumn) BatchCodec.readColumns(block.fork(), List.of(layout.timeColumn())).getFirst();
+    int[] rows = new int[stored.size()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += times.holds(Layout.timeAt(stored, row)) ? 1 : 0;
+    }
+    if (count == 0) {
+      return null;
+    }
+    return count == rows.length
+        ? BatchCodec.read(block)
+        : BatchCodec.readRows(block, Arrays.copyOf(rows, count));
   }
 }

@@ -17,7 +17,10 @@ final class Targets {
   private final Layout layout;
   private final boolean areRows;
 
-  /** The wanted cells, and the columns of a stored row that they are compared with. */
+  /**
+   * The wanted cells, and the columns of a stored row that they are compared with. With no cells,
+   * hashes are compared.
+   */
   private final List<Column> cells;
 
   private final List<Integer> columns;
@@ -46,6 +49,11 @@ final class Targets {
   static Targets keys(Layout layout, List<Column> keys, int size) {
     long[] hashes = Hashing.hash(keys, size);
     return new Targets(layout, false, keys, layout.key(), hashes, firsts(hashes));
+  }
+
+  /** Every key that has one of some distinct hashes. */
+  static Targets hashes(Layout layout, long[] keyHashes) {
+    return new Targets(layout, false, List.of(), layout.key(), keyHashes, firsts(keyHashes));
   }
 
   static Targets rows(Layout layout, Batch rows) {
@@ -125,6 +133,11 @@ final class Targets {
   }
 
   private boolean matches(int rank, List<Column> stored, int row) {
+    if (cells.size() < columns.size()) {
+      int[] only = {row};
+      return Hashing.hash(stored.stream().map(column -> column.gather(only, 0, 1)).toList(), 1)[0]
+          == keyHashes[rank];
+    }
     for (int i = 0; i < cells.size(); i++) {
       if (!cells.get(i).sameCell(order[rank], stored.get(i), row)) {
         return false;

@@ -13,11 +13,18 @@ import java.util.stream.LongStream;
  * row whose key is on one of them, which now and then is a row more than was wanted.
  */
 public final class Probe {
+  private final long[] hashes;
   private final long[] points;
 
   /** Takes the {@link Hashing hashes} of the keys. */
   public Probe(LongStream hashes) {
-    points = hashes.map(Probe::point).sorted().distinct().toArray();
+    this.hashes = hashes.distinct().toArray();
+    points = Arrays.stream(this.hashes).map(Probe::point).sorted().distinct().toArray();
+  }
+
+  /** Each once. */
+  public long[] hashes() {
+    return hashes;
   }
 
   public void forEachArc(Consumer<Arc> action) {
