@@ -24,6 +24,14 @@ final class Health {
   /** A one-off query, or a switch of a large view with subscribers, is one long task. */
   private static final long WORKER_STUCK_MILLIS = 60_000;
 
+  /** A disk that was slow is trusted again after this many quick syncs in a row. */
+  private static final int QUICK_SYNCS_MIN = 12;
+
+  /** Checkpoints and merges write about twice as much again as the log. */
+  private static final int BYTES_FOR_EACH_LOGGED = 3;
+
+  private static final int PROBE_BYTES_MAX = 8 << 20;
+
   private static final long PROBE_MILLIS = 1_000;
   private static final String PROBE_FILE = "probe";
 
@@ -36,6 +44,13 @@ final class Health {
   private long awakeAtTickMillis;
   private boolean wasHealthy = true;
   private int slowSyncsInARow;
+  private int quickSyncsInARow;
+  private boolean isDiskOnTrial;
+  private long loggedBytes;
+
+  /** The most that the log has lately written in a second. It fades while the disk is trusted. */
+  private long loggedBytesPerSecond;
+
   private long probedAtMillis;
   private int probesOut;
 
@@ -51,13 +66,18 @@ final class Health {
   Disk watching(Disk disk) {
     return new ForwardingDisk(disk) {
       @Override
+      public void append(String file, byte[] bytes) {
+        loggedBytes += file.equals(PROBE_FILE) ? 0 : bytes.length;
+        disk.append(file, bytes);
+      }
+
+      @Override
       public void sync(Runnable done) {
         syncsAskedAtMillis.add(awakeMillis());
         disk.sync(() -> {
-          slowSyncsInARow =
-              awakeMillis() - syncsAskedAtMillis.removeFirst() > SYNC_SLOW_MILLIS
-                  ? slowSyncsInARow + 1
-                  : 0;
+          boolean isSlow = awakeMillis() - syncsAskedAtMillis.removeFirst() > SYNC_SLOW_MILLIS;
+          slowSyncsInARow = isSlow ? slowSyncsInARow + 1 : 0;
+          quickSyncsInARow = isSlow ? 0 : Math.min(QUICK_SYNCS_MIN, quickSyncsInARow + 1);
           done.run();
         });
       }
@@ -65,8 +85,8 @@ final class Health {
   }
 
   /**
-   * Call on each tick. An idle disk is probed, so that a node which was slow can find that it no
-   * longer is.
+   * Call on each tick. A disk that was slow is probed with as much as its work would bring, or one
+   * that is only slow under load would return again and again.
    */
   void probe(Disk watched) {
     long now = awakeMillis();
@@ -76,10 +96,17 @@ final class Health {
       probedAtMillis = now;
       probesOut = workers.size();
       workers.forEach(worker -> worker.execute(() -> hub.execute(() -> probesOut--)));
-      if (slowSyncsInARow > 0 && syncsAskedAtMillis.isEmpty()) {
-        watched.append(PROBE_FILE, new byte[1]);
-        watched.sync(() -> watched.delete(PROBE_FILE));
+      if (!isDiskOnTrial) {
+        loggedBytesPerSecond =
+            Math.max(loggedBytes, loggedBytesPerSecond - loggedBytesPerSecond / 16);
       }
+      loggedBytes = 0;
+    }
+    isDiskOnTrial &= quickSyncsInARow < QUICK_SYNCS_MIN;
+    if (isDiskOnTrial && syncsAskedAtMillis.isEmpty()) {
+      long bytes = BYTES_FOR_EACH_LOGGED * loggedBytesPerSecond * SYNC_SLOW_MILLIS / PROBE_MILLIS;
+      watched.append(PROBE_FILE, new byte[Math.clamp(bytes, 1, PROBE_BYTES_MAX)]);
+      watched.sync(() -> watched.delete(PROBE_FILE));
     }
     Optional<String> ailment = ailment(now);
     if (ailment.isEmpty() != wasHealthy) {
@@ -97,15 +124,18 @@ final class Health {
       return Optional.of("a worker has been on one task for " + WORKER_STUCK_MILLIS + " ms");
     }
     if (slowSyncsInARow >= SLOW_SYNCS_MAX) {
+      isDiskOnTrial = true;
       return Optional.of(
           "%d syncs of its log in a row took over %d ms. Check its disk"
               .formatted(SLOW_SYNCS_MAX, SYNC_SLOW_MILLIS));
     }
     if (!syncsAskedAtMillis.isEmpty() && now - syncsAskedAtMillis.getFirst() >= SYNC_STUCK_MILLIS) {
+      isDiskOnTrial = true;
+      quickSyncsInARow = 0;
       return Optional.of(
           "a sync of its log has taken over " + SYNC_STUCK_MILLIS + " ms. Check its disk");
     }
-    return Optional.empty();
+    return isDiskOnTrial ? Optional.of("its disk was slow") : Optional.empty();
   }
 
   /** A clock that stands still while a tick is overdue. */

@@ -87,6 +87,22 @@ class LocalFailureTest {
     requireAllSaved();
   }
 
+  /** It is quick whenever it has nothing to write, as when its node has been voted out. */
+  @Test
+  void aDiskWithTooLittleBandwidthKeepsItsNodeOut() {
+    troubled.log().setMicrosPerByte(250);
+    writeFor(12);
+    longestWaitMicros = 0;
+    for (int second = 0; second < 8; second++) {
+      assertThat(member().isUp()).isFalse();
+      writeFor(1);
+    }
+    assertThat(longestWaitMicros).isLessThan(SECOND / 10);
+    troubled.log().setMicrosPerByte(0);
+    console.awaitUntil(cluster::isHealthy);
+    requireAllSaved();
+  }
+
   private void writeFor(int seconds) {
     for (int count = 0; count < seconds * 50; count++) {
       long sentMicros = console.scheduler.nowMicros();

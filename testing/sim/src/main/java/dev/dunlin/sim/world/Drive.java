@@ -23,6 +23,8 @@ public final class Drive extends ForwardingDisk {
   private final MemoryDisk disk;
   private final Gate gate = new Gate();
   private long lagMicros;
+  private long microsPerByte;
+  private long unsyncedBytes;
   private boolean hadFlip;
 
   private Consumer<String> watcher = _ -> {};
@@ -46,6 +48,17 @@ public final class Drive extends ForwardingDisk {
 
   public void addLag(long micros) {
     lagMicros += micros;
+  }
+
+  /** Each sync takes this much longer for each byte that it covers. */
+  public void setMicrosPerByte(long micros) {
+    microsPerByte = micros;
+  }
+
+  @Override
+  public void append(String file, byte[] bytes) {
+    unsyncedBytes += bytes.length;
+    disk.append(file, bytes);
   }
 
   public long syncedSize(String file) {
@@ -76,8 +89,11 @@ public final class Drive extends ForwardingDisk {
     hadFlip = true;
   }
 
-  long lagMicros() {
-    return lagMicros;
+  /** How much longer than usual the sync takes that begins now. */
+  long takeLagMicros() {
+    long micros = lagMicros + microsPerByte * unsyncedBytes;
+    unsyncedBytes = 0;
+    return micros;
   }
 
   boolean hadFlip() {

@@ -322,7 +322,7 @@ public final class NodeProcess {
   }
 
   private void mount(Drive drive, Executor user) {
-    Lane device = new Lane(() -> cluster.layout().sync().draw(random) + drive.lagMicros());
+    Lane device = new Lane(() -> cluster.layout().sync().draw(random) + drive.takeLagMicros());
     drive.mount(done -> device.execute(() -> drive.gate().pass(() -> user.execute(done))));
   }
 
