@@ -14,10 +14,16 @@ import org.jspecify.annotations.Nullable;
  * A batch is immutable. A row may appear more than once: its weights add up.
  */
 public final class Batch {
-  private final List<Column> columns;
+  /** An array, because a call on a list of any of five classes is never inlined. */
+  private final Column[] columns;
+
   private final long[] weights;
 
   public Batch(List<Column> columns, long[] weights) {
+    this(columns.toArray(new Column[0]), weights);
+  }
+
+  private Batch(Column[] columns, long[] weights) {
     for (Column column : columns) {
       check(
           column.size() == weights.length,
@@ -45,17 +51,17 @@ public final class Batch {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    List<Column> slices = new ArrayList<>(parts.size());
-    List<Column> columns = new ArrayList<>();
-    for (int c = 0; c < parts.getFirst().width(); c++) {
-      for (Batch part : parts) {
-        slices.add(part.column(c));
+    Batch[] all = parts.toArray(new Batch[0]);
+    Column[] slices = new Column[all.length];
+    Column[] columns = new Column[all[0].width()];
+    for (int c = 0; c < columns.length; c++) {
+      for (int part = 0; part < all.length; part++) {
+        slices[part] = all[part].columns[c];
       }
-      columns.add(Column.concat(slices));
-      slices.clear();
+      columns[c] = Column.concat(slices);
     }
-    for (Batch part : parts) {
-      slices.add(new LongColumn(part.weights));
+    for (int part = 0; part < all.length; part++) {
+      slices[part] = new LongColumn(all[part].weights);
     }
     return new Batch(columns, ((LongColumn) Column.concat(slices)).values());
   }
@@ -69,15 +75,15 @@ public final class Batch {
   }
 
   public int width() {
-    return columns.size();
+    return columns.length;
   }
 
   public List<Column> columns() {
-    return columns;
+    return Arrays.asList(columns);
   }
 
   public Column column(int index) {
-    return columns.get(index);
+    return columns[index];
   }
 
   public long[] weights() {
@@ -88,7 +94,7 @@ public final class Batch {
   public List<Column> columns(List<Integer> places) {
     List<Column> picked = new ArrayList<>(places.size());
     for (int place : places) {
-      picked.add(columns.get(place));
+      picked.add(columns[place]);
     }
     return picked;
   }
@@ -100,9 +106,9 @@ public final class Batch {
 
   /** The rows at {@code rows[from]} up to {@code rows[to - 1]}. */
   public Batch gather(int[] rows, int from, int to) {
-    List<Column> picked = new ArrayList<>(columns.size());
-    for (Column column : columns) {
-      picked.add(column.gather(rows, from, to));
+    Column[] picked = new Column[columns.length];
+    for (int c = 0; c < picked.length; c++) {
+      picked[c] = columns[c].gather(rows, from, to);
     }
     return new Batch(picked, LongColumn.gather(weights, rows, from, to));
   }
@@ -112,9 +118,9 @@ public final class Batch {
     if (to - from == size()) {
       return this;
     }
-    List<Column> parts = new ArrayList<>(columns.size());
-    for (Column column : columns) {
-      parts.add(column.slice(from, to));
+    Column[] parts = new Column[columns.length];
+    for (int c = 0; c < parts.length; c++) {
+      parts[c] = columns[c].slice(from, to);
     }
     return new Batch(parts, Arrays.copyOfRange(weights, from, to));
   }
@@ -148,8 +154,8 @@ public final class Batch {
 
   /** Whether a row has the same cells as one of another batch. */
   public boolean sameRow(int row, Batch other, int otherRow) {
-    for (int c = 0; c < columns.size(); c++) {
-      if (!columns.get(c).sameCell(row, other.column(c), otherRow)) {
+    for (int c = 0; c < columns.length; c++) {
+      if (!columns[c].sameCell(row, other.column(c), otherRow)) {
         return false;
       }
     }
@@ -167,7 +173,7 @@ public final class Batch {
 
   /** One row's boxed cells. For paths that are not hot. */
   public List<@Nullable Object> row(int row) {
-    List<@Nullable Object> cells = new ArrayList<>(columns.size());
+    List<@Nullable Object> cells = new ArrayList<>(columns.length);
     for (Column column : columns) {
       cells.add(column.cell(row));
     }

@@ -8,25 +8,25 @@ import org.jspecify.annotations.Nullable;
  * The cells of one column of a batch. A column is immutable, so batches and threads share it. Its
  * arrays are exactly as long as the column, and a marked cell holds 0 or null.
  */
-public sealed interface Column permits LongColumn, ObjectColumn {
-  int size();
+public abstract sealed class Column permits LongColumn, ObjectColumn {
+  public abstract int size();
 
   /** Each cell's {@link Marks mark}. It may be null if every cell holds a value. */
-  byte @Nullable [] marks();
+  public abstract byte @Nullable [] marks();
 
-  default byte mark(int row) {
+  public final byte mark(int row) {
     byte[] marks = marks();
     return marks == null ? Marks.VALUE : marks[row];
   }
 
   /** The cell, boxed, or null if it is marked. For paths that are not hot. */
-  @Nullable Object cell(int row);
+  public abstract @Nullable Object cell(int row);
 
   /** The cells at {@code rows[from]} up to {@code rows[to - 1]}. */
-  Column gather(int[] rows, int from, int to);
+  public abstract Column gather(int[] rows, int from, int to);
 
   /** The cells from {@code from} up to {@code to - 1}. */
-  default Column slice(int from, int to) {
+  public final Column slice(int from, int to) {
     byte[] marks = Marks.slice(marks(), from, to);
     return switch (this) {
       case LongColumn longs -> new LongColumn(Arrays.copyOfRange(longs.values(), from, to), marks);
@@ -36,10 +36,14 @@ public sealed interface Column permits LongColumn, ObjectColumn {
   }
 
   /** Whether two cells are the same, bit for bit. NULL is the same as NULL. */
-  boolean sameCell(int row, Column other, int otherRow);
+  public abstract boolean sameCell(int row, Column other, int otherRow);
 
   /** The columns end to end. There is at least one, and all are of one class. */
-  static Column concat(List<Column> parts) {
+  public static Column concat(List<Column> parts) {
+    return concat(parts.toArray(new Column[0]));
+  }
+
+  static Column concat(Column[] parts) {
     int size = 0;
     boolean marked = false;
     for (Column part : parts) {
@@ -48,7 +52,7 @@ public sealed interface Column permits LongColumn, ObjectColumn {
     }
     byte[] marks = marked ? new byte[size] : null;
     Column whole =
-        parts.getFirst() instanceof LongColumn
+        parts[0] instanceof LongColumn
             ? new LongColumn(new long[size], marks)
             : new ObjectColumn(new Object[size], marks);
     int at = 0;

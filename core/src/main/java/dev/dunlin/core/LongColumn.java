@@ -3,7 +3,7 @@ package dev.dunlin.core;
 import org.jspecify.annotations.Nullable;
 
 /** A column whose cells are longs. See {@link Type}. */
-public final class LongColumn implements Column {
+public final class LongColumn extends Column {
   private final long[] values;
   private final byte @Nullable [] marks;
 

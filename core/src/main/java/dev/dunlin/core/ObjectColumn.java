@@ -4,7 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A column whose cells are immutable objects. See {@link Type}. */
-public final class ObjectColumn implements Column {
+public final class ObjectColumn extends Column {
   private final @Nullable Object[] values;
   private final byte @Nullable [] marks;
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The other holders of an active shard that are up in one roster, and what they last said they
@@ -26,6 +27,11 @@ final class Peers {
 
   private final Map<NodeId, Message.Status> statuses = new TreeMap<>();
 
+  /** The last answer of {@link #joint}, and what it was for. Each piece of a copy asks again. */
+  private @Nullable Inventory joint;
+
+  private @Nullable Inventory jointWith;
+
   Peers(Roster roster, Shard shard, NodeId self) {
     for (NodeId holder : shard.holders().reversed()) {
       if (!holder.equals(self) && roster.member(holder).filter(Member::isUp).isPresent()) {
@@ -36,6 +42,7 @@ final class Peers {
 
   void hear(NodeId from, Message.Status status) {
     if (sources.contains(from)) {
+      joint = null;
       statuses.merge(from, status, (old, next) -> next.sequence() > old.sequence() ? next : old);
     }
   }
@@ -73,7 +80,12 @@ final class Peers {
 
   /** What this node and they have between them. */
   Inventory joint(Inventory own) {
-    return statuses.values().stream().map(Message.Status::inventory).reduce(own, Inventory::union);
+    if (joint == null || !own.equals(jointWith)) {
+      joint =
+          statuses.values().stream().map(Message.Status::inventory).reduce(own, Inventory::union);
+      jointWith = own;
+    }
+    return joint;
   }
 
   /** What to fetch next of the deltas after a safe cut. */
@@ -89,10 +101,10 @@ final class Peers {
    * Merged deltas then free space.
    */
   Optional<Errand> history(Inventory own, long safeCut) {
-    Inventory joint = joint(own);
-    long cut = Math.min(safeCut, joint.reach(0));
+    Inventory all = joint(own);
+    long cut = Math.min(safeCut, all.reach(0));
     Optional<List<Span>> tiling =
-        own.reach(0) < cut ? joint.nearestTiling(cut, own) : joint.bestTiling(cut);
+        own.reach(0) < cut ? all.nearestTiling(cut, own) : all.bestTiling(cut);
     return errandFor(tiling.orElse(List.of()).stream().filter(span -> !own.has(span)).toList());
   }
 

@@ -3,15 +3,13 @@ package dev.dunlin.segment;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.LongObjectHashMap;
 import dev.dunlin.core.Batch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongPredicate;
 
 /**
@@ -33,7 +31,7 @@ public final class StateTree {
   private static final class Generation {
     final long after;
     final List<Memtable> memtables = new ArrayList<>();
-    final Map<Long, Memtable> open = new LinkedHashMap<>();
+    final LongObjectHashMap<Memtable> open = new LongObjectHashMap<>();
     long through = Long.MAX_VALUE;
     int encodedCount;
 
@@ -57,7 +55,7 @@ public final class StateTree {
   private final OpenSegments files;
   private final Deque<Manifest> offered = new ArrayDeque<>();
   private final List<Generation> generations = new ArrayList<>(List.of(new Generation(0)));
-  private final Map<Long, List<Memtable>> memtablesByStore = new HashMap<>();
+  private final LongObjectHashMap<List<Memtable>> memtablesByStore = new LongObjectHashMap<>();
   private final Deque<Due> due = new ArrayDeque<>();
   private long readableFrom;
   private long memtableBytes;
@@ -113,8 +111,12 @@ public final class StateTree {
     if (--generation.holdCount == 0) {
       generation.isSealed = true;
       hasNewSeal = true;
-      generation.open.values().forEach(memtable -> queue(generation, memtable));
-      generation.open.clear();
+      for (Memtable memtable : generation.memtables) {
+        if (memtable.equals(generation.open.get(memtable.store))) {
+          queue(generation, memtable);
+        }
+      }
+      generation.open.release();
     }
   }
 
@@ -232,7 +234,10 @@ public final class StateTree {
       memtable = new Memtable(store, layout, settings);
       generation.open.put(store, memtable);
       generation.memtables.add(memtable);
-      memtablesByStore.computeIfAbsent(store, _ -> new ArrayList<>(2)).add(memtable);
+      if (!memtablesByStore.containsKey(store)) {
+        memtablesByStore.put(store, new ArrayList<>(4));
+      }
+      memtablesByStore.get(store).add(memtable);
     }
     return memtable;
   }
@@ -253,8 +258,10 @@ public final class StateTree {
     for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
       memtable.addSources(version, cache, runs, recents);
     }
-    runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));
-    recents.removeIf(recent -> !recent.times(version, column).overlaps(times));
+    if (!times.equals(TimeRange.ALL)) {
+      runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));
+      recents.removeIf(recent -> !recent.times(version, column).overlaps(times));
+    }
     return new Sources(layout, version, times, runs, recents);
   }
 
