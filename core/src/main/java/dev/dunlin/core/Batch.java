@@ -46,6 +46,19 @@ public final class Batch {
     return new BatchBuilder(types, 0).build();
   }
 
+  /** Columns of these types in which every cell is NULL. */
+  public static List<Column> nulls(List<Type> types, int size) {
+    byte[] marks = new byte[size];
+    Arrays.fill(marks, Marks.NULL);
+    Column longs = new LongColumn(new long[size], marks);
+    Column objects = new ObjectColumn(new Object[size], marks);
+    List<Column> columns = new ArrayList<>(types.size());
+    for (Type type : types) {
+      columns.add(type.heldAsLong() ? longs : objects);
+    }
+    return columns;
+  }
+
   /** The batches end to end. There is at least one, and all have the same column types. */
   public static Batch concat(List<Batch> parts) {
     if (parts.size() == 1) {

@@ -51,7 +51,7 @@ public final class Faults {
       int planVersion) {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
     // A shortcut's projections would keep filters above it too.
-    Rel shorter = TimeShortcuts.apply(rel);
+    Rel shorter = new TimeShortcuts(planVersion).apply(rel);
     Rel ready =
         shorter.equals(rel)
                 && Rels.relations(rel).stream()

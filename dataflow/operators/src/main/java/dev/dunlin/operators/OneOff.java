@@ -8,6 +8,8 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.operators.aggregate.AggregateRun;
+import dev.dunlin.operators.join.JoinSpec;
+import dev.dunlin.operators.join.OneOffJoin;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.plan.Rel;
@@ -110,15 +112,17 @@ public final class OneOff {
     int leftWidth = join.left().types().size();
     int gap = left.rel().types().size() - leftWidth;
     IntUnaryOperator place = index -> index < leftWidth ? index : index + gap;
-    JoinState state =
-        new JoinState(
-            left.rel().types(),
-            right.rel().types(),
-            join.kind(),
-            left.key(),
-            right.key(),
-            join.keys().stream().map(Rel.JoinKey::nullsMatch).toList(),
-            Renumbering.map(join.condition(), place));
+    OneOffJoin state =
+        new OneOffJoin(
+            new JoinSpec(
+                join.kind(),
+                left.rel().types(),
+                right.rel().types(),
+                left.key(),
+                right.key(),
+                join.keys().stream().map(Rel.JoinKey::nullsMatch).toList(),
+                Renumbering.map(join.condition(), place)),
+            quota::tryPairs);
     List<Integer> shown = IntStream.range(0, join.types().size()).map(place).boxed().toList();
     Consumer<Batch> narrow =
         rows -> {
@@ -129,23 +133,11 @@ public final class OneOff {
     stream(
         right.rel(),
         rows -> {
-          state.begin(List.of(), List.of(rows));
-          drain(state, narrow);
+          state.addRight(rows);
           meter.run();
         });
-    state.sealRight();
-    stream(
-        left.rel(),
-        rows -> {
-          state.begin(List.of(rows), List.of());
-          drain(state, narrow);
-        });
-  }
-
-  private void drain(JoinState state, Consumer<Batch> out) {
-    while (state.advance(out)) {
-      quota.tryPairs(JoinProbe.PAIRS_MAX);
-    }
+    stream(left.rel(), rows -> state.addLeft(rows, narrow));
+    state.finish(narrow);
   }
 
   private void aggregate(Rel.Aggregate aggregate, Consumer<Batch> out) {

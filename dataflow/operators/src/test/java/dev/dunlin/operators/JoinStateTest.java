@@ -6,7 +6,6 @@ import static dev.dunlin.operators.Plans.scan;
 import static dev.dunlin.operators.Rows.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Type;
@@ -50,15 +49,20 @@ class JoinStateTest {
                 nullsMatch.get(k)));
       }
       Rel plan = new Rel.Join(kind, scan(0, LEFT), scan(1, RIGHT), keys, condition);
-      JoinState state = new JoinState(LEFT, RIGHT, kind, leftKey, rightKey, nullsMatch, condition);
+      StoredJoin state =
+          new StoredJoin(
+              kind, LEFT, RIGHT, leftKey, rightKey, nullsMatch, condition, seed % 2 == 0);
       Revisions left = new Revisions(random, LEFT, 4);
       Revisions right = new Revisions(random, RIGHT, 4);
       Reference reference = new Reference(List.of(left.present, right.present));
       Rows result = new Rows();
       for (int epoch = 0; epoch < 15; epoch++) {
+        if (random.nextInt(4) == 0) {
+          state.dropCaches(random.nextBoolean());
+        }
         run(state, left.next(), right.next()).forEach(result::add);
         assertThat(result.weights).as("seed %d", seed).isEqualTo(reference.run(plan).weights);
-        assertThat(Rows.from(out -> state.snapshot(Arc.WHOLE, true, out)).weights)
+        assertThat(Rows.from(out -> state.snapshot(out)).weights)
             .as("seed %d", seed)
             .isEqualTo(result.weights);
       }
@@ -67,7 +71,7 @@ class JoinStateTest {
 
   @Test
   void movingAPaymentToAnotherCardLeavesOneJoinedRow() {
-    JoinState state = onFirstColumn(JoinKind.INNER, false);
+    StoredJoin state = onFirstColumn(JoinKind.INNER, false);
     run(state, List.of(pair(1L, 500L, 1)), List.of(pair(1L, 10L, 1), pair(2L, 20L, 1)));
     Rows change = Rows.of(run(state, List.of(pair(2L, 500L, 1), pair(1L, 500L, -1)), List.of()));
     assertThat(change.weights)
@@ -76,7 +80,7 @@ class JoinStateTest {
 
   @Test
   void thePaddedRowOfALeftJoinComesBackButNotDuringAReplace() {
-    JoinState state = onFirstColumn(JoinKind.LEFT, false);
+    StoredJoin state = onFirstColumn(JoinKind.LEFT, false);
     Rows result = Rows.of(run(state, List.of(pair(1L, 500L, 1)), List.of()));
     run(state, List.of(), List.of(pair(1L, 10L, 1))).forEach(result::add);
     List<Batch> replaced = run(state, List.of(), List.of(pair(1L, 10L, -1), pair(1L, 11L, 1)));
@@ -89,7 +93,7 @@ class JoinStateTest {
 
   @Test
   void aFullJoinForgetsADeletedRightRow() {
-    JoinState state = onFirstColumn(JoinKind.FULL, false);
+    StoredJoin state = onFirstColumn(JoinKind.FULL, false);
     Rows result = Rows.of(run(state, List.of(), List.of(pair(3L, 0L, 1))));
     run(state, List.of(), List.of(pair(3L, 0L, -1))).forEach(result::add);
     run(state, List.of(pair(3L, 0L, 1)), List.of()).forEach(result::add);
@@ -105,9 +109,9 @@ class JoinStateTest {
   }
 
   @Test
-  void aHotKeyFansOutInBoundedSlicesAndItsMemoryIsFreed() {
-    JoinState state = onFirstColumn(JoinKind.LEFT, false);
-    long emptyBytes = state.bytes();
+  void aHotKeyFansOutInBoundedSlicesAndIsNotHeldInMemory() {
+    StoredJoin state = onFirstColumn(JoinKind.LEFT, false);
+
     Batch payments = oneKey(100_000);
     run(state, List.of(payments), List.of());
     state.begin(List.of(), List.of(pair(7L, 1L, 1)));
@@ -116,22 +120,45 @@ class JoinStateTest {
       List<Batch> slice = new ArrayList<>();
       more = state.advance(slice::add);
       int size = slice.stream().mapToInt(Batch::size).sum();
-      assertThat(size).isLessThanOrEqualTo(2 * JoinProbe.PAIRS_MAX);
+      assertThat(size).isLessThanOrEqualTo(4096);
       total += size;
     }
     assertThat(total).as("a pair and a retracted padded row for each").isEqualTo(200_000);
-    run(state, List.of(payments.negate()), List.of(pair(7L, 1L, -1)));
-    assertThat(state.bytes()).isLessThan(emptyBytes + 1000);
+    assertThat(state.bytes()).isLessThan(10_000);
   }
 
   @Test
   void anotherMatchForASemiJoinDoesNotVisitTheKeysRows() {
-    JoinState state = onFirstColumn(JoinKind.SEMI, false);
+    StoredJoin state = onFirstColumn(JoinKind.SEMI, false);
     run(state, List.of(oneKey(100_000)), List.of(pair(7L, 1L, 1)));
     state.begin(List.of(), List.of(pair(7L, 2L, 1)));
+    long rowsRead = state.rowsRead();
     List<Batch> out = new ArrayList<>();
     assertThat(state.advance(out::add)).isFalse();
     assertThat(out).isEmpty();
+    assertThat(state.rowsRead() - rowsRead).isLessThan(3);
+  }
+
+  @Test
+  void newRowsOfTheManySideReadNothingOnceTheOtherSideIsCached() {
+    StoredJoin state = onFirstColumn(JoinKind.INNER, false);
+    BatchBuilder cards = new BatchBuilder(PAIR, 50_000);
+    for (long card = 0; card < 50_000; card++) {
+      cards.add(1, card, card % 7);
+    }
+    run(state, List.of(), List.of(cards.build()));
+    Random random = new Random(1);
+    long rowsRead = 0;
+    for (long epoch = 0; epoch < 40; epoch++) {
+      BatchBuilder payments = new BatchBuilder(PAIR, 500);
+      random.longs(500, 0, 50_000).forEach(card -> payments.add(1, card, random.nextLong()));
+      rowsRead = state.rowsRead();
+      assertThat(
+              run(state, List.of(payments.build()), List.of()).stream().mapToInt(Batch::size).sum())
+          .isEqualTo(500);
+    }
+
+    assertThat(state.rowsRead()).isEqualTo(rowsRead).isLessThan(70_000);
   }
 
   private static Batch oneKey(int size) {
@@ -142,15 +169,16 @@ class JoinStateTest {
     return rows.build();
   }
 
-  private static JoinState onFirstColumn(JoinKind kind, boolean nullsMatch) {
-    return new JoinState(PAIR, PAIR, kind, List.of(0), List.of(0), List.of(nullsMatch), Ops.TRUE);
+  private static StoredJoin onFirstColumn(JoinKind kind, boolean nullsMatch) {
+    return new StoredJoin(
+        kind, PAIR, PAIR, List.of(0), List.of(0), List.of(nullsMatch), Ops.TRUE, false);
   }
 
   private static Batch pair(Long key, Long value, long weight) {
     return Rows.batch(PAIR, row(key, value), weight);
   }
 
-  private static List<Batch> run(JoinState state, List<Batch> left, List<Batch> right) {
+  private static List<Batch> run(StoredJoin state, List<Batch> left, List<Batch> right) {
     List<Batch> out = new ArrayList<>();
     state.begin(left, right);
     for (boolean more = true; more; ) {

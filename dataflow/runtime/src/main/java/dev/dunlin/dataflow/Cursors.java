@@ -47,13 +47,25 @@ final class Cursors {
     largeTables.add(table);
   }
 
+  boolean isLarge(Operator source) {
+    return !Collections.disjoint(source.lineage().tables(), largeTables);
+  }
+
+  /** Whether no plan has had an operator yet, so that it has no rows anywhere. */
+  boolean isUnplanned(int operator) {
+    return operator >= firstUnplanned;
+  }
+
   /**
    * Whether a source's rows may be too much for a target at once. One that no plan has had is
    * empty, but its readers may do better to wait until it is full.
    */
   boolean needsTap(Operator source, Operator target) {
-    boolean isLarge = !Collections.disjoint(source.lineage().tables(), largeTables);
-    boolean mayHaveRows = source.number() < firstUnplanned || source.step() instanceof Step.Table;
+    if (source.isArrangement()) {
+      return false;
+    }
+    boolean isLarge = isLarge(source);
+    boolean mayHaveRows = !isUnplanned(source.number()) || source.step() instanceof Step.Table;
     return mayHaveRows
         ? isLarge || target.lineage().amplified()
         : isLarge && revisesMuch(source.step(), target.step());

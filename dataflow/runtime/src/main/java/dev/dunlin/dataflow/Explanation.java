@@ -50,7 +50,8 @@ final class Explanation {
       return;
     }
     lines.add(indent + describe(operator.step()) + " [" + place(node) + "]");
-    for (List<Arm> input : operator.step().inputs()) {
+    List<List<Arm>> inputs = operator.step().inputs();
+    for (List<Arm> input : operator.isArrangement() ? inputs.subList(0, 1) : inputs) {
       if (input.size() == 1) {
         add(input.getFirst(), indent + "  ");
       } else {
@@ -80,7 +81,7 @@ final class Explanation {
               .map(feed -> Integer.toString(feed.source()))
               .distinct()
               .collect(Collectors.joining(" and ", "split by value over ", "")));
-    } else if (operator.inlets().size() > JoinLayout.SIDES
+    } else if (operator.step() instanceof Step.Join
         && JoinLayout.of(operator) != JoinLayout.BY_KEY) {
       text.add(lowerCase(JoinLayout.of(operator)));
     }
@@ -92,6 +93,8 @@ final class Explanation {
     return switch (step) {
       case Step.Table table -> "Table " + tableName.apply(table.scan().relation());
       case Step.Constants constants -> "Values, " + constants.values().rows().size() + " rows";
+      case Step.Join join when join.storage() == Step.Join.Storage.ARRANGEMENT ->
+          "Arrangement by columns " + join.leftKey();
       case Step.Join join ->
           "Join %s on columns %s = %s%s"
               .formatted(

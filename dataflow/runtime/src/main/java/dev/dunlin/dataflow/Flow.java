@@ -45,6 +45,7 @@ final class Flow implements ShardFlow {
   private final Halts halts = new Halts();
   private final Overruns overruns = new Overruns(halts, open);
   private final HotValues hotValues = new HotValues();
+  private final BusyJoins busyJoins = new BusyJoins();
   private SharedPlan plan = new Graph().plan();
   private SharedPlan lastOpenedPlan = plan;
   private SharedPlan finishedPlan = plan;
@@ -228,6 +229,7 @@ final class Flow implements ShardFlow {
         operators,
         halts,
         hotValues,
+        busyJoins,
         prepareArcs(),
         measure);
   }
@@ -372,6 +374,7 @@ final class Flow implements ShardFlow {
     epoch.delivered[stage] = null;
     StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, backlog, halts, shard);
     hotValues.add(sections, epoch.plan);
+    busyJoins.add(sections, epoch.plan);
     pass.accept(sections);
     if (stage == Stage.TABLES && !epoch.tableChanges.isEmpty()) {
       tables.forEach((id, table) -> {
@@ -452,6 +455,11 @@ final class Flow implements ShardFlow {
   private void add(Node node, long epoch) {
     Running operator = new Running(node, epoch, shard);
     operators.put(operator.number, operator);
+    if (node.operator().step() instanceof Step.Join join
+        && join.storage() == Step.Join.Storage.RIGHT_ARRANGED) {
+      ((JoinHolder) operator.holder)
+          .readRightFrom((JoinHolder) operators.get(join.right().getFirst().source()).holder);
+    }
     update(operator, node);
     if (node.operator().step() instanceof Step.Table table) {
       tables.put(table.scan().relation(), operator);

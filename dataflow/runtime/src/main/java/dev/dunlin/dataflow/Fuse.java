@@ -7,9 +7,9 @@ import java.util.function.BiConsumer;
 
 /**
  * Bounds what a join that multiplies, or a series, may do on one shard in one epoch: the pairs that
- * it tries, which are counted beforehand, and the cells that it sends. Both bounds grow with the
- * join's rows, so one row with millions of partners passes. What the join sends is held here until
- * it has finished, and is dropped if the fuse blows.
+ * it tries, and the cells that it sends. Both bounds grow with the rows that take part, so one row
+ * with millions of partners passes. What the join sends is held here until it has finished, and is
+ * dropped if the fuse blows.
  */
 final class Fuse {
   static final long PAIRS_MAX = 8_000_000;
@@ -18,22 +18,42 @@ final class Fuse {
   /** Replacing a row tries each of its partners twice, and an outer join also pads them. */
   static final int PAIRS_PER_ROW = 4;
 
-  private final boolean hasTooManyPairs;
+  /** A join that gives fewer rows than this in an epoch is not worth a count of its partners. */
+  private static final long UNCOUNTED_ROWS_MAX = 16_384;
+
+  private final Multiplier join;
+  private final Node node;
+  private final long pairsAhead;
+  private final long pairsBefore;
   private final Map<Integer, Outbox> held = new TreeMap<>();
-  private long cellsLeft;
+  private long rowCount;
+  private long linearCells;
+  private boolean isCounted;
+  private long givenRows;
+  private long cells;
 
   /** The join has the epoch's input, and has not begun. */
   Fuse(Multiplier join, Node node) {
+    this.join = join;
+    this.node = node;
+    rowCount = join.rowCount();
+    pairsAhead = join.pairsAhead();
+    pairsBefore = join.pairsTried();
+  }
 
-    long linearPairs = PAIRS_PER_ROW * join.rowCount();
-    hasTooManyPairs = join.pairsAhead() > PAIRS_MAX + linearPairs;
-    long width = node.allFeeds().stream().mapToLong(feed -> feed.columns().size() + 1).sum();
-    cellsLeft = CELLS_MAX + linearPairs * width;
+  /** Counts rows that the join gives. Once those are many, it says once how many rows made them. */
+  long give(long rows) {
+    givenRows += rows;
+    if (givenRows <= UNCOUNTED_ROWS_MAX || givenRows - rows > UNCOUNTED_ROWS_MAX) {
+      return 0;
+    }
+    count();
+    return rowCount;
   }
 
   void hold(Inlet inlet, Batch rows) {
-    cellsLeft -= (rows.width() + 1L) * rows.size();
-    if (cellsLeft >= 0) {
+    cells += (rows.width() + 1L) * rows.size();
+    if (!hasTooManyCells()) {
       held.computeIfAbsent(inlet.stage(), _ -> new Outbox()).add(inlet, rows);
     }
   }
@@ -43,7 +63,27 @@ final class Fuse {
   }
 
   boolean isBlown() {
-    return hasTooManyPairs || cellsLeft < 0;
+    long pairs = Math.max(pairsAhead, join.pairsTried() - pairsBefore);
+    if (pairs > PAIRS_MAX) {
+      count();
+    }
+    return pairs > PAIRS_MAX + PAIRS_PER_ROW * rowCount || hasTooManyCells();
+  }
+
+  private boolean hasTooManyCells() {
+    if (cells > CELLS_MAX) {
+      count();
+    }
+    return cells > CELLS_MAX + linearCells;
+  }
+
+  private void count() {
+    if (!isCounted) {
+      isCounted = true;
+      rowCount += join.rowsFound();
+      long width = node.allFeeds().stream().mapToLong(feed -> feed.columns().size() + 1).sum();
+      linearCells = PAIRS_PER_ROW * rowCount * width;
+    }
   }
 
   void release(Epoch epoch) {

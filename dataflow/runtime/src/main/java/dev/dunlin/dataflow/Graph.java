@@ -24,13 +24,18 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The operators of the plan under construction. Equal steps get one operator, which lives for as
  * long as a view or another operator reads it.
  */
 final class Graph implements Normaliser.Operators {
+  /** Stands where format 4 has the number of the next operator, which is never negative. */
+  private static final int HAS_UNCOPYABLE = -1;
+
   private final Map<Step, Integer> numbers = new HashMap<>();
   private final Map<List<Arm>, List<Integer>> aggregatesByInput = new HashMap<>();
   private final Map<RelationId, Step.Table> tables = new HashMap<>();
@@ -39,6 +44,11 @@ final class Graph implements Normaliser.Operators {
   private final Cursors cursors = new Cursors();
   private final SortedSet<RelationId> onTrial = new TreeSet<>();
   private final SortedSet<Integer> multiplying = new TreeSet<>();
+  private final SortedSet<RelationId> uncopyable = new TreeSet<>();
+
+  /** The joins that may lack columns. It is empty between epochs. */
+  private final SortedSet<Integer> joinsToWiden = new TreeSet<>();
+
   private IntTrie<Node> nodes = new IntTrie<>();
   private IntTrie<ViewPlan> views = new IntTrie<>();
   private int nextOperator;
@@ -47,6 +57,7 @@ final class Graph implements Normaliser.Operators {
   private int planVersion;
 
   SharedPlan plan() {
+    widenJoins(_ -> true);
     return new SharedPlan(
         nodes,
         views,
@@ -54,7 +65,8 @@ final class Graph implements Normaliser.Operators {
         placer.stages(),
         nextOperator,
         cursors.plan(nodes, nextOperator, onTrial),
-        new TreeSet<>(multiplying));
+        new TreeSet<>(multiplying),
+        new TreeSet<>(uncopyable));
   }
 
   void write(WireWriter out) {
@@ -64,6 +76,8 @@ final class Graph implements Normaliser.Operators {
         .writeMap(new TreeMap<>(primaryKeys), RelationId::write, (key, to) -> to.writeInts(key))
         .writeList(onTrial, RelationId::write)
         .writeInts(List.copyOf(multiplying))
+        .writeInt(HAS_UNCOPYABLE)
+        .writeList(uncopyable, RelationId::write)
         .writeInt(nextOperator);
   }
 
@@ -76,6 +90,10 @@ final class Graph implements Normaliser.Operators {
     onTrial.addAll(in.readList(RelationId::read));
     multiplying.addAll(in.readInts());
     nextOperator = in.readInt();
+    if (nextOperator == HAS_UNCOPYABLE) {
+      uncopyable.addAll(in.readList(RelationId::read));
+      nextOperator = in.readInt();
+    }
     nodes.values().stream()
         .filter(node -> !node.isHelper())
         .map(Node::operator)
@@ -113,6 +131,10 @@ final class Graph implements Normaliser.Operators {
     planVersion = version;
   }
 
+  void markUncopyable(RelationId table) {
+    uncopyable.add(table);
+  }
+
   void setPrimaryKey(RelationId table, List<Integer> key) {
     primaryKeys.put(table, key);
   }
@@ -124,15 +146,34 @@ final class Graph implements Normaliser.Operators {
       Step.Aggregate held = (Step.Aggregate) operator.step();
       return Arm.of(operator.number(), family(operator).output(held, aggregate.measures()));
     }
-    return Arm.of(
-        numbers.computeIfAbsent(step, _ -> create(step).number()), Ops.identity(step.types()));
+    Integer number = numbers.get(step);
+    if (number == null || !takesNewReaders(number)) {
+      number = create(step).number();
+      numbers.put(step, number);
+    }
+    return Arm.of(number, Ops.identity(step.types()));
+  }
+
+  /**
+   * A new reader gets a join's rows a key at a time. One key of a join that multiplies, or that has
+   * no key, may have too many, and a join of the first plan version cannot give its rows that way.
+   */
+  private boolean takesNewReaders(int number) {
+    Operator operator = nodes.get(number).operator();
+    return planVersion == Relation.View.FIRST_PLAN_VERSION
+        || !(operator.step() instanceof Step.Join join)
+        || (!join.isOfFirstPlanVersion()
+            && (cursors.isUnplanned(number)
+                || (!operator.lineage().amplified() && !join.leftKey().isEmpty())));
   }
 
   @Override
   public List<Arm> read(Rel.Scan scan) {
     ViewPlan view = views.find(scan.relation().number());
     if (view != null) {
-      return view.arms();
+      return view.arms().stream().allMatch(arm -> takesNewReaders(arm.source()))
+          ? view.arms()
+          : List.of(view.tail());
     }
     // A table may have gained columns. Its one operator gives all that it has by then.
     List<Type> ids =
@@ -148,8 +189,33 @@ final class Graph implements Normaliser.Operators {
     return nodes.get(operator).operator().step();
   }
 
+  @Override
+  public boolean multiplies(Step.Join join) {
+    return lineage(join).multiplies();
+  }
+
+  @Override
+  public Stream<Step.Join> multiplyingJoins() {
+    return multiplying.stream()
+        .map(this::step)
+        .filter(Step.Join.class::isInstance)
+        .map(Step.Join.class::cast);
+  }
+
+  @Override
+  public boolean hasKeyIn(List<Arm> input, List<Integer> columns) {
+    return Lineage.hasKeyIn(input, source -> nodes.get(source).operator().lineage(), columns);
+  }
+
+  @Override
+  public List<Integer> rowKey(List<Arm> input) {
+    return Lineage.rowKey(input, source -> nodes.get(source).operator().lineage());
+  }
+
   /** Adds a view, or puts it in place of the one with its id. */
   void addView(ViewPlan view) {
+    // Older joins wait for the plan, so that their rows move once for all views of an epoch.
+    widenJoins(cursors::isUnplanned);
     ViewPlan old = views.find(view.id().number());
     views = views.with(view.id().number(), view);
     update(nodes.get(view.tail().source()).withMoreViews(1));
@@ -177,12 +243,19 @@ final class Graph implements Normaliser.Operators {
   void moveCursor(int source, long to) {
     Node node = nodes.find(source);
     for (Tap tap : node == null ? List.<Tap>of() : cursors.move(node, to)) {
+      mayWiden(tap.feed().target());
       if (tap.retiring()) {
         disconnect(List.of(tap.feed()));
         forget(tap.feed());
       } else {
         update(nodes.get(source).with(tap.feed()));
       }
+    }
+  }
+
+  private void mayWiden(int operator) {
+    if (step(operator) instanceof Step.Join) {
+      joinsToWiden.add(operator);
     }
   }
 
@@ -197,12 +270,77 @@ final class Graph implements Normaliser.Operators {
 
   /** Takes a join a step onwards or back, by sending one side through another inlet. */
   void move(Spreading spreading, boolean onwards) {
-    Operator join = spreading.join().withInlets(placer.allInlets(spreading));
-    int side = spreading.movingSide(onwards);
-    Inlet from = join.inlets().get(onwards ? side : side + JoinLayout.SIDES);
-    Inlet to = join.inlets().get(onwards ? side + JoinLayout.SIDES : side);
-    List<Feed> old = join.feeds().stream().filter(feed -> feed.inlet().equals(from)).toList();
-    replaceFeeds(join, old, placer.feeds(join.step().inputs().get(side), join.number(), to));
+    reroute(spreading.join().number(), spreading.movingSide(onwards), !onwards);
+  }
+
+  /**
+   * Gives the joins the columns that their new readers want, the last join first, since it reads
+   * the others. One whose rows are on their way waits until those have come.
+   */
+  private void widenJoins(IntPredicate isDue) {
+    while (!joinsToWiden.isEmpty() && isDue.test(joinsToWiden.getLast())) {
+      int number = joinsToWiden.removeLast();
+      Node node = nodes.find(number);
+      if (node != null && (cursors.isUnplanned(number) || node.operator().canMove(nodes))) {
+        for (int side = 0; side < JoinLayout.SIDES; side++) {
+          if (new JoinInputs(node, nodes).isTooNarrow(side)) {
+            reroute(number, side, JoinInputs.current(node.operator(), side).isByKey());
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Sends a side of a join through the inlet that is placed so, and has the columns that are read.
+   */
+  private void reroute(int number, int side, boolean isByKey) {
+    Operator join = nodes.get(number).operator();
+    Inlet.JoinSide inlet =
+        placer.inletFor(join, new JoinInputs(nodes.get(number), nodes).way(side, isByKey));
+    if (!join.inlets().contains(inlet)) {
+      join = join.withInlets(Step.concat(join.inlets(), List.of(inlet)));
+    }
+    List<Feed> old = JoinInputs.feedsOf(join, side);
+    List<Feed> feeds = placer.feeds(JoinInputs.arms((Step.Join) join.step(), inlet), number, inlet);
+    if (!cursors.isUnplanned(number)) {
+      replaceFeeds(join, old, feeds);
+      return;
+    }
+    // The old feeds have carried nothing, so they have nothing to take back.
+    List<Feed> kept = JoinInputs.feedsOf(join, 1 - side);
+    nodes =
+        nodes.with(
+            number,
+            nodes.get(number).withOperator(join.withInput(join.step(), Step.concat(kept, feeds))));
+    connect(feeds);
+    disconnect(old);
+  }
+
+  /**
+   * Gives a new join its inputs. If one side is a small table and the other is large, the table is
+   * copied from the start, since spreading the join later would move all rows of the large side.
+   */
+  private Operator withInputs(Operator bare, Step.Join step) {
+    JoinInputs inputs = new JoinInputs(new Node(bare), nodes);
+    boolean copies =
+        !step.isOfFirstPlanVersion()
+            && !bare.lineage().amplified()
+            && inputs.canCopy()
+            && step(step.inputs().get(1 - inputs.manySide()).getFirst().source())
+                instanceof Step.Table(Rel.Scan one)
+            && !uncopyable.contains(one.relation())
+            && step.inputs().get(inputs.manySide()).stream()
+                .anyMatch(arm -> cursors.isLarge(nodes.get(arm.source()).operator()));
+    Operator join = bare;
+    for (int side = 0; side < JoinLayout.SIDES; side++) {
+      Inlet.JoinSide inlet = placer.inletFor(join, inputs.way(side, !copies));
+      List<Feed> feeds = placer.feeds(JoinInputs.arms(step, inlet), join.number(), inlet);
+      join =
+          join.withInlets(Step.concat(join.inlets(), List.of(inlet)))
+              .withInput(step, Step.concat(join.feeds(), feeds));
+    }
+    return join;
   }
 
   /** Takes an aggregate through the next step of its split. */
@@ -344,10 +482,27 @@ final class Graph implements Normaliser.Operators {
               lineage.multiplies(),
               lineage.amplified());
     }
-    return add(
-        placer
-            .place(nextOperator++, step, lineage, upstream(step), planVersion)
-            .withPlanVersion(planVersion));
+    int number = nextOperator++;
+    Operator operator =
+        step instanceof Step.Join join
+            ? withInputs(
+                new Operator(number, step, lineage, stageFor(join, number), List.of(), List.of()),
+                join)
+            : placer.place(number, step, lineage, upstream(step), planVersion);
+    return add(operator.withPlanVersion(planVersion));
+  }
+
+  /** Only a join that has the rows of a table or of another join can have a storm to keep apart. */
+  private int stageFor(Step.Join join, int number) {
+    if (join.storage() == Step.Join.Storage.RIGHT_ARRANGED) {
+      return placer.joinStage(
+          nodes.get(join.right().getFirst().source()).operator().stage(), upstream(join));
+    }
+    boolean isApart =
+        join.isOfFirstPlanVersion()
+            || Step.concat(join.left(), join.right()).stream()
+                .anyMatch(arm -> !step(arm.source()).canBeScanned());
+    return placer.acquireStage(upstream(join), isApart ? number : Stages.NO_JOIN);
   }
 
   private Operator add(Operator operator) {
@@ -391,7 +546,7 @@ final class Graph implements Normaliser.Operators {
             return others.isEmpty() ? null : others;
           });
     } else {
-      numbers.remove(operator.step());
+      numbers.remove(operator.step(), operator.number());
     }
     if (operator.step() instanceof Step.Table table) {
       tables.remove(table.scan().relation());
@@ -402,6 +557,7 @@ final class Graph implements Normaliser.Operators {
 
   private void connect(List<Feed> feeds) {
     for (Feed feed : feeds) {
+      mayWiden(feed.source());
       Node source = nodes.get(feed.source());
       update(needsTap(feed) ? source.with(cursors.newTap(feed, false)) : source.with(feed));
     }
@@ -417,7 +573,9 @@ final class Graph implements Normaliser.Operators {
   private Set<Integer> upstream(Step step) {
     return step.inputs().stream()
         .flatMap(List::stream)
-        .map(arm -> nodes.get(arm.source()).operator().stage())
+        .map(arm -> nodes.get(arm.source()).operator())
+        .filter(source -> !source.isArrangement())
+        .map(Operator::stage)
         .collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -52,6 +52,9 @@ record Handout(int operator, List<Slice> slices, List<ViewPlan> views) {
 
   private static List<Slice> slices(int operator, SharedPlan before, SharedPlan after) {
     Node now = after.nodes().get(operator);
+    if (now.operator().isArrangement()) {
+      return List.of();
+    }
     Node then = Objects.requireNonNullElse(before.nodes().find(operator), new Node(now.operator()));
     Map<Integer, Feed> feeds = new TreeMap<>();
     Stream.of(

@@ -66,8 +66,7 @@ interface Holder {
       case Step.Table table -> new Table(table.scan().relation(), arcColumns, shard);
       case Step.Constants constants ->
           new Constants(constants.values(), arcColumns, shard.holds(0));
-      case Step.Join join ->
-          new JoinHolder(join, operator.lineage(), () -> running.node.columnsRead());
+      case Step.Join _ -> new JoinHolder(running, shard);
       case Step.Partitioned step when step.rel() instanceof Rel.Repeat ->
           new RepeatHolder(operator, shard);
       case Step.Aggregate _, Step.Partitioned _, Step.Keep _ -> new StateHolder(operator, shard);

@@ -5,7 +5,9 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.Aggregation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A way into a stage's operators: one or more lanes of the stage's route. */
 sealed interface Inlet {
@@ -36,9 +38,53 @@ sealed interface Inlet {
     };
   }
 
-  /** One input of one join: side 0 is the left. 2 and 3 are those of a {@link JoinLayout} too. */
-  record JoinSide(int stage, int firstLane, Section.Target target, int join, int side)
-      implements Inlet {}
+  /**
+   * One input of one join.
+   *
+   * @param part numbers its store. Even parts are of the left side, and the first two of each four
+   *     are placed by the join's key
+   * @param omitted the input's columns that it leaves out
+   */
+  record JoinSide(
+      int stage, int firstLane, Section.Target target, int join, int part, BitSet omitted)
+      implements Inlet {
+    private static final int ROLES = 4;
+
+    /** The part for the next inlet of a side that is placed so, after a number of earlier ones. */
+    static int part(int side, boolean isByKey, int earlier) {
+      return ROLES * earlier + (isByKey ? 0 : 2) + side;
+    }
+
+    /** Where some of an input's columns are among those that are left. */
+    static List<Integer> placesOf(List<Integer> columns, BitSet omitted) {
+      return columns.stream().map(column -> column - omitted.get(0, column).cardinality()).toList();
+    }
+
+    /** 0 is the left. */
+    int side() {
+      return part % 2;
+    }
+
+    static boolean isByKey(int part) {
+      return part % ROLES < 2;
+    }
+
+    boolean isByKey() {
+      return isByKey(part);
+    }
+
+    /** Of one item for each of the input's columns, those for the columns that it carries. */
+    <T> List<T> carried(List<T> all) {
+      return without(omitted, all);
+    }
+
+    static <T> List<T> without(BitSet omitted, List<T> all) {
+      return IntStream.range(0, all.size())
+          .filter(at -> !omitted.get(at))
+          .mapToObj(all::get)
+          .toList();
+    }
+  }
 
   /** A source's rows for all the aggregates of a {@link Shuffle}. */
   record SourceRows(int stage, int firstLane, Section.Target target) implements Inlet {}

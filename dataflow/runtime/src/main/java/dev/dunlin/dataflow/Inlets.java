@@ -71,8 +71,11 @@ final class Inlets {
     return use(byFamily.computeIfAbsent(family, this::create));
   }
 
-  Inlet acquireJoinSide(int stage, int join, int side, Section.Target target) {
-    return use(new Inlet.JoinSide(stage, nextLane, target, join, side));
+  Inlet.JoinSide acquireJoinSide(Operator join, int part, JoinInputs.Way way) {
+    return (Inlet.JoinSide)
+        use(
+            new Inlet.JoinSide(
+                join.stage(), nextLane, way.target(), join.number(), part, way.omitted()));
   }
 
   void release(Inlet inlet) {

@@ -2,146 +2,290 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
-import dev.dunlin.operators.JoinState;
-import dev.dunlin.store.RowMultimap;
-import dev.dunlin.store.Tier;
+import dev.dunlin.operators.join.Arrangement;
+import dev.dunlin.operators.join.Iterators;
+import dev.dunlin.operators.join.JoinSpec;
+import dev.dunlin.operators.join.JoinState;
+import dev.dunlin.operators.rewrite.Renumbering;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A join, whose even parts are its left side. */
+/** A join on one shard. It writes its input to the state tree, and holds only caches. */
 final class JoinHolder implements Multiplier {
   /** A row that takes several times this much counts as several. */
   private static final int ROW_BYTES = 1024;
 
-  private final JoinState state;
-  private final Supplier<BitSet> read;
-  private final Majority manySideKeys = new Majority();
-  private final List<Integer> manySideKey;
-  private final boolean arcsByLeft;
-  private List<List<Batch>> sides = noInput();
-  private boolean begun;
+  /** The sides' counts of changes are halved when they have this many between them. */
+  private static final long CHANGES_MAX = 1 << 21;
 
-  /** {@code read} gives the columns of its result that anything reads in the present epoch. */
-  JoinHolder(Step.Join join, Lineage lineage, Supplier<BitSet> read) {
-    this.read = read;
-    arcsByLeft = lineage.arcsByLeft(join);
-    manySideKey = arcsByLeft ? join.leftKey() : join.rightKey();
-    state =
-        new JoinState(
-            Arm.types(join.left()),
-            Arm.types(join.right()),
-            join.kind(),
-            join.leftKey(),
-            join.rightKey(),
-            join.nullsMatch(),
-            join.condition());
-    if (lineage.multiplies()) {
-      // Its fuse must blow the same way whichever rows are on disk.
-      state.rows(true).countExactly();
-      state.rows(false).countExactly();
-    }
+  /** A many side's changes are worth consolidating if at least one in this many is a delete. */
+  private static final int ROWS_PER_DELETE_MAX = 8;
+
+  private final Step.Join step;
+  private final Lineage lineage;
+  private final Running running;
+  private final ShardFlow.Shard shard;
+  private final int manySide;
+  private final Majority manySideKeys = new Majority();
+  private final long[] recentChanges = new long[JoinLayout.SIDES];
+  private final List<Added> input = new ArrayList<>(0);
+  private @Nullable Sides sides;
+  private @Nullable JoinHolder arrangement;
+  private boolean begun;
+  private long rowsWhenCounted;
+
+  private record Added(int part, Batch rows) {}
+
+  /**
+   * What follows from a join's inlets.
+   *
+   * @param shown where each column that the state gives is in the join's result
+   */
+  private record Sides(
+      int inletCount,
+      List<JoinStores> stores,
+      List<Arrangement> arrangements,
+      JoinState state,
+      List<Integer> shown,
+      List<Type> resultTypes) {}
+
+  JoinHolder(Running running, ShardFlow.Shard shard) {
+    this.running = running;
+    this.shard = shard;
+    step = (Step.Join) running.node.operator().step();
+    lineage = running.node.operator().lineage();
+    manySide = lineage.arcsByLeft(step) ? 0 : 1;
+  }
+
+  /** Tells a join that is {@link Step.Join.Storage#RIGHT_ARRANGED} where its right rows are. */
+  void readRightFrom(JoinHolder shared) {
+    arrangement = shared;
+  }
+
+  /** Of an arrangement: the rows of some distinct keys, as it gives them to its readers. */
+  Iterator<Batch> arranged(List<Column> keys, int size, long version) {
+    Sides now = sides();
+    return Iterators.map(
+        now.stores().getFirst().get(keys, size, version), rows -> result(now, rows));
   }
 
   @Override
   public void add(int part, Batch rows) {
-    sides.get(part % JoinLayout.SIDES).add(rows);
-    if (part == (arcsByLeft ? 0 : 1)) {
-      manySideKeys.add(rows, manySideKey);
-    }
-  }
-
-  @Override
-  public void load(int part, Batch rows) {
-    state.load(part % JoinLayout.SIDES == 0, rows);
+    input.add(new Added(part, rows));
   }
 
   @Override
   public boolean advance(long epoch, Consumer<Batch> changes) {
-    begin();
-    begun = state.advance(changes);
+    Sides now = sides();
+    if (!begun) {
+      begin(now, epoch);
+    }
+    begun = now.state().advance(rows -> changes.accept(result(now, rows)));
     return begun;
   }
 
   @Override
   public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
-    state.snapshot(arc, arcsByLeft, rows);
-  }
-
-  @Override
-  public boolean prepareArcs() {
-    return state.rows(arcsByLeft).prepareArcs();
-  }
-
-  @Override
-  public void endArcs() {
-    state.rows(arcsByLeft).endArcs();
-  }
-
-  @Override
-  public void tiers(Consumer<Tier> out) {
-    out.accept(state.rows(true).tier());
-    out.accept(state.rows(false).tier());
+    Sides now = sides();
+    // The stores are sorted by the join's key. An arc of other columns costs a scan of all rows.
+    boolean isByKey = lineage.arcsByKey(step);
+    now.state()
+        .snapshot(
+            epoch - 1,
+            isByKey ? arc : Arc.WHOLE,
+            manySide == 0,
+            joined -> {
+              Batch all = result(now, joined);
+              rows.accept(isByKey ? all : arc.select(all, lineage.arcColumns()));
+            });
   }
 
   @Override
   public long bytes() {
-    return state.bytes();
+    return sides == null ? 0 : sides.arrangements().stream().mapToLong(Arrangement::bytes).sum();
   }
 
   @Override
   public long rowCount() {
-    long added = sides.stream().flatMap(List::stream).mapToLong(Batch::size).sum();
-    return added + state.rows(true).size() + state.rows(false).size();
+    return 0;
   }
 
   @Override
+  public long rowsFound() {
+    return sides().state().rowsInvolved();
+  }
+
+  /** To count them would cost a second read of the partners. */
+  @Override
   public long pairsAhead() {
-    begin();
-    return state.pairsAhead();
+    return 0;
   }
 
   @Override
   public long pairsTried() {
-    return state.pairsTried();
+    return sides == null ? 0 : sides.state().pairsTried();
   }
 
-  long pairsGained() {
-    return state.pairsGained();
+  /**
+   * Whether it has gained, since this shard was opened, more pairs than some and so many for a row.
+   */
+  boolean hasGained(long pairs, int pairsPerRow) {
+    long gained = sides == null ? 0 : sides.state().pairsGained();
+    if (gained > pairs + pairsPerRow * rowsWhenCounted) {
+      rowsWhenCounted = storedRowCount();
+    }
+    return gained > pairs + pairsPerRow * rowsWhenCounted;
   }
 
-  boolean hasLeadingKey() {
-    return manySideKeys.lead() > 1;
+  @Override
+  public long storedBytes() {
+    return sides().stores().stream()
+        .mapToLong(side -> side.rowCount() * Long.BYTES * (side.types.size() + 1))
+        .sum();
+  }
+
+  /** About how many rows both sides have. */
+  long storedRowCount() {
+    return sides().arrangements().stream().mapToLong(Arrangement::rowCount).sum();
+  }
+
+  /** False if it would stay by its key whatever its sides' sizes. */
+  boolean maySpread() {
+    return manySideKeys.lead() > 1 || recentChanges[manySide] > recentChanges[1 - manySide];
   }
 
   Survey.Join survey(int operator, JoinLayout layout) {
-    RowMultimap oneSide = state.rows(!arcsByLeft);
+    long oneSideRows =
+        Math.max(
+            sides().stores().get(1 - manySide).weight(),
+            sides().arrangements().get(1 - manySide).bytes() / ROW_BYTES);
     return new Survey.Join(
         operator,
         layout,
         manySideKeys.lead(),
-        Math.max(oneSide.size(), oneSide.bytes() / ROW_BYTES));
+        oneSideRows,
+        recentChanges[manySide],
+        recentChanges[1 - manySide]);
   }
 
-  private void begin() {
-    if (!begun) {
-      // Feeds that are being built go by all the columns of the many side.
-      int one = arcsByLeft ? 1 : 0;
-      if (!sides.get(one).isEmpty()) {
-        sides.set(one, state.withoutUnread(!arcsByLeft, sides.get(one), read.get()));
-      }
-      state.begin(sides.getFirst(), sides.getLast());
-      sides = noInput();
-      begun = true;
+  private void begin(Sides now, long epoch) {
+    List<List<Batch>> changes = List.of(new ArrayList<>(), new ArrayList<>());
+    for (Added added : input) {
+      int side = added.part() % JoinLayout.SIDES;
+      JoinStores stores = now.stores().get(side);
+      Batch rows =
+          side == 1 && arrangement != null
+              ? added.rows()
+              : stores.add(epoch, added.part(), added.rows());
+      now.state().stored(epoch, side == 0, rows);
+      changes.get(side).add(rows);
+      count(side, added.part(), rows, stores);
+    }
+    input.clear();
+    now.state().begin(epoch, net(now, 0, changes.getFirst()), net(now, 1, changes.getLast()));
+  }
+
+  private void count(int side, int part, Batch rows, JoinStores stores) {
+    if (lineage.amplified()) {
+      return;
+    }
+    if (side == manySide && Inlet.JoinSide.isByKey(part)) {
+      manySideKeys.add(rows, stores.placesOf(step.key(side)));
+    }
+    // Spreading an old join that is not hot would move all its rows for little gain.
+    recentChanges[side] += step.isOfFirstPlanVersion() ? 0 : rows.size();
+    if (recentChanges[0] + recentChanges[1] > CHANGES_MAX) {
+      Arrays.setAll(recentChanges, each -> recentChanges[each] / 2);
     }
   }
 
-  private static List<List<Batch>> noInput() {
-    return Arrays.asList(new ArrayList<>(), new ArrayList<>());
+  /** A side's changes as one batch, without what cancels if that may save work. */
+  private Batch net(Sides now, int side, List<Batch> changes) {
+    JoinStores stores = now.stores().get(side);
+    if (changes.isEmpty()) {
+      return Batch.empty(stores.types);
+    }
+    Batch rows = Batch.concat(changes);
+    if (lineage.multiplies()) {
+      // Its fuse must count the same pairs however the rows were folded on their way.
+      return Folding.consolidate(rows);
+    } else if (side != manySide) {
+      return rows.hasDeletes() ? Folding.consolidate(withoutUnread(side, stores, rows)) : rows;
+    }
+    long deleteCount = Arrays.stream(rows.weights()).filter(weight -> weight < 0).count();
+    return deleteCount * ROWS_PER_DELETE_MAX < rows.size() ? rows : Folding.consolidate(rows);
+  }
+
+  /**
+   * Rows with NULL in the columns that nothing reads any more, so that revisions of those cancel.
+   */
+  private Batch withoutUnread(int side, JoinStores stores, Batch rows) {
+    BitSet read = JoinInputs.columnsOf(step, side, running.node.columnsRead());
+    List<Integer> places =
+        stores.placesOf(read.stream().filter(at -> !stores.omitted.get(at)).boxed().toList());
+    return JoinStores.padded(rows.withColumns(rows.columns(places)), places, stores.types);
+  }
+
+  private static Batch result(Sides now, Batch joined) {
+    return JoinStores.padded(joined, now.shown(), now.resultTypes());
+  }
+
+  /** A new inlet comes only between epochs. It costs the caches, which fill again. */
+  private Sides sides() {
+    Operator join = running.node.operator();
+    if (sides == null || sides.inletCount() != join.inlets().size()) {
+      sides = open(join);
+    }
+    return sides;
+  }
+
+  private Sides open(Operator join) {
+    JoinStores left = new JoinStores(join, 0, shard.state());
+    JoinStores right = new JoinStores(join, 1, shard.state());
+    int leftWidth = Arm.types(step.left()).size();
+    BitSet present = new BitSet();
+    present.set(0, leftWidth + Arm.types(step.right()).size());
+    present.andNot(left.omitted);
+    right.omitted.stream().forEach(column -> present.clear(leftWidth + column));
+    List<Integer> leftKey = left.placesOf(step.leftKey());
+    List<Integer> rightKey = right.placesOf(step.rightKey());
+    JoinSpec spec =
+        new JoinSpec(
+            step.kind(),
+            left.types,
+            right.types,
+            leftKey,
+            rightKey,
+            step.nullsMatch(),
+            Renumbering.onto(present, step.condition()));
+    List<Arrangement> arrangements =
+        List.of(
+            new Arrangement(left.types, leftKey, left, () -> true),
+            arrangement == null
+                ? new Arrangement(right.types, rightKey, right, () -> true)
+                // A cache for each of its readers would undo the sharing.
+                : new Arrangement(
+                    right.types,
+                    rightKey,
+                    new ArrangedRows(
+                        arrangement, JoinInputs.arms(step, JoinInputs.current(join, 1)).getFirst()),
+                    () -> false));
+    return new Sides(
+        join.inlets().size(),
+        List.of(left, right),
+        arrangements,
+        new JoinState(spec, arrangements.getFirst(), arrangements.getLast(), lineage.multiplies()),
+        present.get(0, step.types().size()).stream().boxed().toList(),
+        step.types());
   }
 }

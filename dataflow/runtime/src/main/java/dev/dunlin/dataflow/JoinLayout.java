@@ -13,15 +13,15 @@ public enum JoinLayout {
   /** As well, the many side is placed by its own key, so that no join key is hot. */
   SPREAD;
 
-  /** The inlets after a join's first two are for its sides again, when not placed by the key. */
   static final int SIDES = 2;
 
   /** Of a join that is moving, the later of its two layouts. */
   static JoinLayout of(Operator join) {
     long sidesMoved =
         join.feeds().stream()
-            .map(Feed::inlet)
-            .filter(inlet -> join.inlets().indexOf(inlet) >= SIDES)
+            .map(feed -> (Inlet.JoinSide) feed.inlet())
+            .filter(inlet -> !inlet.isByKey())
+            .map(Inlet.JoinSide::side)
             .distinct()
             .count();
     return values()[(int) sidesMoved];

@@ -44,9 +44,9 @@ public final class KeySamples {
       List<Type> types = step.keyTypes();
       Handling handling = inlet instanceof Inlet.Partials ? Handling.FOLDED : Handling.ROWS;
       if (inlet instanceof Inlet.JoinSide side && step instanceof Step.Join join) {
-        List<Type> all = Arm.types(join.inputs().get(side.side() % JoinLayout.SIDES));
-        types = joinKey(join, side).stream().map(all::get).toList();
-        handling = side.side() < JoinLayout.SIDES ? Handling.ROWS : Handling.SPREAD;
+        List<Type> all = Arm.types(join.inputs().get(side.side()));
+        types = join.key(side.side()).stream().map(all::get).toList();
+        handling = side.isByKey() ? Handling.ROWS : Handling.SPREAD;
       } else if (node.operator().isSplit()) {
         handling = Handling.SPLIT;
       }
@@ -158,7 +158,7 @@ public final class KeySamples {
   }
 
   private static List<Integer> joinKey(Step.Join join, Inlet.JoinSide side) {
-    return side.side() % JoinLayout.SIDES == 0 ? join.leftKey() : join.rightKey();
+    return Inlet.JoinSide.placesOf(join.key(side.side()), side.omitted());
   }
 
   /**

@@ -85,10 +85,13 @@ record Lineage(
                 || (leftOnly && join.condition().equals(Ops.TRUE));
         multiplies = !oneLeft && !oneRight;
         // A row of the side that has one row for a key may have millions of partners.
-        columns =
-            inner && oneLeft && !oneRight
-                ? columns.subList(leftWidth, columns.size())
-                : columns.subList(0, leftWidth);
+        boolean byRight = inner && oneLeft && !oneRight;
+        if (join.isOfFirstPlanVersion() || (byRight && join.rightKey().isEmpty())) {
+          columns =
+              byRight ? columns.subList(leftWidth, columns.size()) : columns.subList(0, leftWidth);
+        } else {
+          columns = keyIn(join, !byRight);
+        }
         boolean leftKeys = leftOnly || (oneRight && join.kind() != Rel.JoinKind.FULL);
         keys =
             Step.concat(
@@ -108,6 +111,27 @@ record Lineage(
   boolean arcsByLeft(Step.Join join) {
     int leftWidth = Arm.types(join.left()).size();
     return arcColumns.stream().allMatch(column -> column < leftWidth);
+  }
+
+  /** Whether a join that has this lineage puts its rows on their arcs as its stores do. */
+  boolean arcsByKey(Step.Join join) {
+    return arcColumns.equals(keyIn(join, arcsByLeft(join)));
+  }
+
+  /** One side's key among the columns of a join's result. */
+  private static List<Integer> keyIn(Step.Join join, boolean isLeft) {
+    int leftWidth = Arm.types(join.left()).size();
+    return isLeft
+        ? join.leftKey()
+        : join.rightKey().stream().map(column -> leftWidth + column).toList();
+  }
+
+  /** Columns that tell an input's rows apart, or else all its columns. */
+  static List<Integer> rowKey(List<Arm> input, IntFunction<Lineage> sources) {
+    return keysOf(input, sources, 0).stream()
+        .findFirst()
+        .map(key -> key.stream().sorted().toList())
+        .orElseGet(() -> places(0, Arm.types(input).size()));
   }
 
   static boolean hasKeyIn(List<Arm> input, IntFunction<Lineage> sources, List<Integer> columns) {

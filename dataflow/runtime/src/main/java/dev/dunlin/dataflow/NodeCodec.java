@@ -13,6 +13,7 @@ import dev.dunlin.dataflow.match.Terms;
 import dev.dunlin.dataflow.normal.StepCodec;
 import dev.dunlin.expr.ExprCodec;
 import dev.dunlin.plan.Relation;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,10 @@ import java.util.TreeSet;
  * each of them once.
  */
 final class NodeCodec {
-  private static final byte JOIN_SIDE = 1;
+  private static final byte WHOLE_JOIN_SIDE = 1;
   private static final byte ROWS = 2;
   private static final byte PARTIALS = 3;
+  private static final byte JOIN_SIDE = 16;
   private static final int PLACED_FAMILY = -1;
 
   private final Terms terms;
@@ -141,7 +143,10 @@ final class NodeCodec {
     }
     switch (inlet) {
       case Inlet.JoinSide side ->
-          out.writeByte(JOIN_SIDE).writeInt(side.join()).writeInt(side.side());
+          out.writeByte(JOIN_SIDE)
+              .writeInt(side.join())
+              .writeInt(side.part())
+              .writeInts(side.omitted().stream().boxed().toList());
       case Inlet.Rows _ -> out.writeByte(ROWS);
       case Inlet.SourceRows _ ->
           throw new IllegalStateException("no operator has a shuffle's inlet");
@@ -157,7 +162,15 @@ final class NodeCodec {
     byte tag = in.readByte();
     Inlet inlet =
         switch (tag) {
-          case JOIN_SIDE -> new Inlet.JoinSide(stage, lane, target, in.readInt(), in.readInt());
+          case JOIN_SIDE, WHOLE_JOIN_SIDE -> {
+            int join = in.readInt();
+            int part = in.readInt();
+            BitSet omitted = new BitSet();
+            if (tag == JOIN_SIDE) {
+              in.readInts().forEach(omitted::set);
+            }
+            yield new Inlet.JoinSide(stage, lane, target, join, part, omitted);
+          }
           case ROWS -> new Inlet.Rows(stage, lane, target);
           case PARTIALS -> new Inlet.Partials(readFamily(in), lane, target);
           default -> throw new MalformedException("unknown kind of inlet " + tag);

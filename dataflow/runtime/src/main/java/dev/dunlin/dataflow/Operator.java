@@ -49,6 +49,11 @@ record Operator(
     return step instanceof Step.Aggregate && inlets.size() > 1;
   }
 
+  /** Whether the joins that it feeds are in its own stage, and read its rows in place. */
+  boolean isArrangement() {
+    return step instanceof Step.Join join && join.storage() == Step.Join.Storage.ARRANGEMENT;
+  }
+
   /** Whether it can get other feeds now. One that may be halted never does. */
   boolean canMove(IntTrie<Node> nodes) {
     return !lineage.amplified()

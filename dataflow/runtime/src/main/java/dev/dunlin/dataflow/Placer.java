@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -67,14 +66,8 @@ final class Placer {
     return switch (step) {
       case Step.Table _, Step.Constants _ ->
           new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());
-      case Step.Join join -> {
-        int stage = stages.acquire(upstream, number);
-        Inlet left = inlets.acquireJoinSide(stage, number, 0, new Section.ByKey(join.leftKey()));
-        Inlet right = inlets.acquireJoinSide(stage, number, 1, new Section.ByKey(join.rightKey()));
-        List<Feed> feeds =
-            Step.concat(feeds(join.left(), number, left), feeds(join.right(), number, right));
-        yield new Operator(number, step, lineage, stage, List.of(left, right), feeds);
-      }
+      case Step.Join _ ->
+          throw new IllegalArgumentException("a join gets its inlets one at a time");
       case Step.Aggregate aggregate ->
           aggregate(
               number,
@@ -96,6 +89,16 @@ final class Placer {
         yield member(number, step, lineage, family, keep.input());
       }
     };
+  }
+
+  /** As {@link Stages#acquire}. */
+  int acquireStage(Set<Integer> upstream, int join) {
+    return stages.acquire(upstream, join);
+  }
+
+  /** As {@link Stages#join}. */
+  int joinStage(int stage, Set<Integer> upstream) {
+    return stages.join(stage, upstream);
   }
 
   /** Places a helper of an aggregate in a stage. */
@@ -122,15 +125,18 @@ final class Placer {
     return feeds(List.of(Arm.of(feed.source(), columns)), feed.target(), inlet).getFirst();
   }
 
-  /** A join's inlets, with those of its other layouts. */
-  List<Inlet> allInlets(Spreading spreading) {
-    Operator join = spreading.join();
-    List<Inlet> all = new ArrayList<>(join.inlets());
-    while (all.size() < 2 * JoinLayout.SIDES) {
-      Section.Target target = spreading.target(all.size() - JoinLayout.SIDES);
-      all.add(inlets.acquireJoinSide(join.stage(), join.number(), all.size(), target));
-    }
-    return List.copyOf(all);
+  /** A join's inlet for a way in, which it has had before or else is new. */
+  Inlet.JoinSide inletFor(Operator join, JoinInputs.Way way) {
+    List<Inlet.JoinSide> alike =
+        join.inlets().stream()
+            .map(Inlet.JoinSide.class::cast)
+            .filter(inlet -> inlet.side() == way.side() && inlet.isByKey() == way.isByKey())
+            .toList();
+    int part = Inlet.JoinSide.part(way.side(), way.isByKey(), alike.size());
+    return alike.stream()
+        .filter(inlet -> inlet.omitted().equals(way.omitted()))
+        .findFirst()
+        .orElseGet(() -> inlets.acquireJoinSide(join, part, way));
   }
 
   private Operator member(int number, Step step, Lineage lineage, Family family, List<Arm> input) {

@@ -30,6 +30,9 @@ public interface Plan {
   /** Whether new views take a table's rows a slice at a time. */
   boolean isLarge(RelationId table);
 
+  /** Whether a table has had too many rows for a new join to copy it to every shard. */
+  boolean isUncopyable(RelationId table);
+
   /** Whether a store's rows have no hash, so that both halves of a shard keep them all. */
   boolean isOnEveryShard(long store);
 

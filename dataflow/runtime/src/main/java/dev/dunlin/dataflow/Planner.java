@@ -22,6 +22,9 @@ public interface Planner {
    */
   void markLarge(RelationId table);
 
+  /** From now on, new joins do not start with a copy of this table on every shard. */
+  void markUncopyable(RelationId table);
+
   /**
    * Adds a view, which has all its rows once {@link Plan#isBuilt}. All that it reads is a table, or
    * a view that was added before and is not suspended.

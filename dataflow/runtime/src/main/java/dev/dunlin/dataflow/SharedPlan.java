@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ record SharedPlan(
     List<Stage> stages,
     int nextOperator,
     Fills fills,
-    SortedSet<Integer> multiplying)
+    SortedSet<Integer> multiplying,
+    Set<RelationId> uncopyable)
     implements Plan {
   @Override
   public int stageOf(RelationId view) {
@@ -66,6 +68,11 @@ record SharedPlan(
   @Override
   public boolean isLarge(RelationId table) {
     return fills.largeTables().contains(table);
+  }
+
+  @Override
+  public boolean isUncopyable(RelationId table) {
+    return uncopyable.contains(table);
   }
 
   @Override
@@ -137,21 +144,25 @@ record SharedPlan(
 
   private Inlet inletOf(long store) {
     List<Inlet> inlets = nodes.get(Intake.operatorOf(store)).operator().inlets();
-    return inlets.get(inlets.getFirst() instanceof Inlet.JoinSide ? Intake.partOf(store) : 0);
+    return inlets.stream()
+        .filter(
+            inlet -> !(inlet instanceof Inlet.JoinSide side) || side.part() == Intake.partOf(store))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Override
   public boolean isLoaded(long store) {
-    return Intake.isHalt(store) || inletOf(store) instanceof Inlet.JoinSide;
+    return Intake.isHalt(store);
   }
 
   @Override
   public Layout layoutOf(long store) {
-    if (isOnEveryShard(store)) {
+    if (Intake.isHalt(store)) {
       return Layout.unkeyed(Placement.everywhere());
     }
     return inletOf(store) instanceof Inlet.JoinSide side
-        ? Layout.unkeyed(Placement.by(((Section.ByKey) side.target()).columns()))
+        ? JoinStores.layoutOf((Step.Join) nodes.get(side.join()).operator().step(), side)
         : StateHolder.layoutOf(
             nodes.get(Intake.operatorOf(store)).operator(), Intake.partOf(store));
   }

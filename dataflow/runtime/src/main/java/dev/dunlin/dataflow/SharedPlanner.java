@@ -64,6 +64,12 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public void markUncopyable(RelationId table) {
+    graph.markUncopyable(table);
+    plan = null;
+  }
+
+  @Override
   public void add(Relation.View view) {
     add(
         view,
@@ -88,7 +94,7 @@ public final class SharedPlanner implements Planner {
   private void add(Relation.View view, Predicate<Step> mayFilterAfter) {
     inputs.put(view.id(), Rels.relations(view.query()));
     graph.usePlanVersion(view.planVersion());
-    List<Arm> arms = new Normaliser(graph, mayFilterAfter).arms(view.query());
+    List<Arm> arms = new Normaliser(graph, mayFilterAfter, view.planVersion()).arms(view.query());
     Arm tail =
         arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()
             ? arms.getFirst()

@@ -68,7 +68,7 @@ final class StagePass {
         }
       }
     }
-    for (int number : halts.operators()) {
+    for (int number : List.copyOf(halts.operators())) {
       Running halted = operators.get(number);
       if (halted.node.operator().stage() == stage.number() && epoch.plan.takesInput(number)) {
         announceHalt(halted);
@@ -212,9 +212,7 @@ final class StagePass {
   }
 
   private boolean advanceFused(Running operator, Multiplier join) {
-    if (fuse == null) {
-      meter.countSource(join.rowCount());
-    }
+
     Fuse own = fuse == null ? new Fuse(join, operator.node) : fuse;
     fuse = own;
     long triedBefore = join.pairsTried();
@@ -247,7 +245,12 @@ final class StagePass {
         .intake(epoch.number)
         .addHalt(operator.number, Halts.marked(halts.firstEpochOf(operator.number), kind));
     for (Feed feed : operator.node.allFeeds()) {
-      epoch.outbox(feed.inlet().stage()).add(Halts.order(feed.target(), kind));
+      if (feed.inlet().stage() != stage.number()) {
+        epoch.outbox(feed.inlet().stage()).add(Halts.order(feed.target(), kind));
+      } else if (!halts.has(feed.target())) {
+        halt(operators.get(feed.target()), kind);
+        announceHalt(operators.get(feed.target()));
+      }
     }
     epoch.watchers.of(operator.number).forEach(this::showHalt);
   }
@@ -266,8 +269,8 @@ final class StagePass {
 
   private void accept(Inlet.JoinSide side, Section section) {
     if (!halts.has(side.join()) && !section.rows().isEmpty()) {
-      shard.intake(epoch.number).add(side, section, operators.size());
-      add(operators.get(side.join()), side.side(), section.rows());
+
+      add(operators.get(side.join()), side.part(), section.rows());
     }
   }
 
@@ -291,14 +294,22 @@ final class StagePass {
   private void enqueue(Running operator) {
     if (!operator.queued) {
       operator.queued = true;
-      queue.addLast(operator);
+      // An arrangement's readers are in its stage, and must have its changes before they begin.
+      if (operator.node.operator().isArrangement()) {
+        queue.addFirst(operator);
+      } else {
+        queue.addLast(operator);
+      }
     }
   }
 
   private void pass(Running operator, Batch changes) {
+    if (changes.isEmpty()) {
+      return;
+    }
     workRows += changes.size();
     operator.rowCount += changes.size();
-    meter.countSource(fuse == null ? changes.size() : 0);
+    meter.countSource(fuse == null ? changes.size() : fuse.give(changes.size()));
     Node node = operator.node;
     if (!node.feeds().isEmpty()) {
       operator.router.send(node, changes, sink);
@@ -328,7 +339,11 @@ final class StagePass {
     if (rows.isEmpty()) {
       return;
     }
-    if (fuse == null) {
+    if (inlet instanceof Inlet.JoinSide side && side.stage() == stage.number()) {
+      if (!halts.has(side.join())) {
+        add(operators.get(side.join()), side.part(), rows);
+      }
+    } else if (fuse == null) {
       epoch.outbox(inlet.stage()).add(inlet, rows);
     } else {
       fuse.hold(inlet, rows);

@@ -73,6 +73,11 @@ final class Stages {
     return use(key, upstream);
   }
 
+  /** Puts one more operator, which reads the same stages as its others, into a stage. */
+  int join(int stage, Set<Integer> upstream) {
+    return use(entry(stage).key(), upstream);
+  }
+
   /** The stage for one more helper of an operator in a stage, which then waits for it too. */
   int acquireBefore(int stage, Set<Integer> upstream) {
     int number = use(new Key(entry(stage).key().depth(), BEFORE - stage, Set.of()), upstream);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -38,8 +39,16 @@ public record Survey(
    *
    * @param leadRows how far one key is ahead of all the others together, on the many side
    * @param oneSideRows the size of the other side, in which a very wide row counts as several
+   * @param manySideChanges the rows that the many side has taken lately, or 0 if only a hot key may
+   *     move it
    */
-  public record Join(int operator, JoinLayout layout, long leadRows, long oneSideRows) {}
+  public record Join(
+      int operator,
+      JoinLayout layout,
+      long leadRows,
+      long oneSideRows,
+      long manySideChanges,
+      long oneSideChanges) {}
 
   /** The pairs for each stored row past which a join explodes, if it has many pairs in all. */
   private static final int EXPLODING_PAIRS_PER_ROW = 1_000;
@@ -53,6 +62,7 @@ public record Survey(
       IntObjectHashMap<Running> operators,
       Halts halted,
       HotValues hotValues,
+      BusyJoins busyJoins,
       boolean preparing,
       boolean measure) {
     List<RelationId> passed =
@@ -69,48 +79,51 @@ public record Survey(
             new ArrayList<>(),
             new ArrayList<>(),
             new TreeMap<>(),
-            joins(plan, operators),
+            new ArrayList<>(),
             hotValues.survey(plan));
-    // This runs in every epoch, so it walks the plan only when there is something to find.
-    boolean walks = measure || !halted.operators().isEmpty();
-    for (int number : walks ? plan.downstream(plan.multiplying()) : plan.multiplying()) {
-      Running operator = operators.get(number);
-      if (operator == null) {
-        continue;
-      }
-      if (operator.node.viewCount() > 0 && halted.firstEpochOf(number) <= finished) {
+    for (int number : halted.operators()) {
+      if (halted.kindOf(number) == Overrun.Kind.BURST
+          && halted.firstEpochOf(number) <= finished
+          && plan.takesInput(number)
+          && operators.get(number).node.viewCount() > 0) {
         survey.halts.put(number, halted.firstEpochOf(number));
       }
-      if (measure) {
-        survey.bytes.put(number, operator.holder.storedBytes());
-        operator.holder.tiers(cold -> survey.bytes.merge(number, cold.thawedBytes(), Long::sum));
-      }
-      if (operator.holder instanceof JoinHolder join && plan.multiplying().contains(number)) {
-        if (join.pairsGained() > SWELLING_PAIRS_MIN + Fuse.PAIRS_PER_ROW * join.rowCount()) {
-          survey.swelling.add(number);
-        }
-        if (join.pairsGained() > EXPLODING_PAIRS_MIN + EXPLODING_PAIRS_PER_ROW * join.rowCount()) {
-          survey.exploding.add(number);
-        }
+    }
+    for (int number : measure ? plan.downstream(plan.multiplying()) : Set.<Integer>of()) {
+      if (operators.containsKey(number)) {
+        survey.bytes.put(number, operators.get(number).holder.storedBytes());
       }
     }
+    busyJoins.visit(
+        operators,
+        (operator, join) ->
+            plan.multiplying().contains(operator.number)
+                ? survey.addIfSwelling(operator.number, join)
+                : survey.addIfMovable(operator, join, plan));
     return survey;
   }
 
-  private static List<Join> joins(SharedPlan plan, IntObjectHashMap<Running> operators) {
-    List<Join> joins = new ArrayList<>();
-    for (Inlet inlet : plan.inletsByLane().values()) {
-      if (inlet instanceof Inlet.JoinSide side
-          && side.side() == 0
-          && operators.containsKey(side.join())
-          && operators.get(side.join()).holder instanceof JoinHolder holder
-          && (holder.hasLeadingKey()
-              || operators.get(side.join()).node.operator().inlets().size() > JoinLayout.SIDES)) {
-        Spreading.of(side.join(), plan.nodes())
-            .filter(join -> join.canSpread() || join.layout() == JoinLayout.SPREAD)
-            .ifPresent(join -> joins.add(holder.survey(side.join(), join.layout())));
-      }
+  private boolean addIfSwelling(int number, JoinHolder join) {
+    if (!join.hasGained(SWELLING_PAIRS_MIN, Fuse.PAIRS_PER_ROW)) {
+      return false;
     }
-    return joins;
+    swelling.add(number);
+    if (join.hasGained(EXPLODING_PAIRS_MIN, EXPLODING_PAIRS_PER_ROW)) {
+      exploding.add(number);
+    }
+    return true;
+  }
+
+  /** Says whether the join is between two layouts, and so needs an order even if no row comes. */
+  private boolean addIfMovable(Running operator, JoinHolder join, SharedPlan plan) {
+    Operator latest = operator.node.operator();
+    JoinLayout layout = JoinLayout.of(latest);
+    if (join.maySpread() || layout != JoinLayout.BY_KEY) {
+      Spreading.of(operator.number, plan.nodes())
+          .filter(step -> step.canSpread() || step.layout() == JoinLayout.SPREAD)
+          .ifPresent(step -> joins.add(join.survey(operator.number, step.layout())));
+    }
+    return layout == JoinLayout.COPIED
+        || (layout == JoinLayout.SPREAD && Spreading.of(operator.number, plan.nodes()).isEmpty());
   }
 }

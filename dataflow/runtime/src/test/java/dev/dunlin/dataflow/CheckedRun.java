@@ -83,6 +83,10 @@ final class CheckedRun implements FakeCluster.Observer {
     tell(each -> each.markLarge(table));
   }
 
+  void markUncopyable(RelationId table) {
+    tell(each -> each.markUncopyable(table));
+  }
+
   boolean isBuilt(RelationId view) {
     return built.contains(view);
   }

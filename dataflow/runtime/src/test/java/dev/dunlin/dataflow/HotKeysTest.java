@@ -70,6 +70,7 @@ class HotKeysTest {
   void everyVersionIsRightWhileAJoinMovesThereAndBack(String query) {
     RandomPlans data = new RandomPlans(random);
     RandomPlans.TABLES.forEach(run::buildSlowly);
+    RandomPlans.TABLES.forEach(run::markUncopyable);
     RelationId view = add(query);
     run.finish();
     for (JoinLayout goal : List.of(JoinLayout.SPREAD, JoinLayout.BY_KEY)) {
@@ -87,6 +88,22 @@ class HotKeysTest {
     assertThat(run.finish()).isPositive();
     run.spread(join());
     assertThat(layout()).as("it has been there").isEqualTo(JoinLayout.BY_KEY);
+  }
+
+  @Test
+  void aJoinOfALargeTableWithASmallOneIsSpreadFromTheStart() {
+    fillKeys();
+    append(35);
+    run.buildSlowly(T);
+    add(TOTALS);
+    assertThat(layout()).isEqualTo(JoinLayout.SPREAD);
+    run.finish();
+    assertThat(append(35)).isLessThan(1.25);
+
+    run.markUncopyable(U);
+    add(TOTALS.replace("t.a", "t.b"));
+    Operator later = run.plan().nodes().get(run.operators(Step.Join.class).getLast()).operator();
+    assertThat(JoinLayout.of(later)).isEqualTo(JoinLayout.BY_KEY);
   }
 
   @ParameterizedTest

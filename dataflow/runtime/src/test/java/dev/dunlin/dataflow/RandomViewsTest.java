@@ -70,7 +70,11 @@ class RandomViewsTest {
       }
       for (int changes = random.nextInt(4) == 0 ? random.nextInt(8) : 0; changes > 0; changes--) {
         if (run.views().isEmpty() || random.nextInt(4) > 0) {
-          run.add(view(nextView++, plans.plan(random.nextInt(4), run.views())));
+          Relation.View view = view(nextView++, plans.plan(random.nextInt(4), run.views()));
+          run.add(
+              seed % 5 == 0 && epoch < 8
+                  ? view.withPlanVersion(Relation.View.FIRST_PLAN_VERSION)
+                  : view);
         } else {
           removeUnlessRead(run, run.views().get(random.nextInt(run.views().size())).id());
         }

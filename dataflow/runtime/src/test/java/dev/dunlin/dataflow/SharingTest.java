@@ -8,7 +8,9 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class SharingTest {
@@ -42,6 +44,126 @@ class SharingTest {
     revise(3);
     assertThat(steps(Step.Join.class)).hasSize(1);
     assertThat(run.plan().stages()).hasSize(3);
+  }
+
+  @Test
+  void outerSemiAndAntiJoinsOnAKeyShareOneJoinWhateverTheirConditions() {
+    RandomPlans.TABLES.forEach(run::buildSlowly);
+    for (int rule = 0; rule < 60; rule++) {
+      String select =
+          switch (rule % 5) {
+            case 0 ->
+                "SELECT t.s, count(u.id) FROM t LEFT JOIN u ON u.id = t.a AND u.b > %d GROUP BY 1";
+            case 1 ->
+                "SELECT t.id, u.s FROM t LEFT JOIN u ON u.id = t.a AND greatest(t.b, %d) < u.b WHERE t.id > 3";
+            case 2 ->
+                "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.a AND u.a < %d)";
+            case 3 ->
+                "SELECT b FROM t WHERE s <> 'a' AND NOT EXISTS (SELECT 1 FROM u WHERE u.id = t.a AND u.b <> %d)";
+            default ->
+                "SELECT t.id, x.one FROM t LEFT JOIN (SELECT id, %d AS one FROM u) x ON x.id = t.a";
+          };
+      add(select.formatted(rule / 5 - 3));
+      if (rule < 5 || rule % 20 == 0) {
+        RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 40, 60)));
+        run.epoch();
+      }
+    }
+    build();
+    revise(3);
+
+    assertThat(run.views()).allMatch(view -> run.isBuilt(view.id()));
+    assertThat(steps(Step.Join.class)).hasSize(1);
+  }
+
+  @Test
+  void aJoinCarriesOnlyTheColumnsThatAreReadAndGainsOthersWhileItsViewsStayRight() {
+    RandomPlans.TABLES.forEach(run::buildSlowly);
+    String from = " FROM t JOIN u ON u.id = t.a JOIN w ON w.id = u.a";
+    add("SELECT count(*)" + from);
+    revise(4);
+    Operator first = run.plan().nodes().get(run.operators(Step.Join.class).getFirst()).operator();
+    assertThat(JoinInputs.current(first, 0).omitted().stream()).containsExactly(2, 3);
+
+    for (String columns : List.of("t.b", "u.s, w.b", "t.s, u.b, w.s AS ws")) {
+      add("SELECT " + columns + from);
+      RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 40, 60)));
+      run.epoch();
+    }
+    build();
+    revise(2);
+
+    assertThat(run.views()).allMatch(view -> run.isBuilt(view.id()));
+    assertThat(steps(Step.Join.class)).hasSize(2);
+  }
+
+  @Test
+  void manyToManyJoinsReadOneArrangementOfTheirRightTable() {
+    RandomPlans.TABLES.forEach(run::buildSlowly);
+    for (int rule = 0; rule < 24; rule++) {
+      String select =
+          switch (rule % 4) {
+            case 0 ->
+                "SELECT t.id, u.id AS other FROM t JOIN u ON u.a = t.a WHERE t.b > 0 AND u.id > %d";
+            case 1 ->
+                "SELECT t.s, max(u.b) FROM t LEFT JOIN u ON u.a = t.a AND u.id < 3 * %d GROUP BY 1";
+            case 2 ->
+                "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.a = t.b AND u.s < t.s AND u.id > %d)";
+            default ->
+                "SELECT x.id FROM u x WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.a = x.a AND u.b > x.b AND u.id > %d)";
+          };
+      add(select.formatted(rule));
+      RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 40, 60)));
+      run.epoch();
+    }
+    build();
+    revise(3);
+
+    assertThat(run.views()).allMatch(view -> run.isBuilt(view.id()));
+    assertThat(
+            steps(Step.Join.class).stream()
+                .collect(
+                    Collectors.groupingBy(
+                        join -> ((Step.Join) join).storage(), Collectors.counting())))
+        .isEqualTo(
+            Map.of(
+                Step.Join.Storage.READ_COLUMNS,
+                2L,
+                Step.Join.Storage.ARRANGEMENT,
+                1L,
+                Step.Join.Storage.RIGHT_ARRANGED,
+                22L));
+    run.views().forEach(view -> run.remove(view.id()));
+    run.finish();
+    assertThat(run.plan().nodes().values()).isEmpty();
+    assertThat(run.plan().stages()).hasSize(1);
+  }
+
+  @Test
+  void joinsWithBandsOfLikeWidthsShareAnArrangement() {
+    for (int width = 8; width < 20; width++) {
+      add(
+          "SELECT t.id, u.id AS other FROM t JOIN u ON u.a = t.a AND u.id BETWEEN t.id - 3 AND t.id + "
+              + width);
+    }
+    revise(4);
+
+    assertThat(steps(Step.Join.class))
+        .filteredOn(join -> ((Step.Join) join).storage() == Step.Join.Storage.ARRANGEMENT)
+        .hasSize(1);
+  }
+
+  @Test
+  void aJoinThatIsNotSharedTakesOnlyTheRowsThatPassItsFilters() {
+    add(
+        "SELECT t.id FROM t WHERE b = 99 AND EXISTS (SELECT 1 FROM u WHERE u.a = t.a AND u.b = 99)");
+    add(
+        "SELECT t.id, n FROM t LEFT JOIN (SELECT a, count(*) AS n FROM u WHERE b = 99 GROUP BY a) g USING (a) WHERE b = 99");
+    BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 1).add(1, 1L, 2L, 3L, "a");
+    run.change(RandomPlans.TABLES.getFirst(), rows.build());
+    run.finish();
+
+    assertThat(run.cluster().sentRows()).isZero();
   }
 
   @Test
@@ -243,6 +365,13 @@ class SharingTest {
     Relation.View view = sql.view(select);
     run.add(view);
     return view.id();
+  }
+
+  private void build() {
+    while (!run.plan().scans().isEmpty()) {
+      RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 40, 60)));
+      run.epoch();
+    }
   }
 
   private void revise(int epochs) {

@@ -147,6 +147,12 @@ public final class Foreman {
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));
+      // Logged first, so that no join finds a table large and still takes it for one to copy.
+      sizes.forEach((table, rows) -> {
+        if (!hotRoots.canCopy(rows) && !plan.isUncopyable(table)) {
+          orders.add(new BuildOrder.Uncopyable(table));
+        }
+      });
       orders.addAll(largeTables(sizes, plan));
     }
     if (isStarving()) {

@@ -9,12 +9,15 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Spreads a join that has a hot key and a small side, and gathers it again if that side grows.
- * Splits an aggregate that has a hot group of values.
+ * Spreads a join that has a small side, and a hot key or a busy other side, and gathers it again if
+ * that side grows. Splits an aggregate that has a hot group of values.
  */
 final class HotRoots {
   /** Copies that have been made may grow to this many times the limit. */
   private static final int GROWTH_MAX = 2;
+
+  /** Copies may bring a shard this many times the rows of the other side, or of their limit. */
+  private static final int CHANGES_FACTOR = 8;
 
   private final BuildSettings settings;
   private final int shardCount;
@@ -40,15 +43,35 @@ final class HotRoots {
     return shardCount > 1 && leadRows >= settings.hotLeadRows();
   }
 
+  /**
+   * Whether the many side brings a shard more rows than a copy of the other would. The sooner the
+   * join is spread then, the fewer rows must move.
+   */
+  private boolean copiesPay(Survey.Join join) {
+    return isHot(join.manySideChanges())
+        && join.oneSideRows() > 0
+        && join.manySideChanges() > shardCount * join.oneSideChanges();
+  }
+
+  /** Every shard takes each change of a copied side. */
+  private boolean changesTooOften(Survey.Join join) {
+    return join.oneSideChanges()
+        > CHANGES_FACTOR * Math.max(settings.copyRowsMax(), join.manySideChanges());
+  }
+
+  /** Whether a table of which one shard has this many rows is small enough to be copied. */
+  boolean canCopy(long shardRows) {
+    return shardRows * shardCount <= settings.copyRowsMax();
+  }
+
   private Optional<BuildOrder> order(Survey.Join join) {
     if (join.layout() != JoinLayout.BY_KEY
-        && join.oneSideRows() > GROWTH_MAX * settings.copyRowsMax()) {
+        && (join.oneSideRows() > GROWTH_MAX * settings.copyRowsMax() || changesTooOften(join))) {
       return Optional.of(new BuildOrder.Gather(join.operator()));
     }
     boolean spreads =
         switch (join.layout()) {
-          case BY_KEY ->
-              isHot(join.leadRows()) && join.oneSideRows() * shardCount <= settings.copyRowsMax();
+          case BY_KEY -> (isHot(join.leadRows()) || copiesPay(join)) && canCopy(join.oneSideRows());
           case COPIED -> true;
           case SPREAD -> false;
         };

@@ -18,10 +18,14 @@ public sealed interface BuildOrder {
   byte STARVE = 6;
   byte SPREAD = 7;
   byte GATHER = 8;
+  byte UNCOPYABLE = 16;
   byte SUSPEND_VIEW = 32;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
+
+  /** A table has too many rows for a new join to copy it to every shard. */
+  record Uncopyable(RelationId table) implements BuildOrder {}
 
   /** Moves the cursor of an operator's scan. */
   record Move(int operator, long cursor) implements BuildOrder {}
@@ -85,6 +89,7 @@ public sealed interface BuildOrder {
   default void write(WireWriter out) {
     switch (this) {
       case Large large -> out.writeByte(LARGE).writeInt(large.table().number());
+      case Uncopyable large -> out.writeByte(UNCOPYABLE).writeInt(large.table().number());
       case Move move -> out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
       case Spread spread -> out.writeByte(SPREAD).writeInt(spread.operator());
       case Gather gather -> out.writeByte(GATHER).writeInt(gather.join());
@@ -105,6 +110,7 @@ public sealed interface BuildOrder {
     byte tag = in.readByte();
     return switch (tag) {
       case LARGE -> new Large(new RelationId(in.readInt()));
+      case UNCOPYABLE -> new Uncopyable(new RelationId(in.readInt()));
       case MOVE -> new Move(in.readInt(), in.readLong());
       case SPREAD -> new Spread(in.readInt());
       case GATHER -> new Gather(in.readInt());

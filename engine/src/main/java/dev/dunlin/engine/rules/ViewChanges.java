@@ -103,6 +103,7 @@ final class ViewChanges {
   void obey(BuildOrder order, long version) {
     switch (order) {
       case BuildOrder.Large large -> planner.markLarge(large.table());
+      case BuildOrder.Uncopyable large -> planner.markUncopyable(large.table());
       case BuildOrder.Move move -> moves.add(move);
       case BuildOrder.Spread spread -> planner.spread(spread.operator());
       case BuildOrder.Gather gather -> planner.gather(gather.join());

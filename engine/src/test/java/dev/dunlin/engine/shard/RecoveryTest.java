@@ -81,7 +81,8 @@ class RecoveryTest {
     script.createView(pairs);
     script.createView(new Rel.Aggregate(pairs, List.of(key), List.of()));
     script.createView(new Rel.Aggregate(scan, List.of(key), List.of()));
-    int join = 1;
+    // After the table come the two operators of its arrangement.
+    int join = 3;
     script.order(new BuildOrder.Move(0, Scan.TURN));
     for (int view = 2; view <= 3; view++) {
       script.order(new BuildOrder.Pass(new RelationId(view)));

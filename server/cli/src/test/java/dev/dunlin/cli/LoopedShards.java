@@ -146,7 +146,11 @@ final class LoopedShards {
       Section first = lane.getFirst();
       Batch rows = Batch.concat(lane.stream().map(Section::rows).toList());
       sentRows += rows.size();
-      Buckets owners = split(rows, ((Section.ByKey) first.target()).columns());
+      if (!(first.target() instanceof Section.ByKey(List<Integer> key))) {
+        byShard.forEach(sections -> sections.add(first.withRows(rows)));
+        continue;
+      }
+      Buckets owners = split(rows, key);
       for (int index = 0; index < shards.size(); index++) {
         if (owners.size(index) > 0) {
           byShard.get(index).add(first.withRows(owners.take(rows, index)));

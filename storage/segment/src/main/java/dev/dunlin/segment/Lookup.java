@@ -47,18 +47,31 @@ final class Lookup {
     if (inRuns.isEmpty() && inRecents.isEmpty()) {
       return;
     }
-    long costMax = (long) SLICE_STEPS * settings.stepRows();
-    for (int from = 0, to; from < costs.length; from = to) {
-      long cost = costs[from];
-      for (to = from + 1; to < costs.length && cost + costs[to] <= costMax; to++) {
-        cost += costs[to];
-      }
-      if (cost > costMax) {
+    for (int from = 0, to; from < costs.length; from = Math.max(to, from + 1)) {
+      to = sliceEnd(from);
+      if (to == from) {
         cursor(() -> sources, targets, from, settings).forEachRemaining(out);
       } else {
         readSlice(from, to, out);
       }
     }
+  }
+
+  /** Reads the first targets, and says how many. That is none if the first needs a scan. */
+  int readFirst(Consumer<Batch> out) {
+    int to = sliceEnd(0);
+    readSlice(0, to, out);
+    return to;
+  }
+
+  /** The rank after the targets that can be read together with this one. */
+  private int sliceEnd(int from) {
+    long costLeft = (long) SLICE_STEPS * settings.stepRows();
+    int to = from;
+    while (to < costs.length && costs[to] <= costLeft) {
+      costLeft -= costs[to++];
+    }
+    return to;
   }
 
   /** A scan of one target. */

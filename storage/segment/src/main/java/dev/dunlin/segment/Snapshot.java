@@ -77,6 +77,11 @@ public final class Snapshot {
         UnaryOperator.identity());
   }
 
+  /** As {@link #get}, in steps. */
+  public KeyCursor cursor(List<Column> keys, int size) {
+    return new KeyCursor(this::sources, Targets.keys(rows.layout(), keys, size), rows.settings());
+  }
+
   /** The rows of one key, which is the only row of these columns, in steps. */
   public RowCursor cursor(List<Column> key) {
     return Lookup.cursor(this::sources, Targets.keys(rows.layout(), key, 1), 0, rows.settings());

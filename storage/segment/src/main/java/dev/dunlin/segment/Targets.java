@@ -63,6 +63,14 @@ final class Targets {
         layout, true, rows.columns(identity), identity, hashes, layout.positions(rows, hashes));
   }
 
+  /** The keys from a rank on. */
+  Targets keysFrom(int rank) {
+    return keys(
+        layout,
+        cells.stream().map(column -> column.gather(order, rank, size())).toList(),
+        size() - rank);
+  }
+
   int size() {
     return starts.length;
   }

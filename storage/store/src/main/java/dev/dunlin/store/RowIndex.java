@@ -29,7 +29,7 @@ public final class RowIndex {
   @SuppressWarnings("UnusedVariable")
   private long warmed;
 
-  RowIndex(RowStore rows, List<Integer> cells) {
+  public RowIndex(RowStore rows, List<Integer> cells) {
     this.rows = rows;
     this.cells = cells.stream().mapToInt(Integer::intValue).toArray();
   }
@@ -124,7 +124,7 @@ public final class RowIndex {
    * To be called for each row in turn, before it is looked up. Every so often it reads the slots
    * and then the records of the rows ahead, in loops whose cache misses do not wait for each other.
    */
-  void warmAhead(long[] hashes, int row) {
+  public void warmAhead(long[] hashes, int row) {
     if (row % WARM_ROWS == 0 && slots.size() > WARM_ROWS) {
       warm(hashes, row, Math.min(hashes.length, row + WARM_ROWS));
     }
@@ -145,7 +145,7 @@ public final class RowIndex {
     warmed += read;
   }
 
-  int find(Column[] key, int row, long hash) {
+  public int find(Column[] key, int row, long hash) {
     int id = slots.first((int) hash);
     while (id != NONE && !hasKey(id, key, row)) {
       id = slots.next((int) hash, id);
@@ -153,20 +153,20 @@ public final class RowIndex {
     return id;
   }
 
-  void add(long hash, int id) {
+  public void add(long hash, int id) {
     slots.add((int) hash, id);
   }
 
-  void replace(long hash, int id, int otherId) {
+  public void replace(long hash, int id, int otherId) {
     slots.replace((int) hash, id, otherId);
   }
 
-  void remove(long hash, int id) {
+  public void remove(long hash, int id) {
     slots.remove((int) hash, id);
   }
 
   /** The hash of a stored row's key. */
-  long hash(int id) {
+  public long hash(int id) {
     long hash = 0;
     for (int cell : cells) {
       hash = Hashing.combine(hash, rows.hashWord(id, cell));

@@ -175,7 +175,7 @@ public final class RowStore implements Cells {
         && mark(id, cell) == objects.mark(row);
   }
 
-  boolean sameRow(int id, Column[] columns, int row) {
+  public boolean sameRow(int id, Column[] columns, int row) {
     for (int cell = 0; cell < columns.length; cell++) {
       if (!sameCell(id, cell, columns[cell], row)) {
         return false;

@@ -6,9 +6,11 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Gives a join that is bounded in time one more key: a bucket of time as wide as the band. A left
@@ -16,10 +18,13 @@ import java.util.List;
  * meets about twice the rows that are in its range, and a busy key's past is spread over the ring.
  */
 final class BandJoins {
+  /** Standard widths are the powers of this. */
+  private static final int WIDTH_FACTOR = 8;
+
   private BandJoins() {}
 
   /** The join with the same rows, among those that meet the conditions {@code above} it. */
-  static Rel apply(Rel.Join join, List<Expr> above) {
+  static Rel apply(Rel.Join join, List<Expr> above, int planVersion) {
     // A full join would pad the copy that matched nothing.
     if (join.kind() == Rel.JoinKind.FULL) {
       return join;
@@ -27,20 +32,59 @@ final class BandJoins {
     List<Expr> conjuncts =
         Lists.concat(
             Ops.conjuncts(join.condition()), join.kind() == Rel.JoinKind.INNER ? above : List.of());
+    boolean copiesLeft =
+        join.kind() == Rel.JoinKind.INNER && planVersion > Relation.View.FIRST_PLAN_VERSION;
     return Band.of(conjuncts, join.left().types().size())
-        .filter(_ -> !hasBuckets(join.right()))
-        .map(band -> bucketed(join, band))
+        .filter(_ -> !hasBuckets(copiesLeft ? join.left() : join.right()))
+        .map(band -> copiesLeft ? inSharedBuckets(join, band) : bucketed(join, band))
         .orElse(join);
   }
 
-  /** The right input is used twice, which must not double a plan at every level. */
+  /** One input is used twice, which must not double a plan at every level. */
   private static boolean hasBuckets(Rel rel) {
     return (rel instanceof Rel.Join join
-            && join.keys().stream()
-                .anyMatch(key ->
-                    key.left() instanceof Expr.Call call
-                        && call.function().equals(PlanFunctions.BUCKET)))
+            && join.keys().stream().anyMatch(key -> isBucket(key.left()) || isBucket(key.right())))
         || Rels.inputs(rel).stream().anyMatch(BandJoins::hasBuckets);
+  }
+
+  private static boolean isBucket(Expr key) {
+    return key instanceof Expr.Call call && call.function().equals(PlanFunctions.BUCKET);
+  }
+
+  /**
+   * An inner join may copy either side. Its right rows are in one bucket of a standard width, so
+   * that joins with other bands can share them. A left row goes to a second bucket if its range
+   * reaches it.
+   */
+  private static Rel inSharedBuckets(Rel.Join join, Band band) {
+    long width = 1;
+    while (width < band.width()) {
+      width *= width < Long.MAX_VALUE / WIDTH_FACTOR / 2 ? WIDTH_FACTOR : 2;
+    }
+    Expr first = bucket(band.left(), width, -band.low());
+    Expr last = bucket(band.left(), width, -band.high());
+    List<Expr> columns = Ops.identity(join.left().types());
+    Rel reaching = new Rel.Filter(join.left(), ErrorExprs.test(Ops.LESS, List.of(first, last)));
+    Rel copies =
+        new Rel.Union(
+            List.of(
+                new Rel.Project(join.left(), Lists.concat(columns, List.of(first))),
+                new Rel.Project(reaching, Lists.concat(columns, List.of(last)))));
+    int leftWidth = columns.size();
+    Rel.JoinKey key =
+        new Rel.JoinKey(
+            new Expr.Input(leftWidth, Type.BIGINT),
+            bucket(band.right().shifted(-leftWidth), width, 0),
+            false);
+    IntUnaryOperator place = index -> index < leftWidth ? index : index + 1;
+    return new Rel.Project(
+        new Rel.Join(
+            join.kind(),
+            copies,
+            join.right(),
+            Lists.concat(join.keys(), List.of(key)),
+            Renumbering.map(join.condition(), place)),
+        Ops.identity(join.types()).stream().map(column -> Renumbering.map(column, place)).toList());
   }
 
   private static Rel bucketed(Rel.Join join, Band band) {
@@ -50,11 +94,13 @@ final class BandJoins {
     for (long origin : List.of(band.high(), band.high() - band.width())) {
       copies.add(
           new Rel.Project(
-              join.right(), Lists.concat(columns, List.of(bucket(time, band, origin)))));
+              join.right(), Lists.concat(columns, List.of(bucket(time, band.width(), origin)))));
     }
     Rel.JoinKey key =
         new Rel.JoinKey(
-            bucket(band.left(), band, 0), new Expr.Input(columns.size(), Type.BIGINT), false);
+            bucket(band.left(), band.width(), 0),
+            new Expr.Input(columns.size(), Type.BIGINT),
+            false);
     return new Rel.Project(
         new Rel.Join(
             join.kind(),
@@ -65,13 +111,10 @@ final class BandJoins {
         Ops.identity(join.types()));
   }
 
-  private static Expr bucket(Expr time, Band band, long origin) {
+  private static Expr bucket(Expr time, long width, long origin) {
     return new Expr.Call(
         PlanFunctions.BUCKET,
-        List.of(
-            time,
-            new Expr.Literal(Type.BIGINT, band.width()),
-            new Expr.Literal(Type.BIGINT, origin)),
+        List.of(time, new Expr.Literal(Type.BIGINT, width), new Expr.Literal(Type.BIGINT, origin)),
         Type.BIGINT);
   }
 }

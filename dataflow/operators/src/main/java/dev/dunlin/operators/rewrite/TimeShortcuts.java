@@ -8,11 +8,10 @@ import dev.dunlin.plan.Rels;
 import java.util.List;
 
 /** Rewrites sliding windows, sessions and joins bounded in time so that a change costs less. */
-public final class TimeShortcuts {
-  private TimeShortcuts() {}
+public record TimeShortcuts(int planVersion) {
 
   /** A plan with the same rows, which is an equal plan if it has none of those. */
-  public static Rel apply(Rel rel) {
+  public Rel apply(Rel rel) {
     Rel rewritten = rewrite(rel);
     return storesWholeRows(rewritten) ? ColumnPruning.apply(rewritten) : rewritten;
   }
@@ -23,12 +22,12 @@ public final class TimeShortcuts {
         || Rels.inputs(rel).stream().anyMatch(TimeShortcuts::storesWholeRows);
   }
 
-  private static Rel rewrite(Rel rel) {
+  private Rel rewrite(Rel rel) {
     return rewrite(rel, List.of());
   }
 
   /** Only the rows that meet the conditions {@code above} matter. */
-  private static Rel rewrite(Rel rel, List<Expr> above) {
+  private Rel rewrite(Rel rel, List<Expr> above) {
     return switch (rel) {
       case Rel.Filter filter ->
           new Rel.Filter(
@@ -44,7 +43,8 @@ public final class TimeShortcuts {
         Rel left = rewrite(join.left(), onLeft);
         yield BandJoins.apply(
             new Rel.Join(join.kind(), left, rewrite(join.right()), join.keys(), join.condition()),
-            above);
+            above,
+            planVersion);
       }
       case Rel.Aggregate written -> {
         Rel.Aggregate aggregate =
@@ -55,7 +55,7 @@ public final class TimeShortcuts {
           default -> aggregate;
         };
       }
-      default -> Rels.map(rel, TimeShortcuts::rewrite, expr -> expr);
+      default -> Rels.map(rel, this::rewrite, expr -> expr);
     };
   }
 }

@@ -4,6 +4,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,7 @@ final class JoinSharing {
   private final Predicate<Step> mayFilterAfter;
   private final Rel.JoinKind kind;
   private final JoinConditions conditions;
+  private final int planVersion;
 
   /**
    * One input, cut in two.
@@ -32,13 +34,15 @@ final class JoinSharing {
    * @param lifted the conditions that are still to apply, over the stored columns
    * @param columns the input's own columns, over the stored columns
    */
-  private record Side(List<Arm> stored, List<Integer> key, List<Expr> lifted, List<Expr> columns) {}
+  record Side(List<Arm> stored, List<Integer> key, List<Expr> lifted, List<Expr> columns) {}
 
   JoinSharing(
       Normaliser.Operators operators,
       Predicate<Step> mayFilterAfter,
       Rel.JoinKind kind,
-      JoinConditions conditions) {
+      JoinConditions conditions,
+      int planVersion) {
+    this.planVersion = planVersion;
     this.operators = operators;
     this.mayFilterAfter = mayFilterAfter;
     this.kind = kind;
@@ -48,11 +52,23 @@ final class JoinSharing {
   Arm join(List<Arm> leftInput, List<Arm> rightInput) {
     // With no key, or a source joined to itself, pairs are likely to be many to many. There the
     // filters are all that keeps the output small, so they stay below.
-    return join(
-        leftInput,
-        rightInput,
+    boolean lifts =
         !conditions.keys().isEmpty()
-            && Collections.disjoint(origins(leftInput), origins(rightInput)));
+            && Collections.disjoint(origins(leftInput), origins(rightInput));
+    if (planVersion == Relation.View.FIRST_PLAN_VERSION) {
+      return join(leftInput, rightInput, lifts);
+    }
+    // A join that keeps one side's filters is not shared, so the other side's go below it too.
+    if (conditions.keys().isEmpty()
+        || !canBeShared(leftInput, Rel.JoinKey::left)
+        || !canBeShared(rightInput, Rel.JoinKey::right)) {
+      return join(leftInput, rightInput, false);
+    }
+    return new LookupJoin(operators, kind, conditions)
+        .plan(
+            side(leftInput, Rel.JoinKey::left, true, false),
+            side(rightInput, Rel.JoinKey::right, true, true))
+        .orElseGet(() -> join(leftInput, rightInput, lifts && kind == Rel.JoinKind.INNER));
   }
 
   private Arm join(List<Arm> leftInput, List<Arm> rightInput, boolean lifts) {
@@ -71,7 +87,8 @@ final class JoinSharing {
       after = Step.concat(after, within);
       within = List.of();
     }
-    Step join =
+    boolean isFirstVersion = planVersion == Relation.View.FIRST_PLAN_VERSION;
+    Step.Join join =
         new Step.Join(
             kind,
             left.stored(),
@@ -79,12 +96,19 @@ final class JoinSharing {
             left.key(),
             right.key(),
             keys.stream().map(Rel.JoinKey::nullsMatch).toList(),
-            Ops.and(within));
-    if (lifts && !after.isEmpty() && !mayFilterAfter.test(join)) {
+            Ops.and(within),
+            isFirstVersion ? Step.Join.Storage.WHOLE_ROWS : Step.Join.Storage.READ_COLUMNS);
+    if (lifts
+        && (isFirstVersion
+            ? !after.isEmpty() && !mayFilterAfter.test(join)
+            : operators.multiplies(join))) {
       return join(leftInput, rightInput, false);
     }
     boolean leftOnly = kind == Rel.JoinKind.SEMI || kind == Rel.JoinKind.ANTI;
-    return operators.share(join).filter(after).project(leftOnly ? left.columns() : both);
+    return operators
+        .share(isFirstVersion ? join : new SharedArrangements(operators).apply(join))
+        .filter(after)
+        .project(leftOnly ? left.columns() : both);
   }
 
   private Side side(
@@ -92,15 +116,11 @@ final class JoinSharing {
     List<Arm> stored = input;
     List<Expr> lifted = List.of();
     List<Expr> columns = Ops.identity(Arm.types(input));
-    if (lifts && input.size() == 1) {
+    if (lifts && canBeLifted(input)) {
       Arm arm = input.getFirst();
-      Step source = operators.step(arm.source());
-      if ((source instanceof Step.Table || source instanceof Step.Join)
-          && arm.readsWithin(source.types().size())) {
-        stored = List.of(Arm.of(arm.source(), Ops.identity(source.types())));
-        lifted = List.copyOf(arm.conditions());
-        columns = arm.columns();
-      }
+      stored = List.of(Arm.of(arm.source(), Ops.identity(operators.step(arm.source()).types())));
+      lifted = List.copyOf(arm.conditions());
+      columns = arm.columns();
     }
     List<Expr> withKeys = new ArrayList<>(Ops.identity(Arm.types(stored)));
     List<Integer> places = new ArrayList<>();
@@ -118,6 +138,26 @@ final class JoinSharing {
     return new Side(Arm.project(Arm.filter(stored, canMatch), withKeys), places, lifted, columns);
   }
 
+  private boolean canBeLifted(List<Arm> input) {
+    Step source = operators.step(input.getFirst().source());
+    return input.size() == 1
+        && (source instanceof Step.Table || source instanceof Step.Join)
+        && input.getFirst().readsWithin(source.types().size());
+  }
+
+  /** A key with a CASE has a query's own conditions in it, so no other query would have it. */
+  private boolean canBeShared(List<Arm> input, Function<Rel.JoinKey, Expr> keyOf) {
+    return canBeLifted(input)
+        && conditions.keys().stream()
+            .noneMatch(key -> hasCase(keyOf.apply(key).through(input.getFirst().columns())));
+  }
+
+  static boolean hasCase(Expr expression) {
+    return expression instanceof Expr.Call call
+        && (call.function().equals(Ops.CASE)
+            || call.arguments().stream().anyMatch(JoinSharing::hasCase));
+  }
+
   /** The operators whose rows reach these arms, looking through joins. */
   private Set<Integer> origins(List<Arm> arms) {
     Set<Integer> found = new HashSet<>();
@@ -131,7 +171,7 @@ final class JoinSharing {
     return found;
   }
 
-  private static List<Expr> shift(List<Expr> expressions, int by) {
+  static List<Expr> shift(List<Expr> expressions, int by) {
     return expressions.stream().map(expression -> expression.shifted(by)).toList();
   }
 }

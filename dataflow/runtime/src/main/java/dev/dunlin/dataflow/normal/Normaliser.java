@@ -4,12 +4,14 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Brings a plan to arms over shared operators, composing all filters and projections between. */
 public final class Normaliser {
@@ -26,16 +28,29 @@ public final class Normaliser {
     List<Arm> read(Rel.Scan scan);
 
     Step step(int operator);
+
+    /** Whether one key of a join could have many rows on both sides. */
+    boolean multiplies(Step.Join join);
+
+    Stream<Step.Join> multiplyingJoins();
+
+    /** Whether some columns tell an input's rows apart. */
+    boolean hasKeyIn(List<Arm> input, List<Integer> columns);
+
+    /** Columns that tell an input's rows apart, or else all its columns. */
+    List<Integer> rowKey(List<Arm> input);
   }
 
   private final Operators operators;
   private final Predicate<Step> mayFilterAfter;
+  private final int planVersion;
 
   /**
    * {@code mayFilterAfter} is asked of each join that would be shared by leaving filters till
    * later.
    */
-  public Normaliser(Operators operators, Predicate<Step> mayFilterAfter) {
+  public Normaliser(Operators operators, Predicate<Step> mayFilterAfter, int planVersion) {
+    this.planVersion = planVersion;
     this.mayFilterAfter = mayFilterAfter;
     this.operators = operators;
   }
@@ -59,9 +74,21 @@ public final class Normaliser {
       case Rel.Partitioned step -> List.of(partitioned(step).filter(conditions));
       case Rel.Union union ->
           Arm.filter(
-              bounded(union.inputs().stream().flatMap(input -> arms(input).stream()).toList()),
+              bounded(
+                  inputsWithRows(union).stream().flatMap(input -> arms(input).stream()).toList()),
               conditions);
     };
+  }
+
+  /** The first plan version needs a union with no rows added to keep filters below a join. */
+  private List<Rel> inputsWithRows(Rel.Union union) {
+    List<Rel> some =
+        union.inputs().stream()
+            .filter(input -> !(input instanceof Rel.Values values && values.rows().isEmpty()))
+            .toList();
+    return some.isEmpty() || planVersion == Relation.View.FIRST_PLAN_VERSION
+        ? union.inputs()
+        : some;
   }
 
   private List<Arm> bounded(List<Arm> arms) {
@@ -73,7 +100,7 @@ public final class Normaliser {
     return small ? arms : List.of(operators.share(new Step.Keep(arms)));
   }
 
-  private static int nodeCount(Expr expression) {
+  static int nodeCount(Expr expression) {
     return expression instanceof Expr.Call call
         ? 1 + call.arguments().stream().mapToInt(Normaliser::nodeCount).sum()
         : 1;
@@ -83,7 +110,7 @@ public final class Normaliser {
     JoinConditions conditions = JoinConditions.of(join, above);
     List<Arm> left = arms(join.left(), conditions.left());
     List<Arm> right = arms(join.right(), conditions.right());
-    return new JoinSharing(operators, mayFilterAfter, join.kind(), conditions)
+    return new JoinSharing(operators, mayFilterAfter, join.kind(), conditions, planVersion)
         .join(left, right)
         .filter(conditions.after());
   }

@@ -80,8 +80,37 @@ public sealed interface Step {
       List<Integer> leftKey,
       List<Integer> rightKey,
       List<Boolean> nullsMatch,
-      Expr condition)
-      implements Step {}
+      Expr condition,
+      Storage storage)
+      implements Step {
+    /** How a join keeps its rows. These are saved by their order. */
+    public enum Storage {
+      /** All columns of both sides, as under the first plan version. */
+      WHOLE_ROWS,
+
+      /** The columns that are read. */
+      READ_COLUMNS,
+
+      /**
+       * It is an anti join with no right rows. So it only keeps its left rows by their key, for the
+       * joins that read it, and passes them on.
+       */
+      ARRANGEMENT,
+
+      /** Its right input is an arrangement, whose rows it reads in place. */
+      RIGHT_ARRANGED
+    }
+
+    /** The key of a side, of which 0 is the left. */
+    public List<Integer> key(int side) {
+      return side == 0 ? leftKey : rightKey;
+    }
+
+    /** Whether it stores all columns, is built by whole rows, and is spread only for a hot key. */
+    public boolean isOfFirstPlanVersion() {
+      return storage == Storage.WHOLE_ROWS;
+    }
+  }
 
   /** The input's columns are the group key. */
   record Aggregate(List<Arm> input, List<Measure> measures) implements Step {

@@ -12,10 +12,11 @@ import java.util.LinkedHashSet;
 public final class StepCodec {
   private static final byte TABLE = 1;
   private static final byte CONSTANTS = 2;
-  private static final byte JOIN = 3;
+  private static final byte FIRST_VERSION_JOIN = 3;
   private static final byte AGGREGATE = 4;
   private static final byte PARTITIONED = 5;
   private static final byte KEEP = 6;
+  private static final byte JOIN = 16;
 
   private StepCodec() {}
 
@@ -32,6 +33,7 @@ public final class StepCodec {
             .writeInts(join.rightKey())
             .writeList(join.nullsMatch(), (match, to) -> to.writeBoolean(match));
         ExprCodec.write(join.condition(), out);
+        out.writeEnum(join.storage());
       }
       case Step.Aggregate aggregate ->
           out.writeByte(AGGREGATE)
@@ -52,7 +54,7 @@ public final class StepCodec {
     return switch (tag) {
       case TABLE -> new Step.Table((Rel.Scan) RelCodec.read(in));
       case CONSTANTS -> new Step.Constants((Rel.Values) RelCodec.read(in));
-      case JOIN ->
+      case JOIN, FIRST_VERSION_JOIN ->
           new Step.Join(
               in.readEnum(Rel.JoinKind.class),
               in.readList(StepCodec::readArm),
@@ -60,7 +62,8 @@ public final class StepCodec {
               in.readInts(),
               in.readInts(),
               in.readList(WireReader::readBoolean),
-              ExprCodec.read(in));
+              ExprCodec.read(in),
+              tag == JOIN ? in.readEnum(Step.Join.Storage.class) : Step.Join.Storage.WHOLE_ROWS);
       case AGGREGATE ->
           new Step.Aggregate(in.readList(StepCodec::readArm), in.readList(StepCodec::readMeasure));
       case PARTITIONED ->

@@ -1,0 +1,2 @@
+/** Joins over weighted rows. */
+package dev.dunlin.operators.join;

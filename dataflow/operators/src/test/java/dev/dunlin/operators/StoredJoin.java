@@ -1,0 +1,126 @@
+package dev.dunlin.operators;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.operators.join.Arrangement;
+import dev.dunlin.operators.join.Iterators;
+import dev.dunlin.operators.join.JoinSpec;
+import dev.dunlin.operators.join.JoinState;
+import dev.dunlin.operators.join.StoredRows;
+import dev.dunlin.plan.Rel.JoinKind;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** A join whose sides are in a state tree of its own. */
+final class StoredJoin {
+  private final StateTree tree = new StateTree(_ -> true, SegmentSettings.DEFAULT);
+  private final Side left;
+  private final Side right;
+  private final JoinState state;
+  private boolean hasRoom = true;
+  private long epoch;
+  private long rowsRead;
+
+  StoredJoin(
+      JoinKind kind,
+      List<Type> leftTypes,
+      List<Type> rightTypes,
+      List<Integer> leftKey,
+      List<Integer> rightKey,
+      List<Boolean> nullsMatch,
+      Expr condition,
+      boolean triesAllPairs) {
+    left = new Side(0, leftTypes, leftKey);
+    right = new Side(1, rightTypes, rightKey);
+    state =
+        new JoinState(
+            new JoinSpec(kind, leftTypes, rightTypes, leftKey, rightKey, nullsMatch, condition),
+            left.arrangement,
+            right.arrangement,
+            triesAllPairs);
+  }
+
+  void begin(List<Batch> leftChanges, List<Batch> rightChanges) {
+    epoch++;
+    state.begin(epoch, store(left, leftChanges), store(right, rightChanges));
+  }
+
+  boolean advance(Consumer<Batch> out) {
+    return state.advance(out);
+  }
+
+  void snapshot(Consumer<Batch> out) {
+    state.snapshot(epoch, new Arc(0, Arc.TURN / 3), true, out);
+    state.snapshot(epoch, new Arc(Arc.TURN / 3, Arc.TURN), true, out);
+  }
+
+  void dropCaches(boolean mayFillAgain) {
+    left.arrangement.dropCache();
+    right.arrangement.dropCache();
+    hasRoom = mayFillAgain;
+  }
+
+  long bytes() {
+    return left.arrangement.bytes() + right.arrangement.bytes();
+  }
+
+  /** From the tree. */
+  long rowsRead() {
+    return rowsRead;
+  }
+
+  private Batch store(Side side, List<Batch> changes) {
+    Batch rows =
+        Folding.consolidate(Batch.concat(Lists.concat(List.of(Batch.empty(side.types)), changes)));
+    side.rows.add(epoch, rows);
+    state.stored(epoch, side.equals(left), rows);
+    return rows;
+  }
+
+  private final class Side implements StoredRows {
+    final List<Type> types;
+    final RowSet rows;
+    final Arrangement arrangement;
+
+    Side(long store, List<Type> types, List<Integer> key) {
+      this.types = types;
+      rows = tree.open(store, Layout.keyed(key));
+      arrangement = new Arrangement(types, key, this, () -> hasRoom);
+    }
+
+    @Override
+    public Iterator<Batch> get(List<Column> keys, int size, long version) {
+      return counted(rows.at(version).cursor(keys, size)::advance);
+    }
+
+    @Override
+    public Iterator<Batch> scan(Arc arc, long version) {
+      return counted(rows.at(version).cursor(arc)::advance);
+    }
+
+    @Override
+    public long rowCount() {
+      return rows.latest().rowCount();
+    }
+
+    private Iterator<Batch> counted(Predicate<Consumer<Batch>> step) {
+      return Iterators.map(
+          Iterators.ofSteps(step),
+          batch -> {
+            rowsRead += batch.size();
+            return batch;
+          });
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Section;
+import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Rel;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * What the two inputs of a join must carry, and where their rows go. Only the columns that
+ * something reads travel and are stored. When a new reader wants more, or the {@link JoinLayout}
+ * changes, a side's rows move to another inlet, which has a store of its own.
+ */
+final class JoinInputs {
+  private final Node node;
+  private final Step.Join step;
+  private final IntFunction<Lineage> sources;
+
+  /** One side's way in, less its lane. */
+  record Way(int side, boolean isByKey, BitSet omitted, Section.Target target) {}
+
+  JoinInputs(Node node, IntTrie<Node> nodes) {
+    this.node = node;
+    step = (Step.Join) node.operator().step();
+    sources = source -> nodes.get(source).operator().lineage();
+  }
+
+  /** The inlet through which all of a side's rows come, or will once they have moved. */
+  static Inlet.JoinSide current(Operator join, int side) {
+    return (Inlet.JoinSide)
+        feedsOf(join, side).stream()
+            .max(Comparator.comparingInt(Feed::number))
+            .orElseThrow()
+            .inlet();
+  }
+
+  static List<Feed> feedsOf(Operator join, int side) {
+    return join.feeds().stream()
+        .filter(feed -> ((Inlet.JoinSide) feed.inlet()).side() == side)
+        .toList();
+  }
+
+  /** The side that can have many rows with one key, if only one can. 0 is the left. */
+  int manySide() {
+    return node.operator().lineage().arcsByLeft(step) ? 0 : 1;
+  }
+
+  /** Whether the other side has one row for a key, of which each shard could keep a copy. */
+  boolean canCopy() {
+    int one = 1 - manySide();
+    // Each copy of a row that shows on its own would show.
+    return step.kind() != Rel.JoinKind.FULL
+        && Lineage.hasKeyIn(step.inputs().get(one), sources, step.key(one));
+  }
+
+  /** Whether a side lacks a column that is read. */
+  boolean isTooNarrow(int side) {
+    return current(node.operator(), side).omitted().intersects(needed(side));
+  }
+
+  /** The way for a side, with the columns that it has and those that are read. */
+  Way way(int side, boolean isByKey) {
+    List<Arm> input = step.inputs().get(side);
+    List<Integer> placedBy =
+        isByKey ? step.key(side) : side == manySide() ? Lineage.rowKey(input, sources) : List.of();
+    BitSet omitted = new BitSet();
+    if (node.operator().feeds().isEmpty()) {
+      omitted.set(0, Arm.types(input).size());
+    } else {
+      omitted.or(current(node.operator(), side).omitted());
+    }
+    omitted.andNot(needed(side));
+    placedBy.forEach(omitted::clear);
+    return new Way(
+        side,
+        isByKey,
+        omitted,
+        isByKey || side == manySide()
+            ? new Section.ByKey(Inlet.JoinSide.placesOf(placedBy, omitted))
+            : new Section.EveryShard());
+  }
+
+  /** A side's rows as they travel through an inlet. */
+  static List<Arm> arms(Step.Join step, Inlet.JoinSide inlet) {
+    List<Arm> input = step.inputs().get(inlet.side());
+    return Arm.project(input, inlet.carried(Ops.identity(Arm.types(input))));
+  }
+
+  /** The columns of a side that decide what matches, and those among some of the join's result. */
+  static BitSet columnsOf(Step.Join step, int side, BitSet ofResult) {
+    int leftWidth = Arm.types(step.left()).size();
+    BitSet read = step.condition().inputs();
+    read.or(ofResult);
+    BitSet own =
+        side == 0
+            ? read.get(0, leftWidth)
+            : read.get(leftWidth, Math.max(leftWidth, read.length()));
+    step.key(side).forEach(own::set);
+    return own;
+  }
+
+  private BitSet needed(int side) {
+    BitSet own = columnsOf(step, side, node.columnsRead());
+    if (step.isOfFirstPlanVersion()) {
+      own.set(0, Arm.types(step.inputs().get(side)).size());
+    }
+    return own;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Section;
+import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.operators.join.Iterators;
+import dev.dunlin.operators.join.StoredRows;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Placement;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.StateTree;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * One side of a join in a shard's state tree. Each inlet that the side has had keeps a store, with
+ * the columns that it carries. Rows are given with all columns that any of them carries.
+ */
+final class JoinStores implements StoredRows {
+  /** The columns of the side's input that no store has. */
+  final BitSet omitted;
+
+  /** Of the columns that are left. */
+  final List<Type> types;
+
+  private final List<Part> parts = new ArrayList<>();
+
+  /** {@code places} says where each column of the store is among the side's. */
+  private record Part(int number, RowSet rows, List<Integer> places) {}
+
+  JoinStores(Operator join, int side, StateTree tree) {
+    Step.Join step = (Step.Join) join.step();
+    List<Type> all = Arm.types(step.inputs().get(side));
+    List<Inlet.JoinSide> inlets =
+        join.inlets().stream()
+            .map(Inlet.JoinSide.class::cast)
+            .filter(it -> it.side() == side)
+            .toList();
+    omitted = new BitSet();
+    omitted.set(0, all.size());
+    inlets.forEach(inlet -> omitted.and(inlet.omitted()));
+    types = Inlet.JoinSide.without(omitted, all);
+    for (Inlet.JoinSide inlet : inlets) {
+      parts.add(
+          new Part(
+              inlet.part(),
+              tree.open(Intake.inTree(join.number(), inlet.part()), layoutOf(step, inlet)),
+              placesOf(inlet.carried(Lineage.places(0, all.size())))));
+    }
+  }
+
+  static Layout layoutOf(Step.Join join, Inlet.JoinSide inlet) {
+    Layout layout = Layout.keyed(Inlet.JoinSide.placesOf(join.key(inlet.side()), inlet.omitted()));
+    return layout.withPlacement(
+        inlet.target() instanceof Section.ByKey(List<Integer> placedBy)
+            ? Placement.by(placedBy)
+            : Placement.everywhere());
+  }
+
+  /** Where some columns of the side's input are in its rows. */
+  List<Integer> placesOf(List<Integer> columns) {
+    return Inlet.JoinSide.placesOf(columns, omitted);
+  }
+
+  /** Stores what came through an inlet, with no read, and gives it as the side's rows. */
+  Batch add(long epoch, int number, Batch rows) {
+    Part part = parts.stream().filter(each -> each.number() == number).findFirst().orElseThrow();
+    part.rows().add(epoch, rows);
+    return padded(rows, part.places(), types);
+  }
+
+  /** Rows of some types, with these cells at their places and NULL at the others. */
+  static Batch padded(Batch rows, List<Integer> places, List<Type> types) {
+    if (places.size() == types.size()) {
+      return rows;
+    }
+    List<Column> columns = Batch.nulls(types, rows.size());
+    for (int column = 0; column < places.size(); column++) {
+      columns.set(places.get(column), rows.column(column));
+    }
+    return rows.withColumns(columns);
+  }
+
+  @Override
+  public Iterator<Batch> get(List<Column> keys, int size, long version) {
+    return read(part -> Iterators.ofSteps(part.rows().at(version).cursor(keys, size)::advance));
+  }
+
+  @Override
+  public Iterator<Batch> scan(Arc arc, long version) {
+    return read(part -> Iterators.ofSteps(part.rows().at(version).cursor(arc)::advance));
+  }
+
+  @Override
+  public long rowCount() {
+    return parts.stream().mapToLong(part -> part.rows().latest().rowCount()).sum();
+  }
+
+  /** About the sum of all weights. */
+  long weight() {
+    return parts.stream().mapToLong(part -> part.rows().latest().estimatedWeight()).sum();
+  }
+
+  private Iterator<Batch> read(Function<Part, Iterator<Batch>> reader) {
+    return Iterators.flatten(
+        Iterators.map(
+            parts.iterator(),
+            part -> Iterators.map(reader.apply(part), rows -> padded(rows, part.places(), types))));
+  }
+}

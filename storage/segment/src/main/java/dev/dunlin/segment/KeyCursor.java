@@ -1,0 +1,39 @@
+package dev.dunlin.segment;
+
+import dev.dunlin.core.Batch;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lookup that goes a step at a time. It holds only the keys that are left, so it may rest between
+ * steps for as long as its version can be read.
+ */
+public final class KeyCursor {
+  private final Supplier<Sources> sources;
+  private final SegmentSettings settings;
+  private Targets left;
+
+  /** The scan of a key that has too many rows for one step. */
+  private @Nullable RowCursor crowd;
+
+  KeyCursor(Supplier<Sources> sources, Targets keys, SegmentSettings settings) {
+    this.sources = sources;
+    this.settings = settings;
+    left = keys;
+  }
+
+  /** Gives at most one batch, which is not empty, and says whether more may be left. */
+  public boolean advance(Consumer<Batch> out) {
+    if (crowd != null) {
+      crowd = crowd.advance(out) ? crowd : null;
+    } else if (left.size() > 0) {
+      int readCount = new Lookup(sources.get(), left, settings).readFirst(out);
+      if (readCount == 0) {
+        crowd = Lookup.cursor(sources, left, 0, settings);
+      }
+      left = left.keysFrom(Math.max(1, readCount));
+    }
+    return crowd != null || left.size() > 0;
+  }
+}
