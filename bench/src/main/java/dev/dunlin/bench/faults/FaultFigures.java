@@ -38,11 +38,11 @@ public record FaultFigures(
       FaultSource.Mark mark = marks.get(index);
       long untilMillis =
           index + 1 < marks.size() ? marks.get(index + 1).atMillis() : Long.MAX_VALUE;
-      // A write that was still on its way counts too.
+      // A write that is on its way at an event counts for that, and for the last only if it is late.
       List<Trace.Times> met =
           writes.stream()
               .filter(write ->
-                  write.shownMillis() >= mark.atMillis() && write.plannedMillis() < untilMillis)
+                  write.shownMillis() >= mark.atMillis() && Math.min(write.shownMillis(), write.plannedMillis() + limit.toMillis()) < untilMillis)
               .sorted(Comparator.comparingLong(Trace.Times::waitMillis))
               .toList();
       if (!met.isEmpty()) {
