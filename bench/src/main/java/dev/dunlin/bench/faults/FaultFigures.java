@@ -38,11 +38,14 @@ public record FaultFigures(
       FaultSource.Mark mark = marks.get(index);
       long untilMillis =
           index + 1 < marks.size() ? marks.get(index + 1).atMillis() : Long.MAX_VALUE;
-      // A write that is on its way at an event counts for that, and for the last only if it is late.
+      // A write that is on its way at an event counts for that, and for the last only if it is
+      // late.
       List<Trace.Times> met =
           writes.stream()
               .filter(write ->
-                  write.shownMillis() >= mark.atMillis() && Math.min(write.shownMillis(), write.plannedMillis() + limit.toMillis()) < untilMillis)
+                  write.shownMillis() >= mark.atMillis()
+                      && Math.min(write.shownMillis(), write.plannedMillis() + limit.toMillis())
+                          < untilMillis)
               .sorted(Comparator.comparingLong(Trace.Times::waitMillis))
               .toList();
       if (!met.isEmpty()) {

@@ -87,6 +87,11 @@ public final class SplitQuery {
         && isUnionOfScans(split.rest());
   }
 
+  /** Whether finishing it evaluates nothing. */
+  public boolean isOnlyGathered() {
+    return split.rest() instanceof Rel.Scan && order.isEmpty() && query.overlays().isEmpty();
+  }
+
   private static boolean isUnionOfScans(Rel rel) {
     return switch (rel) {
       case Rel.Scan _ -> true;

@@ -11,6 +11,11 @@ public interface Subscription extends AutoCloseable {
    */
   CompletableFuture<Changes> next();
 
+  /**
+   * Mere progress then ends a wait at most this often, so a quiet relation seldom wakes its reader.
+   */
+  default void reportProgressEvery(long millis) {}
+
   @Override
   void close();
 }

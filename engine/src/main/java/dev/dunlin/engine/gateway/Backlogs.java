@@ -42,8 +42,12 @@ final class Backlogs {
     long changeBytes = 0;
     long fetchedBytes = 0;
     for (Feed feed : feeds) {
-      changeBytes += feed.subscribers.stream().mapToLong(Subscriber::behindBytes).max().orElse(0);
-      fetchedBytes += feed.subscribers.stream().mapToLong(each -> each.outlet.fetchedBytes()).sum();
+      long furthestBytes = 0;
+      for (Subscriber subscriber : feed.subscribers) {
+        furthestBytes = Math.max(furthestBytes, subscriber.behindBytes());
+        fetchedBytes += subscriber.outlet.fetchedBytes();
+      }
+      changeBytes += furthestBytes;
     }
     return changeBytes + Math.max(0, fetchedBytes - memory.answerBytesMax());
   }

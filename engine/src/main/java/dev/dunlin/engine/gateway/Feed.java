@@ -1,20 +1,15 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.RelationId;
-import dev.dunlin.engine.message.Tagged;
-
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +28,10 @@ final class Feed {
   /** The route by which the versions from each key on come. A query change may move the view. */
   private final NavigableMap<Long, Integer> routes = new TreeMap<>();
 
+  /** The last entry of those, which every feed is asked for several times an epoch. */
+  private long lastRouteFrom;
+
+  private int lastRoute;
   private boolean flowing;
   private @Nullable QueryVersions queryVersions;
   private SqlException whyEnded = Violations.dropped();
@@ -49,7 +48,10 @@ final class Feed {
   }
 
   boolean comesBy(int route, long epoch) {
-    return flowing && epoch > version && epoch <= lastVersion && routes.floorEntry(epoch).getValue() == route;
+    return flowing
+        && epoch > version
+        && epoch <= lastVersion
+        && (epoch >= lastRouteFrom ? lastRoute : routes.floorEntry(epoch).getValue()) == route;
   }
 
   void add(Subscriber subscriber) {
@@ -75,15 +77,18 @@ final class Feed {
     if (!flowing) {
       routes.clear();
     }
-    if (routes.isEmpty() || routes.lastEntry().getValue() != route) {
+    if (routes.isEmpty() || lastRoute != route) {
       routes.put(firstVersion, route);
+      lastRouteFrom = routes.lastKey();
+      lastRoute = requireNonNull(routes.get(lastRouteFrom));
     }
     subscribers.forEach(subscriber -> subscriber.label(versions));
   }
 
   /** The newest version that it follows comes by another route, and only that one. */
   void divert(long onlyVersion, int route) {
-    routes.put(onlyVersion + 1, routes.lastEntry().getValue());
+    routes.put(onlyVersion + 1, lastRoute);
+    lastRouteFrom = routes.lastKey();
     routes.put(onlyVersion, route);
   }
 
@@ -117,8 +122,8 @@ final class Feed {
   }
 
   /**
-   * Takes a version that {@link #comesBy} has accepted. An earlier one that is missing will not come
-   * any more if it is no later than {@code unsureThrough}, since a route keeps its order.
+   * Takes a version that {@link #comesBy} has accepted. An earlier one that is missing will not
+   * come any more if it is no later than {@code unsureThrough}, since a route keeps its order.
    */
   void arrive(long epoch, List<Tagged> changes, long unsureThrough) {
     if (epoch == version + 1) {

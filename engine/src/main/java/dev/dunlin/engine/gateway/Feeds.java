@@ -17,6 +17,7 @@ import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +36,7 @@ final class Feeds {
   private final long keepMillis;
 
   private final Desk desk;
-  private final Map<RelationId, Feed> feeds = new TreeMap<>();
+  private final Map<RelationId, Feed> feeds = new LinkedHashMap<>();
   private final Map<RelationId, Long> keptSinceMillis = new TreeMap<>();
 
   /** The last version that the newest interruption may have lost. */

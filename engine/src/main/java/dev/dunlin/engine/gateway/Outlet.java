@@ -57,6 +57,8 @@ final class Outlet implements Subscription {
   private @Nullable CompletableFuture<Changes> reader;
   private @Nullable SqlException end;
   private long bytes;
+  private long progressGapMillis;
+  private long wokenAtMillis = Long.MIN_VALUE / 2;
 
   /** What was fetched from the shards, for the versions up to {@link #fetchedThrough}. */
   private long fetchedBytes;
@@ -75,6 +77,11 @@ final class Outlet implements Subscription {
     reader = next;
     serve();
     return next;
+  }
+
+  @Override
+  public synchronized void reportProgressEvery(long millis) {
+    progressGapMillis = millis;
   }
 
   @Override
@@ -140,6 +147,13 @@ final class Outlet implements Subscription {
             rows,
             rowBytes));
     bytes += rowBytes;
+    if (rows == null && progressGapMillis > 0) {
+      long nowMillis = desk.nowMillis();
+      if (nowMillis - wokenAtMillis < progressGapMillis) {
+        return;
+      }
+      wokenAtMillis = nowMillis;
+    }
     // What was fetched counts no bytes here, and may be large.
     serve(rowBytes == 0 ? desk.queries::execute : task -> desk.computeSoon(task, rowBytes));
   }

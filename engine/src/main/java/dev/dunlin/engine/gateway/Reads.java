@@ -23,6 +23,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class Reads {
    */
   private static final long FRESH_WAIT_MILLIS = 2_000;
 
+  private static final long FEW_BYTES_MAX = 1 << 10;
   private static final long ANSWER_WAIT_MILLIS = 60_000;
 
   private static final class Read {
@@ -267,11 +270,14 @@ final class Reads {
           read.spool = null;
           spool.ifPresent(more -> closeIfUnwanted(more, read.result));
           gathers.hold(parts, read.result);
-          desk.queries.execute(
-              new LastStep<>(
-                  parts,
-                  () -> new Database.Answer(version, stale, finish(split, parts), spool),
-                  read.result));
+          Supplier<Database.Answer> answer =
+              () -> new Database.Answer(version, stale, finish(split, parts), spool);
+          if (homes.isPresent() && split.isOnlyGathered() && areFew(parts)) {
+            // This costs less than handing it on, and the pool may be busy with subscribers.
+            Desk.completing(read.result, answer).run();
+          } else {
+            desk.queries.execute(new LastStep<>(parts, answer, read.result));
+          }
         };
     Consumer<SqlException> failed = error -> failed(read, error);
     asked.put(
@@ -280,6 +286,13 @@ final class Reads {
             ? gathers.askInParts(
                 version, split.fragments(), homes, part -> putAway(read, split, part), done, failed)
             : gathers.ask(version, new Question.Rows(split.fragments()), homes, done, failed));
+  }
+
+  private static boolean areFew(List<Tagged> parts) {
+    return parts.stream().mapToLong(Tagged::heapBytes).sum() <= FEW_BYTES_MAX
+        && parts.stream()
+            .allMatch(part ->
+                Arrays.stream(part.rows().weights()).allMatch(weight -> Math.abs(weight) == 1));
   }
 
   /** A part is finished first, so that any error in its rows comes before the client has a row. */

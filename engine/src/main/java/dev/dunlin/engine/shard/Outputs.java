@@ -12,16 +12,18 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Gathers the changes of one shard's watched relations, for their subscribers' nodes. */
 final class Outputs {
   private record StageEpoch(int stage, long epoch) {}
 
-  private final Map<StageEpoch, Map<RelationId, List<Batch>>> gathering = new HashMap<>();
+  private record Part(RelationId origin, Batch changes) {}
+
+  private final Map<StageEpoch, List<Part>> gathering = new HashMap<>();
 
   private final History history;
 
@@ -30,8 +32,13 @@ final class Outputs {
   }
 
   void add(RelationId relation, long epoch, Batch changes, Rules rules) {
-    RelationId origin = rules.catalog().find(relation).map(Relation::origin).orElse(relation);
+    // Most views have never been replaced, and are their own origins.
+    RelationId origin = relation;
     Watches.Watched watched = rules.watches().byRelation().get(origin);
+    if (watched == null) {
+      origin = rules.catalog().find(relation).map(Relation::origin).orElse(relation);
+      watched = rules.watches().byRelation().get(origin);
+    }
     if (watched != null) {
       add(watched.stage(), origin, epoch, changes);
     }
@@ -40,24 +47,31 @@ final class Outputs {
   /** The relation of that origin is watched. */
   void add(int stage, RelationId origin, long epoch, Batch changes) {
     gathering
-        .computeIfAbsent(new StageEpoch(stage, epoch), _ -> new TreeMap<>())
-        .computeIfAbsent(origin, _ -> new ArrayList<>())
-        .add(changes);
+        .computeIfAbsent(new StageEpoch(stage, epoch), _ -> new ArrayList<>())
+        .add(new Part(origin, changes));
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
   List<Section> finish(int stage, long epoch, Watches watches) {
-    Map<RelationId, List<Batch>> gathered = gathering.remove(new StageEpoch(stage, epoch));
+    List<Part> gathered = gathering.remove(new StageEpoch(stage, epoch));
     if (gathered == null) {
       return List.of();
     }
     FeedParcels parcels = new FeedParcels();
-    gathered.forEach((relation, parts) -> {
-      List<Tagged> kept = history.keep(relation, epoch, Batch.concat(parts));
-      for (NodeId node : requireNonNull(watches.byRelation().get(relation)).pushTo()) {
-        kept.forEach(part -> parcels.add(node, relation, part));
+    gathered.sort(Comparator.comparingInt(part -> part.origin().number()));
+    List<Batch> parts = new ArrayList<>();
+    for (int index = 0; index < gathered.size(); index++) {
+      RelationId relation = gathered.get(index).origin();
+      parts.add(gathered.get(index).changes());
+      if (index + 1 == gathered.size() || !gathered.get(index + 1).origin().equals(relation)) {
+        for (Tagged kept : history.keep(relation, epoch, Batch.concat(parts))) {
+          for (NodeId node : requireNonNull(watches.byRelation().get(relation)).pushTo()) {
+            parcels.add(node, relation, kept);
+          }
+        }
+        parts = new ArrayList<>();
       }
-    });
+    }
     return parcels.sections();
   }
 }

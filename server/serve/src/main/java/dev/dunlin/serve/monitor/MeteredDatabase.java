@@ -67,6 +67,11 @@ final class MeteredDatabase extends ForwardingDatabase {
     }
 
     @Override
+    public void reportProgressEvery(long millis) {
+      subscription.reportProgressEvery(millis);
+    }
+
+    @Override
     public void close() {
       if (isOpen.getAndSet(false)) {
         traffic.subscriptions.decrement();

@@ -60,6 +60,7 @@ final class SubscriptionRows implements Rows {
             .database()
             .subscribe(
                 relation, statement.after(), statement.snapshot(), session.versions().floor());
+    subscription.reportProgressEvery(TimeUnit.NANOSECONDS.toMillis(IDLE_PROGRESS_NANOS) / 4);
   }
 
   @Override

@@ -1,0 +1,48 @@
+package dev.dunlin.engine.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.engine.api.Memory;
+import org.junit.jupiter.api.Test;
+
+class BudgetTest {
+  private static final Strand.Piece PIECE = new Strand.Piece(0, 0, 1_000, new Bytes(new byte[0]));
+  private static final long LATE_MILLIS = 3_000;
+
+  private final Budget budget = new Budget(new Memory(1L << 30, () -> false));
+  private long nowMillis;
+  private long version;
+
+  @Test
+  void resultsThatAreLateOnceTeachNothingAndTwiceHalveIt() {
+    int atFirst = round(LATE_MILLIS, false);
+    assertThat(round(LATE_MILLIS, false)).isEqualTo(atFirst);
+    assertThat(round(LATE_MILLIS, false)).isEqualTo(atFirst / 2);
+  }
+
+  @Test
+  void outagesTeachNothing() {
+    int atFirst = round(LATE_MILLIS, true);
+    for (int outage = 0; outage < 5; outage++) {
+      assertThat(round(LATE_MILLIS, true)).isEqualTo(atFirst);
+    }
+  }
+
+  /** Lets in all that there is room for, and says how many pieces that was. */
+  private int round(long waitMillis, boolean hasOutage) {
+    int count = 0;
+    version++;
+    nowMillis++;
+    for (; budget.hasRoom(0); count++) {
+      budget.take(PIECE);
+      budget.saved(PIECE, version, nowMillis);
+    }
+    nowMillis += waitMillis;
+    if (hasOutage) {
+      budget.disregardUntil(nowMillis);
+    }
+    budget.finished(version, nowMillis, 0);
+    return count;
+  }
+}
