@@ -19,8 +19,12 @@ final class TrialMeter extends Meter {
   /** A function call may always take this long for a row. */
   private static final long ROW_NANOS = 20_000;
 
+  /** What the long values of one piece may always take. */
+  private static final long ALWAYS_BYTES = 16 << 20;
+
   private final MeterHost host = MeterHost.current();
   private long spentNanos;
+  private long madeBytes;
 
   static Outcome tryOut(Supplier<Outcome> trial) {
     return new TrialMeter().during(trial);
@@ -33,6 +37,13 @@ final class TrialMeter extends Meter {
 
   @Override
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {
+    madeBytes += grownBytes;
+    if (madeBytes > Math.max(ALWAYS_BYTES, host.viewBytesMax())) {
+      throw new SqlException(
+              SqlState.LIMIT_EXCEEDED,
+              "the write's expressions make too much text for so many rows")
+          .withDetail("Write fewer rows at a time.");
+    }
     // Plain arithmetic is slow only before the JVM has compiled it, or on huge numbers.
     spentNanos = Math.max(0, spentNanos + nanos - ROW_NANOS * rowCount);
     if (spentNanos > NANOS_MAX && (spentNanos > 10 * NANOS_MAX || OpenEnded.isIn((Expr) call))) {
