@@ -1,0 +1,55 @@
+# Meters: halt by measurement, without logging first
+
+## The problem
+
+One ordinary statement could stop a cluster. On the released build, with three nodes of one core, while other clients wrote, read and subscribed:
+
+| statement | heap | what happened |
+|---|---|---|
+| a `CUBE` of six columns over 300,000 rows | 512 MB | all nodes died |
+| fifteen nested `x \|\| x` over 1,000 rows | 512 MB | all nodes died |
+| a `HOP` with 3,600 windows for each row | 1 GB | others waited 11.9 s |
+| `amount > (SELECT avg(amount) ...)` over 1.5 million rows | 1 GB | others waited 33 s |
+| one row read from a running total of 2 million | 1 GB | others waited 5.3 s |
+
+The guards were counts for joins and limits for single functions, and each new kind of query needed another.
+
+## Stopping an expression
+
+Feeds of many views share one pass over a batch, so an exception from one slow function would unwind them all, some in the middle of changing state.
+Instead the function asks its meter between runs of rows. The meter finds the feeds that contain that call, orders their targets to halt, and only then
+says no. The remaining cells get an error mark that nobody reads. If it finds no owner, the call goes on. Operators know nothing of this.
+
+One-off reads change no state, so they are stopped by an exception. They must also yield inside an expression, which takes a thread. So the worker
+only scans, and the query runs on threads that pass a few permits around. Virtual threads would have shared their carriers with the clients.
+
+## No record before the halt
+
+The plan was to log each halt before sending it, so that a replay sends the same. That is not needed. Splits had already forced the rule that no answer
+rests on a halt being repeated: the order travels in the very parcel that lacks the rows, so each receiver has either all the rows or the order.
+Two things keep the rule. A shard that leaves rows out sends the order in each such parcel, and a view that a meter stops keeps no last version.
+The simulator has no CPU clock, so it does not exercise halts by time through faults.
+
+## Telling careless from large
+
+Every limit has a term that is linear in the input, so a correction of millions of rows passes. A comparison with a global average costs the same as a
+corrected exchange rate, and differs only in that every ordinary row causes it. So an operator falls behind only after five long epochs, and never if it
+merely joins tables on their keys. Times are the thread's CPU time. That is a system call, so elapsed time stands in for up to a millisecond.
+
+## What went wrong
+
+Single runs on four shared cores, with the same statements.
+
+| first try | result | now |
+|---|---|---|
+| Bound a view's rows in the open epochs to a sixteenth of the heap (7559b037) | The cube and the hop still killed nodes. Each epoch was within the bound, and its rows stayed until a checkpoint | Add up five seconds |
+| Bound them by the heap alone (e57d5d43) | Nobody died, but 32 MB of rows took the later stages seconds, and others waited 5.4 s | At most 8 MiB |
+| Shrink a build's steps for as long as they are slow (7559b037) | With the global average a step costs the same at any size, so the build did not end in 60 s | Only the first step is small |
+| Start each read's first scan as it arrives, and queue its slices in order (7559b037) | Sixty queries made a small read wait 3.0 s | The newest starts first, and the one with the fewest turns runs first: 0.8 s |
+| Give up a scan whose view has slow columns (7559b037) | Such a view could not be read at all | Those columns are computed in the background |
+| Count any function with a text argument as possibly slow | `date_trunc('hour', at)` then lost its shuffle | Constants do not count |
+
+## What stays
+
+The limits on single values in logged writes and checks stay, since a replay must judge those alike on any machine. So do the joins' fuses, which let a
+view keep its last version, and a one-off query's limit on pairs, which also ends it where there is no clock.
