@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -112,6 +113,16 @@ class CarelessTest {
         .contains("\"v\" is suspended: an expression")) {
       Thread.sleep(100);
     }
+  }
+
+  @Test
+  void thousandsOfQuickCallsAreSlowTogether() throws Exception {
+    String text = "cur::text";
+    for (int times = 0; times < 9; times++) {
+      text = "(%1$s || %1$s)".formatted(text);
+    }
+    String sum = String.join(" || ", Collections.nCopies(8, "left(" + text + ", 1)"));
+    assertStopped("SELECT count(*) FROM pay WHERE length(" + sum + ") > 3", "takes too long");
   }
 
   @Test
