@@ -47,7 +47,7 @@ Single runs on four shared cores, with the same statements.
 | Shrink a build's steps for as long as they are slow (7559b037) | With the global average a step costs the same at any size, so the build did not end in 60 s | Only the first step is small |
 | Start each read's first scan as it arrives, and queue its slices in order (7559b037) | Sixty queries made a small read wait 3.0 s | The newest starts first, and the one with the fewest turns runs first: 0.8 s |
 | Give up a scan whose view has slow columns (7559b037) | Such a view could not be read at all | Those columns are computed in the background |
-| Give each function its own time for a row (7559b037) | The generator made a filter of thousands of quick calls, and others waited 37 s | The outer call of a large expression answers for all |
+| Give each function its own time for a row (7559b037) | With a generated filter of very many calls (seed 116), others waited 37 s | The outer call of a large expression answers for all. That seed still takes 12 s, for a reason not yet found |
 | Count any function with a text argument as possibly slow | `date_trunc('hour', at)` then lost its shuffle | Constants do not count |
 
 ## What stays
