@@ -74,7 +74,8 @@ final class Blame {
         || switch (operator.step()) {
           case Step.Partitioned rows -> rows.rel() instanceof Rel.Window;
           case Step.Join _ -> readsDerivedRows(operator, plan);
-          case Step.Table _, Step.Constants _, Step.Aggregate _, Step.Keep _ -> false;
+          case Step.Table _, Step.Constants _, Step.Aggregate _, Step.Keep _, Step.Threshold _ ->
+              false;
         };
   }
 

@@ -119,7 +119,11 @@ final class Cursors {
       }
     }
     Set<Integer> filling = Node.downstream(nodes, targets);
-    targets.removeIf(target -> extended.contains(target) || nodes.get(target).isHelper());
+    targets.removeIf(target ->
+        extended.contains(target)
+            || nodes.get(target).isHelper()
+            || nodes.get(target).operator().isThreshold()
+            || ThresholdMove.thresholdOf(nodes.get(target).operator(), nodes).isPresent());
     return new Fills(
         new HashSet<>(largeTables),
         cursors,

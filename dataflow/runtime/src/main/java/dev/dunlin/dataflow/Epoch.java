@@ -82,6 +82,15 @@ final class Epoch {
     return outbox;
   }
 
+  /**
+   * What a stage's thresholds have sent to their members, which are in that stage on this shard.
+   */
+  List<Section> takeLocal(int stage) {
+    Outbox outbox = outboxes[stage];
+    outboxes[stage] = null;
+    return outbox == null ? List.of() : outbox.sections();
+  }
+
   /** Ends a stage, and sends on each route that waited only for it. */
   void finish(Stage stage, ShardFlow.Shard shard) {
     stagesLeft--;

@@ -61,7 +61,7 @@ final class Explanation {
     }
   }
 
-  private static String place(Node node) {
+  private String place(Node node) {
     Operator operator = node.operator();
     StringJoiner text = new StringJoiner(", ");
     text.add("operator " + operator.number()).add("stage " + operator.stage());
@@ -74,6 +74,8 @@ final class Explanation {
         && !partials.family().isScattered()) {
       text.add("placed by " + partials.family().placedBy());
     }
+    ThresholdMove.thresholdOf(operator, nodes)
+        .ifPresent(threshold -> text.add("behind threshold " + threshold.number()));
     if (operator.isSplit()) {
       text.add(
           operator.feeds().stream()
@@ -113,6 +115,7 @@ final class Explanation {
                   aggregate.keyTypes().size());
       case Step.Partitioned rows -> StepText.of(rows.rel());
       case Step.Keep _ -> "Keep";
+      case Step.Threshold _ -> "Threshold";
     };
   }
 

@@ -119,6 +119,15 @@ record Family(
     return new Family(stage, Kind.PARTIALS, keyTypes, List.of(), sorted(calls), placedBy);
   }
 
+  /** That of an aggregate's partials. */
+  static Family of(Operator aggregate) {
+    return ((Inlet.Partials) aggregate.inlets().getFirst()).family();
+  }
+
+  Family placedBy(List<Integer> places) {
+    return new Family(stage, kind, keyTypes, otherTypes, calls, places);
+  }
+
   Family as(Kind other) {
     return new Family(stage, other, keyTypes, otherTypes, calls, placedBy);
   }
@@ -191,13 +200,17 @@ record Family(
 
   /** Where the state of a member has its keys, and these of its measures. */
   List<Expr> output(Step.Aggregate member, List<Measure> measures) {
-    List<Integer> places = places(member.calls());
     List<Expr> columns = new ArrayList<>(Ops.identity(member.keyTypes()));
     for (Measure measure : measures) {
-      int place = places.get(member.measures().indexOf(measure));
-      columns.add(new Expr.Input(keyTypes.size() + place, measure.shape().type()));
+      columns.add(
+          new Expr.Input(keyTypes.size() + placeOf(member, measure), measure.shape().type()));
     }
     return columns;
+  }
+
+  /** Which of this family's calls computes a member's measure. */
+  int placeOf(Step.Aggregate member, Measure measure) {
+    return places(member.calls()).get(member.measures().indexOf(measure));
   }
 
   /** This family's calls, grouped by its key after some leading columns. */

@@ -45,6 +45,7 @@ final class Flow implements ShardFlow {
   private final Halts halts = new Halts();
   private final Overruns overruns = new Overruns(halts, open);
   private final HotValues hotValues = new HotValues();
+  private final ThresholdAdvisor advisor = new ThresholdAdvisor();
   private final BusyJoins busyJoins = new BusyJoins();
   private SharedPlan plan = new Graph().plan();
   private SharedPlan lastOpenedPlan = plan;
@@ -229,6 +230,7 @@ final class Flow implements ShardFlow {
         operators,
         halts,
         hotValues,
+        advisor,
         busyJoins,
         prepareArcs(),
         measure);
@@ -375,7 +377,7 @@ final class Flow implements ShardFlow {
     StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, backlog, halts, shard);
     hotValues.add(sections, epoch.plan);
     busyJoins.add(sections, epoch.plan);
-    pass.accept(sections);
+    advisor.add(sections);
     if (stage == Stage.TABLES && !epoch.tableChanges.isEmpty()) {
       tables.forEach((id, table) -> {
         Batch changes = epoch.tableChanges.get(id);
@@ -384,7 +386,7 @@ final class Flow implements ShardFlow {
         }
       });
     }
-    epoch.handouts(stage).forEach(pass::handOut);
+    pass.begin(sections);
     return pass;
   }
 

@@ -13,6 +13,7 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.operators.Floors;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -24,7 +25,9 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,6 +55,7 @@ final class Graph implements Normaliser.Operators {
   private IntTrie<Node> nodes = new IntTrie<>();
   private IntTrie<ViewPlan> views = new IntTrie<>();
   private int nextOperator;
+  private Thresholds thresholds = Thresholds.NONE;
 
   /** That of the view which is being added. */
   private int planVersion;
@@ -66,7 +70,8 @@ final class Graph implements Normaliser.Operators {
         nextOperator,
         cursors.plan(nodes, nextOperator, onTrial),
         new TreeSet<>(multiplying),
-        new TreeSet<>(uncopyable));
+        new TreeSet<>(uncopyable),
+        thresholds);
   }
 
   void write(WireWriter out) {
@@ -77,8 +82,9 @@ final class Graph implements Normaliser.Operators {
         .writeList(onTrial, RelationId::write)
         .writeInts(List.copyOf(multiplying))
         .writeInt(HAS_UNCOPYABLE)
-        .writeList(uncopyable, RelationId::write)
-        .writeInt(nextOperator);
+        .writeList(uncopyable, RelationId::write);
+    thresholds.write(out);
+    out.writeInt(nextOperator);
   }
 
   /** Fills a graph that is new. */
@@ -92,6 +98,7 @@ final class Graph implements Normaliser.Operators {
     nextOperator = in.readInt();
     if (nextOperator == HAS_UNCOPYABLE) {
       uncopyable.addAll(in.readList(RelationId::read));
+      thresholds = Thresholds.read(in);
       nextOperator = in.readInt();
     }
     nodes.values().stream()
@@ -142,9 +149,7 @@ final class Graph implements Normaliser.Operators {
   @Override
   public Arm share(Step step) {
     if (step instanceof Step.Aggregate aggregate) {
-      Operator operator = shareAggregate(aggregate);
-      Step.Aggregate held = (Step.Aggregate) operator.step();
-      return Arm.of(operator.number(), family(operator).output(held, aggregate.measures()));
+      return share(aggregate, UnaryOperator.identity());
     }
     Integer number = numbers.get(step);
     if (number == null || !takesNewReaders(number)) {
@@ -152,6 +157,20 @@ final class Graph implements Normaliser.Operators {
       numbers.put(step, number);
     }
     return Arm.of(number, Ops.identity(step.types()));
+  }
+
+  @Override
+  public Arm share(Step.Aggregate step, UnaryOperator<Arm> reader) {
+    Function<Operator, Arm> read =
+        operator ->
+            reader.apply(
+                Arm.of(
+                    operator.number(),
+                    Family.of(operator).output((Step.Aggregate) operator.step(), step.measures())));
+    return read.apply(
+        shareAggregate(
+            step,
+            operator -> Floors.of(read.apply(operator).conditions(), step.keyTypes().size())));
   }
 
   /**
@@ -345,7 +364,7 @@ final class Graph implements Normaliser.Operators {
 
   /** Takes an aggregate through the next step of its split. */
   void move(ValueSplit split) {
-    Family family = family(split.aggregate());
+    Family family = Family.of(split.aggregate());
     Operator aggregate =
         placer.addInlet(
             split.aggregate(),
@@ -368,11 +387,69 @@ final class Graph implements Normaliser.Operators {
                   .placeBefore(
                       aggregate.stage(), nextOperator++, step, lineage(step), upstream(step))
                   .withPlanVersion(aggregate.planVersion()));
-      Arm rows = Arm.of(helper.number(), family(helper).output(step, step.measures()));
+      Arm rows = Arm.of(helper.number(), Family.of(helper).output(step, step.measures()));
       feeds.addAll(
           placer.taggedFeeds(family.input(split.fromHelper(measure, rows)), number, added));
     }
     replaceFeeds(aggregate, aggregate.feeds(), feeds);
+  }
+
+  /** Starts to move the aggregates of a shuffle behind a threshold, if they can have one. */
+  void addThreshold(int aggregate) {
+    ThresholdDesign.around(aggregate, nodes, views, thresholds.excluded())
+        .ifPresent(step -> {
+          Operator threshold =
+              add(
+                  placer
+                      .placeThreshold(
+                          nodes.get(aggregate).operator().stage(),
+                          nextOperator++,
+                          step,
+                          lineage(step),
+                          upstream(step))
+                      .withPlanVersion(nodes.get(aggregate).operator().planVersion()));
+          thresholds = thresholds.with(threshold.number());
+          step.bounds()
+              .forEach(bound ->
+                  refeed(
+                      nodes.get(bound.aggregate()).operator(),
+                      threshold,
+                      ThresholdMove.Phase.ALL_ROWS));
+        });
+  }
+
+  void move(ThresholdMove move, ThresholdOrder order) {
+    Operator threshold = move.threshold();
+    ThresholdMove.Phase phase = move.phase();
+    if (order == ThresholdOrder.OUT) {
+      thresholds = thresholds.excluding(move.members().stream().map(Operator::number).toList());
+    }
+    if (order == ThresholdOrder.IN
+        && phase == ThresholdMove.Phase.ALL_ROWS
+        && !thresholds.isLeft(move)) {
+      move.members()
+          .forEach(member -> refeed(member, threshold, ThresholdMove.Phase.BOUNDED_GROUPS));
+    } else if (order == ThresholdOrder.OUT && phase == ThresholdMove.Phase.BOUNDED_GROUPS) {
+      move.members().forEach(member -> refeed(member, threshold, ThresholdMove.Phase.ALL_ROWS));
+    } else if (order == ThresholdOrder.OUT && phase == ThresholdMove.Phase.ALL_ROWS) {
+      move.members()
+          .forEach(member ->
+              refeed(member, List.of(), Family.of(member).input((Step.Aggregate) member.step())));
+      refeed(threshold, threshold.feeds(), move.emptyInput());
+    } else if (order == ThresholdOrder.DROP && phase == ThresholdMove.Phase.DRAINED) {
+      List<Feed> feeds = move.node().allFeeds();
+      feeds.forEach(this::forget);
+      disconnect(feeds);
+    }
+  }
+
+  private void refeed(Operator member, Operator threshold, ThresholdMove.Phase phase) {
+    refeed(member, member.feeds(), ThresholdMove.input(threshold, member, phase));
+  }
+
+  private void refeed(Operator member, List<Feed> old, List<Arm> input) {
+    replaceFeeds(
+        member, old, placer.taggedFeeds(input, member.number(), member.inlets().getFirst()));
   }
 
   /** Cuts an operator off from its sources and from sharing. It feeds no other. */
@@ -385,7 +462,7 @@ final class Graph implements Normaliser.Operators {
   /**
    * An aggregate over the same groups that has all these measures, or room for the missing ones.
    */
-  private Operator shareAggregate(Step.Aggregate wanted) {
+  private Operator shareAggregate(Step.Aggregate wanted, Function<Operator, Floors> floorsOf) {
     List<Integer> candidates =
         aggregatesByInput.computeIfAbsent(wanted.input(), _ -> new ArrayList<>());
     List<Integer> fitting =
@@ -393,16 +470,21 @@ final class Graph implements Normaliser.Operators {
             .filter(number -> mayShare((Step.Aggregate) step(number), wanted))
             .toList();
     for (int number : fitting) {
-      if (((Step.Aggregate) step(number)).measures().containsAll(wanted.measures())) {
-        return nodes.get(number).operator();
+      Operator operator = nodes.get(number).operator();
+      if (((Step.Aggregate) step(number)).measures().containsAll(wanted.measures())
+          && ThresholdMove.thresholdOf(operator, nodes)
+              .map(threshold -> ThresholdMove.serves(threshold, operator, floorsOf.apply(operator)))
+              .orElse(true)) {
+        return operator;
       }
     }
     for (int number : fitting) {
       Operator operator = nodes.get(number).operator();
       Step.Aggregate merged = ((Step.Aggregate) operator.step()).merge(wanted);
-      if (family(operator).hasRoomFor(merged.calls())
+      if (Family.of(operator).hasRoomFor(merged.calls())
           && !isTapped(operator)
-          && !operator.isSplit()) {
+          && !operator.isSplit()
+          && ThresholdMove.thresholdOf(operator, nodes).isEmpty()) {
         return extend(operator, merged);
       }
     }
@@ -431,7 +513,7 @@ final class Graph implements Normaliser.Operators {
    */
   private Operator extend(Operator old, Step.Aggregate step) {
     List<Feed> feeds =
-        placer.taggedFeeds(family(old).input(step), old.number(), old.inlets().getFirst());
+        placer.taggedFeeds(Family.of(old).input(step), old.number(), old.inlets().getFirst());
     return replaceFeeds(old.withInput(step, old.feeds()), old.feeds(), feeds);
   }
 
@@ -464,10 +546,6 @@ final class Graph implements Normaliser.Operators {
   private boolean needsTap(Feed feed) {
     return cursors.needsTap(
         nodes.get(feed.source()).operator(), nodes.get(feed.target()).operator());
-  }
-
-  private static Family family(Operator aggregate) {
-    return ((Inlet.Partials) aggregate.inlets().getFirst()).family();
   }
 
   private Operator create(Step step) {
@@ -538,6 +616,7 @@ final class Graph implements Normaliser.Operators {
 
   private void release(Operator operator) {
     multiplying.remove(operator.number());
+    thresholds = thresholds.without(operator.number());
     if (operator.step() instanceof Step.Aggregate aggregate) {
       aggregatesByInput.computeIfPresent(
           aggregate.input(),

@@ -69,7 +69,8 @@ interface Holder {
       case Step.Join _ -> new JoinHolder(running, shard);
       case Step.Partitioned step when step.rel() instanceof Rel.Repeat ->
           new RepeatHolder(operator, shard);
-      case Step.Aggregate _, Step.Partitioned _, Step.Keep _ -> new StateHolder(operator, shard);
+      case Step.Aggregate _, Step.Partitioned _, Step.Keep _, Step.Threshold _ ->
+          new StateHolder(operator, shard);
     };
   }
 

@@ -26,7 +26,10 @@ sealed interface Inlet {
     return switch (this) {
       case JoinSide _, SourceRows _ ->
           List.of(new Section(firstLane(), target(), Section.NO_FOLD, rows));
-      case Rows _ -> List.of(new Section(firstLane(), target(), 0, rows));
+      case Rows inlet ->
+          List.of(
+              new Section(
+                  firstLane(), target(), inlet.isForThresholds() ? Section.NO_FOLD : 0, rows));
       case Partials partials -> {
         List<Section> sections = new ArrayList<>();
         for (Aggregation.Part part : partials.parts(rows)) {
@@ -90,7 +93,12 @@ sealed interface Inlet {
   record SourceRows(int stage, int firstLane, Section.Target target) implements Inlet {}
 
   /** A family's rows, each after its operator's number. */
-  record Rows(int stage, int firstLane, Section.Target target) implements Inlet {}
+  record Rows(int stage, int firstLane, Section.Target target) implements Inlet {
+    /** Only their rows are placed without the operator's number. */
+    boolean isForThresholds() {
+      return target instanceof Section.ByKey(List<Integer> key) && key.getFirst() > 0;
+    }
+  }
 
   /**
    * A family's partial aggregates, each after its operator's number. That number is part of the key

@@ -2,7 +2,9 @@ package dev.dunlin.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Arm;
@@ -146,8 +148,8 @@ public final class KeySamples {
     }
     List<@Nullable Object> key = new ArrayList<>(columns.size());
     List<Integer> shown =
-        inlet instanceof Inlet.Partials partials
-            ? Lineage.places(0, 1 + partials.family().keyTypes().size())
+        inlet instanceof Inlet.Partials || inlet instanceof Inlet.Rows
+            ? taggedKey(section.rows(), row, plan)
             : columns;
     shown.forEach(column -> key.add(section.rows().column(column).cell(row)));
     Deque<Sample> kept = byRoute.computeIfAbsent(route, _ -> new ArrayDeque<>());
@@ -155,6 +157,14 @@ public final class KeySamples {
       kept.removeFirst();
     }
     kept.add(new Sample(route, epoch, section.lane(), key, point, rowCount));
+  }
+
+  /**
+   * The columns of an operator's number and of its whole key, which may be more than place the row.
+   */
+  private static List<Integer> taggedKey(Batch rows, int row, SharedPlan plan) {
+    int operator = (int) ((LongColumn) rows.column(0)).values()[row];
+    return Lineage.places(0, 1 + plan.nodes().get(operator).operator().step().keyTypes().size());
   }
 
   private static List<Integer> joinKey(Step.Join join, Inlet.JoinSide side) {

@@ -74,6 +74,7 @@ record Lineage(
               case Rel.Rank _, Rel.Window _ -> keysOf(rows.input(), sources, 0);
             };
       }
+      case Step.Threshold threshold -> columns = places(0, threshold.keyCount());
       case Step.Keep keep -> keys = keysOf(keep.input(), sources, 0);
       case Step.Join join -> {
         int leftWidth = Arm.types(join.left()).size();

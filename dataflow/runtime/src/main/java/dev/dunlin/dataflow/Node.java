@@ -134,7 +134,8 @@ final class Node {
   /** Built by the first shard that has rows for it: many versions never see any. */
   synchronized List<Shuffle> shuffles() {
     if (shuffles == null) {
-      shuffles = Shuffle.among(feeds.values());
+      // What a threshold gives is at its root already.
+      shuffles = operator.isThreshold() ? List.of() : Shuffle.among(feeds.values());
     }
     return shuffles;
   }

@@ -44,6 +44,10 @@ record Operator(
     return planVersion > Relation.View.FIRST_PLAN_VERSION;
   }
 
+  boolean isThreshold() {
+    return step instanceof Step.Threshold;
+  }
+
   /** Whether it is an aggregate with {@link ValueSplit helpers}. */
   boolean isSplit() {
     return step instanceof Step.Aggregate && inlets.size() > 1;

@@ -83,6 +83,8 @@ final class Placer {
             Family.ofRows(stage, Arm.types(rows.input()), rows.rel().partition().size());
         yield member(number, step, lineage, family, rows.input());
       }
+      case Step.Threshold _ ->
+          throw new IllegalArgumentException("a threshold has the stage of its members");
       case Step.Keep keep -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
         Family family = Family.ofRows(stage, step.types(), keep.keyCount());
@@ -99,6 +101,15 @@ final class Placer {
   /** As {@link Stages#join}. */
   int joinStage(int stage, Set<Integer> upstream) {
     return stages.join(stage, upstream);
+  }
+
+  /** Places a threshold in the stage of its members, by the key that places them. */
+  Operator placeThreshold(
+      int stage, int number, Step.Threshold step, Lineage lineage, Set<Integer> upstream) {
+    Family family =
+        Family.ofRows(stages.join(stage, upstream), Arm.types(step.input()), step.keyCount())
+            .placedBy(Lineage.places(0, step.keyCount() - 1));
+    return member(number, step, lineage, family, step.input());
   }
 
   /** Places a helper of an aggregate in a stage. */

@@ -57,6 +57,9 @@ public interface Planner {
   /** Takes a join back to the layout before, if it is at rest and has one. */
   void gather(int join);
 
+  /** Follows an order, unless the operator's rows are on their way. */
+  void moveThreshold(int operator, ThresholdOrder order);
+
   /** Ends the trial of a view that a {@link Survey} found to have passed. */
   void pass(RelationId view);
 

@@ -27,7 +27,8 @@ record SharedPlan(
     int nextOperator,
     Fills fills,
     SortedSet<Integer> multiplying,
-    Set<RelationId> uncopyable)
+    Set<RelationId> uncopyable,
+    Thresholds thresholds)
     implements Plan {
   @Override
   public int stageOf(RelationId view) {

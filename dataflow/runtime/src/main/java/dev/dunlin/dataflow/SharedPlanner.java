@@ -158,6 +158,15 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public void moveThreshold(int operator, ThresholdOrder order) {
+    ThresholdMove.of(operator, graph.nodes()).ifPresent(move -> graph.move(move, order));
+    if (order == ThresholdOrder.IN) {
+      graph.addThreshold(operator);
+    }
+    plan = null;
+  }
+
+  @Override
   public void pass(RelationId view) {
     if (graph.endTrial(view)) {
       plan = null;

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import com.carrotsearch.hppc.IntHashSet;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
@@ -15,6 +16,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class Shuffle {
   private static final int FIRST_LANE = 1 << 30;
 
   private final List<Feed> feeds;
+  private final IntHashSet targets = new IntHashSet();
   private final List<Term> key;
   private final Inlet.SourceRows inlet;
 
@@ -47,6 +50,7 @@ final class Shuffle {
     key = route.key();
     BitSet read = new BitSet();
     for (Feed feed : feeds) {
+      targets.add(feed.target());
       feed.conditions().forEach(term -> read.or(term.inputs()));
       feed.columns().forEach(term -> read.or(term.inputs()));
     }
@@ -92,11 +96,20 @@ final class Shuffle {
 
   /** The shuffle that has this lane in a plan. */
   static Shuffle of(int lane, IntTrie<Node> nodes) {
-    Step.Aggregate named = (Step.Aggregate) nodes.get(operatorOf(lane)).operator().step();
-    return nodes.get(named.input().getFirst().source()).shuffles().stream()
-        .filter(shuffle -> shuffle.lane() == lane)
-        .findFirst()
-        .orElseThrow();
+    return containing(operatorOf(lane), nodes).orElseThrow();
+  }
+
+  /** The shuffle that an operator is in, if it is there and in one. */
+  static Optional<Shuffle> containing(int operator, IntTrie<Node> nodes) {
+    Node node = nodes.find(operator);
+    if (node == null
+        || node.operator().isFrozen()
+        || !(node.operator().step() instanceof Step.Aggregate aggregate)) {
+      return Optional.empty();
+    }
+    return nodes.get(aggregate.input().getFirst().source()).shuffles().stream()
+        .filter(shuffle -> shuffle.targets.contains(operator))
+        .findFirst();
   }
 
   int lane() {

@@ -7,12 +7,14 @@ import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.expr.Ops;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One stage's work on one epoch, on one shard. */
@@ -35,6 +37,9 @@ final class StagePass {
 
   /** That of the first operator in the queue, if it has begun and is a join that multiplies. */
   private @Nullable Fuse fuse;
+
+  /** The input of the other operators, while thresholds are at work. */
+  private @Nullable List<Section> afterThresholds;
 
   private long workRows;
 
@@ -59,8 +64,39 @@ final class StagePass {
     return epoch;
   }
 
-  /** Hands each section's rows to the operators that they are for, unless those have halted. */
-  void accept(List<Section> sections) {
+  /**
+   * Takes the stage's input. Its thresholds run first, since they add to that of the other
+   * operators.
+   */
+  void begin(List<Section> sections) {
+    takeHalts(sections, Operator::isThreshold);
+    List<Section> rest = new ArrayList<>(sections.size());
+    for (Section section : sections) {
+      if (epoch.plan.inletsByLane().find(section.lane()) instanceof Inlet.Rows inlet
+          && inlet.isForThresholds()) {
+        Splitter.of(section, epoch.plan)
+            .split(section.rows(), number -> !halts.has(number), this::addAtOnce);
+      } else {
+        rest.add(section);
+      }
+    }
+    handOut(Operator::isThreshold);
+    afterThresholds = rest;
+    if (queue.isEmpty() || stage.number() == Stage.TABLES) {
+      beginOthers(rest);
+    }
+  }
+
+  private void beginOthers(List<Section> sections) {
+    afterThresholds = null;
+    sections.addAll(epoch.takeLocal(stage.number()));
+    takeHalts(sections, operator -> !operator.isThreshold());
+    accept(sections);
+    handOut(operator -> !operator.isThreshold());
+  }
+
+  /** Follows the orders to halt, and passes on the halts of some operators. */
+  private void takeHalts(List<Section> sections, Predicate<Operator> isDue) {
     for (Section section : sections) {
       if (section.lane() == Halts.LANE) {
         for (long number : Halts.numbers(section.rows())) {
@@ -70,10 +106,16 @@ final class StagePass {
     }
     for (int number : List.copyOf(halts.operators())) {
       Running halted = operators.get(number);
-      if (halted.node.operator().stage() == stage.number() && epoch.plan.takesInput(number)) {
+      if (halted.node.operator().stage() == stage.number()
+          && epoch.plan.takesInput(number)
+          && isDue.test(halted.node.operator())) {
         announceHalt(halted);
       }
     }
+  }
+
+  /** Hands each section's rows to the operators that they are for, unless those have halted. */
+  private void accept(List<Section> sections) {
     long rowCount = 0;
     for (Section section : sections) {
       rowCount += joinSideOf(section) == null ? section.rows().size() : 0;
@@ -104,16 +146,20 @@ final class StagePass {
   }
 
   /** Gives some of what an operator held before this epoch to those of its readers that lack it. */
-  void handOut(Handout handout) {
-    Running operator = operators.get(handout.operator());
-    var _ =
-        meter.during(() ->
-            metered(
-                operator,
-                () -> {
-                  handOut(operator, handout);
-                  return false;
-                }));
+  private void handOut(Predicate<Operator> isDue) {
+    for (Handout handout : epoch.handouts(stage.number())) {
+      Running operator = operators.get(handout.operator());
+      if (isDue.test(operator.node.operator())) {
+        var _ =
+            meter.during(() ->
+                metered(
+                    operator,
+                    () -> {
+                      handOut(operator, handout);
+                      return false;
+                    }));
+      }
+    }
   }
 
   private void handOut(Running operator, Handout handout) {
@@ -148,11 +194,15 @@ final class StagePass {
 
   /** Works on about this many rows at most, and says how many it did work on. */
   long advance(long budgetRows) {
-    return meter.during(() -> advanceQueue(budgetRows));
+    long done = meter.during(() -> advanceQueue(budgetRows));
+    if (afterThresholds != null && queue.isEmpty()) {
+      beginOthers(afterThresholds);
+    }
+    return done;
   }
 
   private long advanceQueue(long budgetRows) {
-    while (workRows < budgetRows && !isFinished()) {
+    while (workRows < budgetRows && !queue.isEmpty()) {
       Running operator = queue.getFirst();
       boolean more =
           metered(

@@ -8,6 +8,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.dataflow.threshold.ThresholdState;
 import dev.dunlin.operators.Aggregation;
 import dev.dunlin.operators.CachedPartitions;
 import dev.dunlin.operators.Floors;
@@ -176,6 +177,7 @@ class StateHolder implements Holder {
               ? new RepeatState(repeat.count())
               : new CachedPartitions(
                   step.rel(), timeColumn(operator), operator.storesDerivedRows());
+      case Step.Threshold threshold -> new ThresholdState(threshold);
       default -> new KeptRows();
     };
   }

@@ -30,7 +30,11 @@ public record Survey(
     List<Integer> exploding,
     Map<Integer, Long> bytes,
     List<Join> joins,
-    Optional<Values> values) {
+    Optional<Values> values,
+    List<ThresholdStep> thresholds) {
+  /** A {@link Planner#moveThreshold} that would gain, and how many rows speak for it. */
+  public record ThresholdStep(int operator, ThresholdOrder order, long leadRows) {}
+
   /** An aggregate that can be split, and how far one of its groups leads this shard's input. */
   public record Values(int operator, long leadRows) {}
 
@@ -62,6 +66,7 @@ public record Survey(
       IntObjectHashMap<Running> operators,
       Halts halted,
       HotValues hotValues,
+      ThresholdAdvisor advisor,
       BusyJoins busyJoins,
       boolean preparing,
       boolean measure) {
@@ -80,7 +85,8 @@ public record Survey(
             new ArrayList<>(),
             new TreeMap<>(),
             new ArrayList<>(),
-            hotValues.survey(plan));
+            hotValues.survey(plan),
+            advisor.survey(plan, operators));
     for (int number : halted.operators()) {
       if (halted.kindOf(number) == Overrun.Kind.BURST
           && halted.firstEpochOf(number) <= finished

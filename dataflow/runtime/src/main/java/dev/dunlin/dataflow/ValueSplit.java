@@ -38,7 +38,10 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
     ValueSplit split = new ValueSplit(node.operator(), step);
     boolean hasStep =
         split.hasHelpers() ? !split.distinctFeeds(nodes).isEmpty() : !split.measures().isEmpty();
-    return hasStep && !node.isHelper() && node.operator().canMove(nodes)
+    return hasStep
+            && !node.isHelper()
+            && ThresholdMove.thresholdOf(node.operator(), nodes).isEmpty()
+            && node.operator().canMove(nodes)
         ? Optional.of(split)
         : Optional.empty();
   }

@@ -114,6 +114,10 @@ final class CheckedRun implements FakeCluster.Observer {
     tell(each -> each.spread(operator));
   }
 
+  void moveThreshold(int operator, ThresholdOrder order) {
+    tell(each -> each.moveThreshold(operator, order));
+  }
+
   void gather(int join) {
     tell(each -> each.gather(join));
   }

@@ -171,6 +171,15 @@ final class FakeCluster {
     return shards.stream().mapToLong(shard -> shard.flow.recentBytes()).sum();
   }
 
+  /** The rows that an operator has taken and given, on all shards. */
+  long rowsOf(int operator) {
+    return shards.stream()
+        .flatMap(shard -> shard.flow.uses().stream())
+        .filter(use -> use.operator() == operator)
+        .mapToLong(OperatorUse::rowCount)
+        .sum();
+  }
+
   long sentRows() {
     return sentRows;
   }

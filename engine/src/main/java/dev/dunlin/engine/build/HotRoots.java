@@ -10,9 +10,10 @@ import java.util.Set;
 
 /**
  * Spreads a join that has a small side, and a hot key or a busy other side, and gathers it again if
- * that side grows. Splits an aggregate that has a hot group of values.
+ * that side grows. Splits an aggregate that has a hot group of values. Moves aggregates behind a
+ * threshold, and out again.
  */
-final class HotRoots {
+public final class HotRoots {
   /** Copies that have been made may grow to this many times the limit. */
   private static final int GROWTH_MAX = 2;
 
@@ -22,14 +23,17 @@ final class HotRoots {
   private final BuildSettings settings;
   private final int shardCount;
 
-  HotRoots(BuildSettings settings, int shardCount) {
+  public HotRoots(BuildSettings settings, int shardCount) {
     this.settings = settings;
     this.shardCount = shardCount;
   }
 
-  List<BuildOrder> orders(List<Survey> surveys) {
+  public List<BuildOrder> orders(List<Survey> surveys) {
     Set<BuildOrder> orders = new LinkedHashSet<>();
     for (Survey survey : surveys) {
+      survey.thresholds().stream()
+          .filter(step -> step.leadRows() >= settings.hotLeadRows())
+          .forEach(step -> orders.add(new BuildOrder.MoveThreshold(step.operator(), step.order())));
       survey.joins().forEach(join -> order(join).ifPresent(orders::add));
       survey
           .values()

@@ -4,6 +4,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.ThresholdOrder;
 
 /**
  * What steers builds and runaways. Each is logged because of what some node happened to see, and
@@ -18,6 +19,7 @@ public sealed interface BuildOrder {
   byte STARVE = 6;
   byte SPREAD = 7;
   byte GATHER = 8;
+  byte THRESHOLD = 9;
   byte UNCOPYABLE = 16;
   byte SUSPEND_VIEW = 32;
 
@@ -35,6 +37,9 @@ public sealed interface BuildOrder {
 
   /** The side of a join that was copied has grown, and the join is to go back one layout. */
   record Gather(int join) implements BuildOrder {}
+
+  /** Aggregates with bounds are to take a step behind a threshold, or a step out. */
+  record MoveThreshold(int operator, ThresholdOrder order) implements BuildOrder {}
 
   /** A view on trial has had all its input, and has not run away. */
   record Pass(RelationId view) implements BuildOrder {}
@@ -93,6 +98,8 @@ public sealed interface BuildOrder {
       case Move move -> out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
       case Spread spread -> out.writeByte(SPREAD).writeInt(spread.operator());
       case Gather gather -> out.writeByte(GATHER).writeInt(gather.join());
+      case MoveThreshold move ->
+          out.writeByte(THRESHOLD).writeInt(move.operator()).writeEnum(move.order());
       case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());
       case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());
       case Starve _ -> out.writeByte(STARVE);
@@ -114,6 +121,7 @@ public sealed interface BuildOrder {
       case MOVE -> new Move(in.readInt(), in.readLong());
       case SPREAD -> new Spread(in.readInt());
       case GATHER -> new Gather(in.readInt());
+      case THRESHOLD -> new MoveThreshold(in.readInt(), in.readEnum(ThresholdOrder.class));
       case PASS -> new Pass(new RelationId(in.readInt()));
       case CANCEL -> new Cancel(in.readLong());
       case STARVE -> new Starve();

@@ -106,6 +106,7 @@ final class ViewChanges {
       case BuildOrder.Uncopyable large -> planner.markUncopyable(large.table());
       case BuildOrder.Move move -> moves.add(move);
       case BuildOrder.Spread spread -> planner.spread(spread.operator());
+      case BuildOrder.MoveThreshold move -> planner.moveThreshold(move.operator(), move.order());
       case BuildOrder.Gather gather -> planner.gather(gather.join());
       case BuildOrder.SuspendView one ->
           planner.suspendView(

@@ -7,6 +7,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
@@ -15,6 +16,10 @@ import dev.dunlin.dataflow.Intake;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
+import dev.dunlin.dataflow.Survey;
+import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.build.HotRoots;
+import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -44,6 +49,7 @@ import java.util.function.Consumer;
 final class LoopedShards {
   private static final int CUT_SECONDS = 2;
   private static final int READABLE_SECONDS = 5;
+  private static final int SURVEY_EPOCHS = 4;
 
   private final Tables catalog = new Tables(new ArrayList<>());
   private final Planner planner = new SharedPlanner();
@@ -91,7 +97,9 @@ final class LoopedShards {
     Buckets owners = split(changes, List.of(0));
     for (int index = 0; index < shards.size(); index++) {
       ShardFlow flow = shards.get(index).flow;
-      flow.open(epoch, planner.plan(), watched, Map.of(id, owners.take(changes, index)));
+      Batch own = owners.take(changes, index);
+      shards.get(index).tables.computeIfAbsent(id, _ -> new ArrayList<>()).add(own);
+      flow.open(epoch, planner.plan(), watched, Map.of(id, own));
       if (isCut()) {
 
         shards.get(index).state.cutAt(epoch);
@@ -104,6 +112,22 @@ final class LoopedShards {
       shards.forEach(shard -> shard.flow.advance());
     }
     shards.forEach(Shard::tidy);
+    if (epoch % SURVEY_EPOCHS == 0) {
+      followSurveys();
+    }
+  }
+
+  /** Changes the plan as a node would. No table counts as large, so each move takes one epoch. */
+  private void followSurveys() {
+    List<Survey> surveys = shards.stream().map(shard -> shard.flow.survey(false)).toList();
+    for (BuildOrder order : new HotRoots(BuildSettings.DEFAULT, shards.size()).orders(surveys)) {
+      switch (order) {
+        case BuildOrder.Spread spread -> planner.spread(spread.operator());
+        case BuildOrder.Gather gather -> planner.gather(gather.join());
+        case BuildOrder.MoveThreshold move -> planner.moveThreshold(move.operator(), move.order());
+        default -> throw new IllegalStateException("not an order for a root: " + order);
+      }
+    }
   }
 
   long sentRows() {
@@ -185,6 +209,7 @@ final class LoopedShards {
     private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
     private Intake intake = new Intake(this::encode);
     private final List<Segment> segments = new ArrayList<>();
+    private final Map<RelationId, List<Batch>> tables = new HashMap<>();
     private long finished;
 
     void tidy() {
@@ -247,9 +272,12 @@ final class LoopedShards {
       return Math.unsignedMultiplyHigh(hash, shards.size()) == index;
     }
 
-    /** The views are there before any row. */
     @Override
-    public void scanTable(RelationId table, long at, Arc arc, Consumer<Batch> rows) {}
+    public void scanTable(RelationId table, long at, Arc arc, Consumer<Batch> rows) {
+      if (tables.containsKey(table)) {
+        rows.accept(arc.select(Folding.consolidate(Batch.concat(tables.get(table))), List.of(0)));
+      }
+    }
 
     @Override
     public void send(int route, long at, List<Section> sections) {

@@ -173,7 +173,7 @@ final class Stage {
     for (Relation relation : database.catalog().relations()) {
       if (relation instanceof Relation.View) {
         String plan = String.join("\n", database.explain(relation.id()));
-        Stream.of("copied", "spread", "split by value")
+        Stream.of("copied", "spread", "split by value", "behind threshold")
             .filter(plan::contains)
             .forEach(layout -> checker.tally("views that ended with an operator " + layout));
       }

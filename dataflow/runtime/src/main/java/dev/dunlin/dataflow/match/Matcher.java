@@ -28,6 +28,11 @@ public final class Matcher {
     void accept(int operator, Batch input, int[] rows, int count);
   }
 
+  /** Takes the places of an operator's rows. */
+  public interface Selections {
+    void accept(int operator, int[] rows);
+  }
+
   private record Shape(int kind, List<Term> columns) {}
 
   private record Member(int operator, int filter) {}
@@ -59,15 +64,26 @@ public final class Matcher {
   /** For each row, how many operators take it. */
   public int[] countMatches(Batch batch) {
     int[] counts = new int[batch.size()];
+    select(
+        batch,
+        (_, rows) -> {
+          for (int row : rows) {
+            counts[row]++;
+          }
+        });
+    return counts;
+  }
+
+  /** Gives each operator that takes any rows their places in the batch. */
+  public void select(Batch batch, Selections out) {
     index.match(
         batch,
         _ -> true,
         (filter, rows) -> {
-          for (int row : rows) {
-            counts[row] += operatorsByFilter[filter].length;
+          for (int operator : operatorsByFilter[filter]) {
+            out.accept(operator, rows);
           }
         });
-    return counts;
   }
 
   /** Gives each operator that is wanted its rows, if it has any. */

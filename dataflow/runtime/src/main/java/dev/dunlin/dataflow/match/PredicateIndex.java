@@ -73,6 +73,9 @@ final class PredicateIndex {
 
   /** Reports, in no particular order, the wanted filters that some row of a batch meets. */
   void match(Batch batch, IntPredicate isWanted, Matches matches) {
+    if (batch.isEmpty()) {
+      return;
+    }
     Probe probe = new Probe(batch, isWanted, matches);
     IntArrayList met = new IntArrayList();
     for (EqualityIndex index : equalities) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,6 +24,12 @@ public final class Normaliser {
   public interface Operators {
     /** All the rows of a step's operator, which is made if it is new. */
     Arm share(Step step);
+
+    /**
+     * The rows of an aggregate that a reader makes of all its groups. It may lack the groups that
+     * the reader drops.
+     */
+    Arm share(Step.Aggregate step, UnaryOperator<Arm> reader);
 
     /** All the rows of a table or view. */
     List<Arm> read(Rel.Scan scan);
@@ -70,7 +77,7 @@ public final class Normaliser {
           List.of(operators.share(new Step.Constants(values)).filter(conditions));
       case Rel.Project project ->
           Arm.filter(bounded(Arm.project(arms(project.input()), project.columns())), conditions);
-      case Rel.Aggregate aggregate -> List.of(aggregate(aggregate).filter(conditions));
+      case Rel.Aggregate aggregate -> List.of(aggregate(aggregate, conditions));
       case Rel.Partitioned step -> List.of(partitioned(step).filter(conditions));
       case Rel.Union union ->
           Arm.filter(
@@ -116,7 +123,7 @@ public final class Normaliser {
   }
 
   /** Keys are sorted by how they are held, so that more aggregates look alike on the wire. */
-  private Arm aggregate(Rel.Aggregate aggregate) {
+  private Arm aggregate(Rel.Aggregate aggregate, List<Expr> having) {
     List<Expr> keys =
         aggregate.keys().stream()
             .distinct()
@@ -126,14 +133,16 @@ public final class Normaliser {
     List<Measure> written =
         aggregate.calls().stream().map(call -> Measure.of(call, input)).toList();
     List<Measure> measures = written.stream().distinct().toList();
-    Arm groups = operators.share(new Step.Aggregate(Arm.project(input, keys), measures));
+
     List<Expr> asWritten = new ArrayList<>();
     aggregate.keys().forEach(key -> asWritten.add(new Expr.Input(keys.indexOf(key), key.type())));
     for (Measure measure : written) {
       asWritten.add(
           new Expr.Input(keys.size() + measures.indexOf(measure), measure.shape().type()));
     }
-    return groups.project(asWritten);
+    return operators.share(
+        new Step.Aggregate(Arm.project(input, keys), measures),
+        groups -> groups.project(asWritten).filter(having));
   }
 
   private Arm partitioned(Rel.Partitioned step) {

@@ -16,6 +16,7 @@ public sealed interface Step {
       case Aggregate aggregate -> List.of(aggregate.input());
       case Partitioned step -> List.of(step.input());
       case Keep keep -> List.of(keep.input());
+      case Threshold threshold -> List.of(threshold.input());
     };
   }
 
@@ -32,6 +33,7 @@ public sealed interface Step {
           concat(aggregate.keyTypes(), aggregate.calls().stream().map(CallShape::type).toList());
       case Partitioned step -> step.rel().types();
       case Keep keep -> Arm.types(keep.input());
+      case Threshold threshold -> concat(Arm.types(threshold.input()), List.of(Type.BIGINT));
     };
   }
 
@@ -42,13 +44,14 @@ public sealed interface Step {
       case Aggregate aggregate -> Arm.types(aggregate.input());
       case Partitioned step -> Arm.types(step.input()).subList(0, step.rel().partition().size());
       case Keep keep -> Arm.types(keep.input()).subList(0, keep.keyCount());
+      case Threshold threshold -> Arm.types(threshold.input()).subList(0, threshold.keyCount());
     };
   }
 
   /** Whether views are read from its state. That of a whole table or join would be too much. */
   default boolean canBeScanned() {
     return switch (this) {
-      case Table _, Constants _, Join _ -> false;
+      case Table _, Constants _, Join _, Threshold _ -> false;
       case Partitioned step -> !(step.rel() instanceof Rel.Repeat);
       case Aggregate _, Keep _ -> true;
     };
@@ -131,6 +134,20 @@ public sealed interface Step {
    * @param rel what it computes, over no rows of the input's types
    */
   record Partitioned(List<Arm> input, Rel.Partitioned rel) implements Step {}
+
+  /**
+   * Stores rows once for some aggregates that are placed by one key, and gives each the rows of
+   * only those groups that may reach its bound. A row that it gives ends with that aggregate's
+   * number. It also gives each row once with {@link #ALL_ROWS}. It runs just before those
+   * aggregates, on their shard.
+   *
+   * @param input the key that places its rows, a window that holds each aggregate's whole, the time
+   *     in that window, and the other columns that are read
+   * @param keyCount the columns up to that window
+   */
+  record Threshold(List<Arm> input, int keyCount, List<GroupBound> bounds) implements Step {
+    public static final long ALL_ROWS = -1;
+  }
 
   /**
    * Stores its input and passes it on. Each row lives where the hash of its first {@code keyCount}

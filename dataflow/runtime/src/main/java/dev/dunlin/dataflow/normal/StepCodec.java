@@ -16,6 +16,7 @@ public final class StepCodec {
   private static final byte AGGREGATE = 4;
   private static final byte PARTITIONED = 5;
   private static final byte KEEP = 6;
+  private static final byte THRESHOLD = 7;
   private static final byte JOIN = 16;
 
   private StepCodec() {}
@@ -46,6 +47,11 @@ public final class StepCodec {
           out.writeByte(KEEP)
               .writeList(keep.input(), StepCodec::writeArm)
               .writeInt(keep.keyCount());
+      case Step.Threshold threshold ->
+          out.writeByte(THRESHOLD)
+              .writeList(threshold.input(), StepCodec::writeArm)
+              .writeInt(threshold.keyCount())
+              .writeList(threshold.bounds(), GroupBound::write);
     }
   }
 
@@ -70,6 +76,9 @@ public final class StepCodec {
           new Step.Partitioned(
               in.readList(StepCodec::readArm), (Rel.Partitioned) RelCodec.read(in));
       case KEEP -> new Step.Keep(in.readList(StepCodec::readArm), in.readInt());
+      case THRESHOLD ->
+          new Step.Threshold(
+              in.readList(StepCodec::readArm), in.readInt(), in.readList(GroupBound::read));
       default -> throw new MalformedException("unknown kind of step " + tag);
     };
   }

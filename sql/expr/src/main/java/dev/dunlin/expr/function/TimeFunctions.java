@@ -195,14 +195,14 @@ final class TimeFunctions {
         : null;
   }
 
-  private static @Nullable Windows constantUnits(List<Expr> arguments) {
+  static @Nullable Windows constantUnits(List<Expr> arguments) {
     DateField unit = constantField(arguments);
     return unit == null || unit.micros() == 0
         ? null
         : new Windows(unit.micros(), Truncation.MONDAY);
   }
 
-  private static @Nullable Windows constantBins(List<Expr> arguments) {
+  static @Nullable Windows constantBins(List<Expr> arguments) {
     if (arguments.get(0) instanceof Expr.Literal(Type _, Interval span)
         && arguments.get(2) instanceof Expr.Literal(Type _, Long origin)) {
       try {

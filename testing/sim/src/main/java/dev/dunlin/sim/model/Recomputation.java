@@ -79,6 +79,7 @@ public final class Recomputation {
               p -> Row.of(window(p, 5), p.get(STATUS)),
               g -> Row.of(min(g, AMOUNT), max(g, AMOUNT)));
       case BUSY -> busy(k);
+      case RULES -> rules(k);
       case REACH ->
           byMerchant(g -> Row.of(countDistinct(g, CARD), countEqual(g, STATUS, "refund")));
       case OVERALL -> {
@@ -153,6 +154,23 @@ public final class Recomputation {
         yield List.of(balances.isEmpty() ? Row.of(0) : Row.of(sum(balances, 1)));
       }
     };
+  }
+
+  private List<Row> rules(long k) {
+    List<Row> paid = where(payments(), p -> p.has(STATUS) && p.get(STATUS).equals("paid"));
+    List<Row> large = where(payments(), p -> p.exceeds(AMOUNT, 10));
+    List<Row> rows = new ArrayList<>(where(runs(paid, 1), row -> row.exceeds(2, 1)));
+    rows.addAll(where(runs(paid, 5), row -> row.exceeds(3, 40 + 30 * k)));
+    rows.addAll(where(runs(large, 5), row -> row.exceeds(2, 1)));
+    rows.addAll(where(runs(large, 1), row -> row.exceeds(3, 80)));
+    return rows;
+  }
+
+  private static List<Row> runs(List<Row> payments, int minutes) {
+    return group(
+        payments,
+        p -> Row.of(p.number(ID).longValue() / 8, window(p, minutes)),
+        g -> Row.of(g.size(), sum(g, AMOUNT)));
   }
 
   private List<Row> busy(long k) {

@@ -18,6 +18,14 @@ public enum ViewShape {
   BUSY(
       "SELECT merchant_id, round(avg(amount), 2) AS mean FROM {payments}"
           + " GROUP BY merchant_id HAVING count(amount) > 2 * {k}"),
+  /** Four rules on one key, which can have a threshold. */
+  RULES(
+      String.join(
+          " UNION ALL ",
+          rule(1, "status = 'paid'", "count(*) >= 2"),
+          rule(5, "status = 'paid'", "sum(amount) > 40 + 30 * {k}"),
+          rule(5, "amount > 10", "count(*) >= 2"),
+          rule(1, "amount > 10", "sum(amount) > 80"))),
   REACH(
       "SELECT merchant_id, count(DISTINCT card) AS cards,"
           + " count(*) FILTER (WHERE status = 'refund') AS refunds FROM {payments} GROUP BY 1"),
@@ -86,6 +94,11 @@ public enum ViewShape {
 
   ViewShape(String template) {
     this.template = template;
+  }
+
+  private static String rule(int minutes, String filter, String bound) {
+    return "SELECT payment_id / 8 AS run, date_bin('%d minutes', paid_at, TIMESTAMP '2027-01-01') AS bin, count(*) AS payments, sum(amount) AS spend FROM {payments} WHERE %s GROUP BY 1, 2 HAVING %s"
+        .formatted(minutes, filter, bound);
   }
 
   String template() {

@@ -1,0 +1,177 @@
+package dev.dunlin.dataflow.threshold;
+
+import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.dataflow.normal.GroupBound;
+import dev.dunlin.operators.state.KeyTable;
+import dev.dunlin.operators.state.Stores;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A cache of some of a threshold's cells. A <em>cell</em> is the rows of one key in one of its
+ * windows, so each member's group lies within a cell. A cell's totals over all its rows are at
+ * least those of any group in it. Most changes leave them below every bound, and then no row is
+ * looked at.
+ */
+final class Cells {
+  /** A cell with more rows is <em>large</em>, and releases them all. */
+  static final int SMALL_ROWS_MAX = 64;
+
+  /** A deleted row stays in its chain, with its deletion. A longer chain is read anew. */
+  private static final int CHAIN_ROWS_MAX = 4 * SMALL_ROWS_MAX;
+
+  // The numbers of a cell. Its totals come last, in the order of the lowest bounds.
+  private static final int ROW_COUNT = 0;
+  private static final int CHAIN = 1;
+  private static final int TOTALS = 2;
+
+  private final Bounds bounds;
+  private final boolean isComplete;
+  private final KeyTable table;
+  private final RowPool pool;
+  private final Releases releases;
+
+  /** {@code isComplete} says that the store has no rows for the cells that will be asked for. */
+  Cells(Bounds bounds, boolean isComplete) {
+    this.bounds = bounds;
+    this.isComplete = isComplete;
+    table =
+        new KeyTable(bounds.types.subList(0, bounds.keyCount), TOTALS + bounds.lowest.size(), 0);
+    pool = new RowPool(bounds);
+    releases = new Releases(bounds, pool);
+  }
+
+  long bytes() {
+    return table.bytes() + pool.bytes();
+  }
+
+  /** The cell of each row. To be called before the rows are stored. */
+  int[] find(Batch masked, Stores stores) {
+    int firstNew = table.size();
+    int[] cells = table.findOrAdd(masked);
+    if (!isComplete) {
+      load(IntStream.range(firstNew, table.size()).toArray(), stores);
+    }
+    return cells;
+  }
+
+  /** Adds rows that have been stored to their cells, and gives what that releases or takes back. */
+  void add(Batch masked, int[] cells, Stores stores, Consumer<Batch> out) {
+    int firstNew = pool.addAll(masked);
+    LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
+    // For the first row of each cell, how the cell was before.
+    IntArrayList firstRows = new IntArrayList(cells.length);
+    boolean[] wasLarge = new boolean[cells.length];
+    boolean[] couldReach = new boolean[cells.length];
+    for (int row = 0; row < cells.length; row++) {
+      int cell = cells[row];
+      if (head(cell) < firstNew) {
+        firstRows.add(row);
+        wasLarge[row] = isLarge(cell, windows, row);
+        couldReach[row] = canReach(cell);
+      }
+      push(cell, firstNew + row);
+    }
+    IntArrayList staleRows = new IntArrayList(0);
+    for (int at = 0; at < firstRows.size(); at++) {
+      int row = firstRows.get(at);
+      int cell = cells[row];
+      long window = windows.values()[row];
+      boolean isLarge = isLarge(cell, windows, row);
+      if (isLarge || wasLarge[row]) {
+        int oldHead = releaseNewRows(cell, firstNew);
+        if (!wasLarge[row]) {
+          releases.review(cell, window, oldHead, firstNew, Releases.Change.BECOMES_LARGE);
+        }
+        table.setNumber(cell, CHAIN, 0);
+      } else if (couldReach[row] || canReach(cell)) {
+        releases.review(cell, window, head(cell), firstNew, Releases.Change.STAYS_SMALL);
+      }
+      if (!isLarge && (wasLarge[row] || chainLength(cell) > CHAIN_ROWS_MAX)) {
+        staleRows.add(row);
+      }
+    }
+    int[] stale = staleRows.toArray();
+    load(IntStream.of(stale).map(row -> cells[row]).toArray(), stores);
+    for (int row : stale) {
+      if (wasLarge[row]) {
+        releases.review(
+            cells[row],
+            windows.values()[row],
+            head(cells[row]),
+            firstNew,
+            Releases.Change.BECOMES_SMALL);
+      }
+    }
+    releases.flush(table, out);
+  }
+
+  /** Gives the row that follows them in the chain. */
+  private int releaseNewRows(int cell, int firstNew) {
+    int row = head(cell);
+    for (; row >= firstNew; row = pool.next(row)) {
+      releases.releaseToAll(cell, row);
+    }
+    return row;
+  }
+
+  /** Makes some cells what the store has. */
+  private void load(int[] cells, Stores stores) {
+    if (cells.length == 0) {
+      return;
+    }
+    for (int cell : cells) {
+      for (int number = 0; number < TOTALS + bounds.lowest.size(); number++) {
+        table.setNumber(cell, number, 0);
+      }
+    }
+    stores.get(
+        0,
+        table.keys(cells),
+        cells.length,
+        stored -> {
+          Batch masked = bounds.mask(stored);
+          int row = pool.addAll(masked);
+          for (int cell : table.findOrAdd(masked)) {
+            push(cell, row++);
+          }
+        });
+  }
+
+  private void push(int cell, int row) {
+    pool.link(row, head(cell));
+    table.setNumber(cell, CHAIN, ((chainLength(cell) + 1) << Integer.SIZE) | (row + 1));
+    table.addNumber(cell, ROW_COUNT, pool.weight(row));
+    for (int total = 0; total < bounds.lowest.size(); total++) {
+      table.addNumber(
+          cell, TOTALS + total, releases.addition(row, bounds.lowest.get(total).column()));
+    }
+  }
+
+  /** The newest row of a cell's chain. The low half of the number has it plus one. */
+  private int head(int cell) {
+    return (int) table.number(cell, CHAIN) - 1;
+  }
+
+  private long chainLength(int cell) {
+    return table.number(cell, CHAIN) >>> Integer.SIZE;
+  }
+
+  /** A time that is NULL or an error has no place among the members' windows. */
+  private boolean isLarge(int cell, LongColumn windows, int row) {
+    return table.number(cell, ROW_COUNT) > SMALL_ROWS_MAX || windows.mark(row) != Marks.VALUE;
+  }
+
+  private boolean canReach(int cell) {
+    for (int total = 0; total < bounds.lowest.size(); total++) {
+      GroupBound.Total bound = bounds.lowest.get(total);
+      if (table.number(cell, TOTALS + total) >= bound.least()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

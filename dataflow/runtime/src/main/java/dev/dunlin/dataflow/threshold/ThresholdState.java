@@ -1,0 +1,197 @@
+package dev.dunlin.dataflow.threshold;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.OperatorState;
+import dev.dunlin.operators.state.Stores;
+import dev.dunlin.segment.TimeRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Step.Threshold} on one shard. The store has its rows, and what it releases is a function
+ * of those alone, so it keeps no record of what it has released.
+ *
+ * <p>A window that begins while the state is in memory gets a cache of its own, which has all its
+ * cells and so never reads. All other windows share one cache, which reads each cell when it is
+ * new.
+ */
+public final class ThresholdState implements OperatorState {
+  private static final int WINDOWS_MAX = 64;
+
+  /** Bounds the pause in which a cache grows. */
+  private static final long CACHE_BYTES_MAX = 256L << 20;
+
+  /** A cache that took less than one in so many of an age's rows only serves late revisions. */
+  private static final int QUIET_ONE_IN = 256;
+
+  private static final int IDLE_AGES_MAX = 8;
+  private static final long LEAD_MAX = 1 << 20;
+
+  private final Bounds bounds;
+  private final Map<Long, Cache> byWindow = new TreeMap<>();
+  private Cache others;
+  private long rowsInAge;
+  private int idleAges;
+  private long releasedLead;
+
+  private final class Cache {
+    final Cells cells;
+    long rowsInAge;
+
+    Cache(boolean isComplete) {
+      cells = new Cells(bounds, isComplete);
+    }
+  }
+
+  public ThresholdState(Step.Threshold step) {
+    bounds = new Bounds(step);
+    others = new Cache(false);
+  }
+
+  /** How far the rows that members were given lead twice those that they were spared, lately. */
+  public long releasedLead() {
+    return releasedLead;
+  }
+
+  @Override
+  public void apply(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
+    Consumer<Batch> out = changes == null ? _ -> {} : changes;
+    for (InputPart part : input) {
+      Batch rows = part.rows();
+      add(bounds.mask(rows.hasDeletes() ? Folding.consolidate(rows) : rows), stores, out);
+    }
+    drop(cache -> cache.cells.bytes() > CACHE_BYTES_MAX);
+  }
+
+  @Override
+  public void snapshot(Stores stores, Arc arc, Consumer<Batch> rows) {
+    // Stored rows are never deletions, so these cells have no cause to read.
+    Cells cells = new Cells(bounds, true);
+    stores
+        .saved(0)
+        .scan(
+            arc,
+            stored -> {
+              Batch masked = bounds.mask(stored);
+              rows.accept(forAll(stored));
+              cells.add(masked, cells.find(masked, stores), stores, rows);
+            });
+  }
+
+  @Override
+  public void age() {
+    idleAges = rowsInAge == 0 ? idleAges + 1 : 0;
+    drop(cache -> idleAges >= IDLE_AGES_MAX || cache.rowsInAge < rowsInAge / QUIET_ONE_IN);
+    byWindow.values().forEach(cache -> cache.rowsInAge = 0);
+    others.rowsInAge = 0;
+    rowsInAge = 0;
+  }
+
+  @Override
+  public void shrink() {
+    drop(_ -> true);
+  }
+
+  @Override
+  public long bytes() {
+    return others.cells.bytes()
+        + byWindow.values().stream().mapToLong(cache -> cache.cells.bytes()).sum();
+  }
+
+  private void add(Batch masked, Stores stores, Consumer<Batch> out) {
+    if (masked.isEmpty()) {
+      return;
+    }
+    List<Cache> caches = new ArrayList<>();
+    Buckets buckets = new Buckets(cacheOfEach(masked, stores, caches), caches.size());
+    List<Batch> parts = new ArrayList<>(caches.size());
+    List<int[]> cells = new ArrayList<>(caches.size());
+    for (Cache cache : caches) {
+      parts.add(buckets.take(masked, parts.size()));
+      cells.add(cache.cells.find(parts.getLast(), stores));
+      cache.rowsInAge += parts.getLast().size();
+    }
+    Batch rows = bounds.withoutMask(masked);
+    stores.add(0, rows);
+    out.accept(forAll(rows));
+    List<Batch> released = new ArrayList<>();
+    for (int at = 0; at < caches.size(); at++) {
+      caches.get(at).cells.add(parts.get(at), cells.get(at), stores, released::add);
+    }
+    count(masked, released.stream().mapToLong(Batch::size).sum());
+    if (!released.isEmpty()) {
+      out.accept(Batch.concat(released));
+    }
+  }
+
+  /** For each row, the place of its cache in a list that this fills. */
+  private int[] cacheOfEach(Batch masked, Stores stores, List<Cache> caches) {
+    LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
+    LongIntHashMap placeOfWindow = new LongIntHashMap();
+    int[] places = new int[masked.size()];
+    for (int row = 0; row < places.length; row++) {
+      long window = windows.mark(row) == Marks.VALUE ? windows.values()[row] : Long.MIN_VALUE;
+      places[row] = placeOfWindow.getOrDefault(window, -1);
+      if (places[row] < 0) {
+        Cache cache = cacheOf(window, stores);
+        if (!caches.contains(cache)) {
+          caches.add(cache);
+        }
+        places[row] = caches.indexOf(cache);
+        placeOfWindow.put(window, places[row]);
+      }
+    }
+    return places;
+  }
+
+  private Cache cacheOf(long window, Stores stores) {
+    Cache cache = byWindow.get(window);
+    if (cache == null
+        && byWindow.size() < WINDOWS_MAX
+        && stores.saved(0).within(new TimeRange(window, window)).rowCount() == 0) {
+      cache = new Cache(true);
+      byWindow.put(window, cache);
+    }
+    return cache == null ? others : cache;
+  }
+
+  private void drop(Predicate<Cache> leaves) {
+    // The shared cache may have a window's cells from before that window had a cache of its own.
+    if (byWindow.values().removeIf(leaves) || leaves.test(others)) {
+      others = new Cache(false);
+    }
+  }
+
+  private void count(Batch masked, long releasedCount) {
+    long matches = 0;
+    for (Column words : masked.columns().subList(bounds.types.size(), masked.width())) {
+      for (long word : ((LongColumn) words).values()) {
+        matches += Long.bitCount(word);
+      }
+    }
+    releasedLead =
+        Math.clamp(releasedLead + releasedCount - 2 * (matches - releasedCount), 0, LEAD_MAX);
+    rowsInAge += masked.size();
+  }
+
+  private static Batch forAll(Batch rows) {
+    long[] tags = new long[rows.size()];
+    Arrays.fill(tags, Step.Threshold.ALL_ROWS);
+    return rows.withColumns(Step.concat(rows.columns(), List.of(new LongColumn(tags))));
+  }
+}

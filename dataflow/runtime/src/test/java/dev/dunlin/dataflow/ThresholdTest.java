@@ -1,0 +1,231 @@
+package dev.dunlin.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Aggregates with bounds behind a threshold. Every version is compared with a recomputation. */
+class ThresholdTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 12);
+  private static final long MINUTE = 60_000_000;
+  private static final long HOT_LEAD_ROWS = 1_000;
+  private static final List<Type> TYPES =
+      List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.TEXT, Type.TIMESTAMP);
+  private static final List<String> FILTERS =
+      List.of("true", "s = 'a'", "s <> 'a'", "price > 3", "id % 3 = 0", "s IS NULL OR price < 0");
+  private static final List<String> WINDOWS =
+      List.of(
+          "date_trunc('minute', at)",
+          "date_bin('2 minutes', at, TIMESTAMP '2000-01-01')",
+          "date_bin('4 minutes', at, TIMESTAMP '2000-01-01')",
+          "date_bin('4 minutes', at, TIMESTAMP '2000-01-01 00:01')");
+  private static final List<String> MEASURES =
+      List.of(
+          "count(*)",
+          "sum(price)",
+          "sum(-price) FILTER (WHERE s = 'b')",
+          "count(DISTINCT price)",
+          "count(s)");
+
+  @Test
+  void everyVersionIsRightWhileAggregatesGoBehindAThresholdAndComeOut() {
+    Map<ThresholdMove.Phase, Integer> epochsByPhase = new HashMap<>();
+    for (long seed = 0; seed < SEEDS; seed++) {
+      Shop shop = new Shop(seed, 1 + (int) seed % 3);
+      if (seed % 2 == 0) {
+        shop.run.buildSlowly(shop.table);
+      }
+      if (seed % 3 == 0) {
+        shop.run.cluster().spill();
+      }
+      for (int view = 0; view < 10; view++) {
+        shop.addRandomView();
+      }
+      for (int epoch = 0; epoch < 60; epoch++) {
+        shop.churn(epoch);
+        shop.thresholds().forEach(move -> epochsByPhase.merge(move.phase(), 1, Integer::sum));
+      }
+      assertThat(shop.run.finish()).isPositive();
+      shop.run.views().forEach(view -> shop.run.remove(view.id()));
+      assertThat(shop.run.plan().nodes().isEmpty()).isTrue();
+      assertThat(shop.run.plan().thresholds()).isEqualTo(Thresholds.NONE);
+      assertThat(shop.run.plan().stages()).hasSize(1);
+    }
+    assertThat(epochsByPhase).hasSize(ThresholdMove.Phase.values().length);
+    assertThat(epochsByPhase.get(ThresholdMove.Phase.BOUNDED_GROUPS)).isGreaterThan(10 * SEEDS);
+  }
+
+  @Test
+  void keysThatSeldomRepeatGetAThresholdAndAHotKeyEndsIt() {
+    Shop shop = new Shop(1, 2);
+    List<RelationId> views = new ArrayList<>();
+    for (int least = 0; least < 6; least++) {
+      views.add(shop.addRule("price >= " + -least, 5));
+    }
+    shop.appendAndFollowAdvice(() -> shop.random.nextLong(50));
+    assertThat(shop.thresholds()).as("with few keys").isEmpty();
+
+    shop.appendAndFollowAdvice(() -> shop.random.nextLong(1_000_000));
+    assertThat(shop.thresholds())
+        .singleElement()
+        .matches(move -> move.phase() == ThresholdMove.Phase.BOUNDED_GROUPS);
+    assertThat(shop.run.plan().explain(views.getFirst(), RelationId::toString))
+        .anyMatch(line -> line.contains("behind threshold"));
+    long before = shop.rowsOf(views.getFirst());
+    shop.append(() -> shop.random.nextLong(1_000_000));
+    assertThat(shop.rowsOf(views.getFirst()) - before)
+        .as("rows that reach an aggregate")
+        .isLessThan(10);
+
+    int operator = shop.run.plan().tailOf(views.getFirst());
+    assertThat(shop.tailOfNewRule(9)).as("a stricter bound").isEqualTo(operator);
+    assertThat(shop.tailOfNewRule(2)).as("a looser bound").isNotEqualTo(operator);
+
+    shop.appendAndFollowAdvice(() -> 7);
+    assertThat(shop.run.operators(Step.Threshold.class)).as("with a hot key").isEmpty();
+    shop.appendAndFollowAdvice(() -> shop.random.nextLong(1_000_000));
+    assertThat(shop.run.operators(Step.Threshold.class)).as("after it has cooled").isEmpty();
+  }
+
+  private static final class Shop {
+    final SqlViews sql = new SqlViews();
+    final RelationId table =
+        sql.table(
+                "CREATE TABLE t (id BIGINT PRIMARY KEY, card BIGINT, price BIGINT, s TEXT, at TIMESTAMP)")
+            .id();
+    final Random random;
+    final CheckedRun run;
+    private final List<@Nullable Object[]> stored = new ArrayList<>();
+    private long nextId;
+
+    Shop(long seed, int shardCount) {
+      random = new Random(seed);
+      run = new CheckedRun(seed, shardCount);
+    }
+
+    /** One card's cells grow past the size of a small cell, and shrink again. */
+    void churn(int epoch) {
+      if (random.nextInt(3) == 0) {
+        thresholds()
+            .forEach(move -> run.moveThreshold(move.threshold().number(), ThresholdOrder.DROP));
+      }
+      if (random.nextInt(6) == 0) {
+        addRandomView();
+      } else if (random.nextInt(12) == 0) {
+        run.remove(pick(run.views()).id());
+      }
+      // Orders may come late, twice, and several in one epoch.
+      for (int orders = random.nextInt(3); orders > 0; orders--) {
+        run.moveThreshold(pick(run.operators(Step.Aggregate.class)), ThresholdOrder.IN);
+        run.operators(Step.Threshold.class)
+            .forEach(threshold ->
+                run.moveThreshold(
+                    threshold,
+                    epoch < 40 || random.nextInt(3) == 0 ? ThresholdOrder.IN : ThresholdOrder.OUT));
+      }
+      BatchBuilder rows = new BatchBuilder(TYPES, 0);
+      for (int deletes = random.nextInt(epoch % 20 < 12 ? 10 : 90);
+          deletes > 0 && !stored.isEmpty();
+          deletes--) {
+        rows.add(-1, stored.remove(random.nextInt(stored.size())));
+      }
+      for (int inserts = random.nextInt(60); inserts > 0; inserts--) {
+        boolean isBusy = random.nextBoolean();
+        stored.add(
+            new @Nullable Object[] {
+              nextId++,
+              isBusy ? Long.valueOf(0) : orNull(random.nextLong(12)),
+              orNull(random.nextLong(-4, 10)),
+              orNull(pick(List.of("a", "b", "c"))),
+              orNull(random.nextLong(isBusy ? 0 : -2 * MINUTE, (isBusy ? 5 : 9) * MINUTE))
+            });
+        rows.add(1, stored.getLast());
+      }
+      run.change(table, rows.build());
+      run.epoch();
+    }
+
+    void addRandomView() {
+      String measure = pick(MEASURES);
+      add(
+          "SELECT card, %s, %s AS m, max(s) FROM t WHERE %s GROUP BY 1, 2 HAVING %s %s %d"
+              .formatted(
+                  WINDOWS.get(random.nextInt(random.nextInt(3) == 0 ? 4 : 3)),
+                  measure,
+                  pick(FILTERS),
+                  measure,
+                  random.nextInt(12) == 0 ? "<" : pick(List.of(">", ">=")),
+                  random.nextInt(2, measure.startsWith("sum") ? 30 : 6)));
+    }
+
+    RelationId addRule(String filter, int least) {
+      return add(
+          "SELECT card, date_trunc('minute', at), count(*) FROM t WHERE %s GROUP BY 1, 2 HAVING count(*) >= %d"
+              .formatted(filter, least));
+    }
+
+    int tailOfNewRule(int least) {
+      RelationId view = addRule("price >= 0", least);
+      run.finish();
+      return run.plan().tailOf(view);
+    }
+
+    /** Does what the engine would with the shards' surveys. */
+    void appendAndFollowAdvice(LongSupplier cards) {
+      for (int epoch = 0; epoch < 6; epoch++) {
+        append(cards);
+        run.cluster().surveys().stream()
+            .flatMap(survey -> survey.thresholds().stream())
+            .filter(step -> step.leadRows() >= HOT_LEAD_ROWS)
+            .distinct()
+            .forEach(step -> run.moveThreshold(step.operator(), step.order()));
+      }
+      run.finish();
+    }
+
+    void append(LongSupplier cards) {
+      BatchBuilder rows = new BatchBuilder(TYPES, 0);
+      for (int row = 0; row < 1_500; row++) {
+        rows.add(1, nextId++, cards.getAsLong(), random.nextLong(10), "a", random.nextLong(MINUTE));
+      }
+      run.change(table, rows.build());
+      run.finish();
+    }
+
+    long rowsOf(RelationId view) {
+      return run.cluster().rowsOf(run.plan().tailOf(view));
+    }
+
+    List<ThresholdMove> thresholds() {
+      return run.operators(Step.Threshold.class).stream()
+          .flatMap(number -> ThresholdMove.of(number, run.plan().nodes()).stream())
+          .toList();
+    }
+
+    private RelationId add(String select) {
+      Relation.View view = sql.view(select);
+      run.add(view);
+      return view.id();
+    }
+
+    private <T> @Nullable T orNull(T value) {
+      return random.nextInt(25) == 0 ? null : value;
+    }
+
+    private <T> T pick(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+  }
+}
