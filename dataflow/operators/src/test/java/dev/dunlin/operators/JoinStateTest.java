@@ -51,14 +51,14 @@ class JoinStateTest {
       Rel plan = new Rel.Join(kind, scan(0, LEFT), scan(1, RIGHT), keys, condition);
       StoredJoin state =
           new StoredJoin(
-              kind, LEFT, RIGHT, leftKey, rightKey, nullsMatch, condition, seed % 2 == 0);
+              kind, LEFT, RIGHT, leftKey, rightKey, nullsMatch, condition, seed % 2 == 0, seed % 3 > 0);
       Revisions left = new Revisions(random, LEFT, 4);
       Revisions right = new Revisions(random, RIGHT, 4);
       Reference reference = new Reference(List.of(left.present, right.present));
       Rows result = new Rows();
       for (int epoch = 0; epoch < 15; epoch++) {
         if (random.nextInt(4) == 0) {
-          state.dropCaches(random.nextBoolean());
+          state.shrinkCaches();
         }
         run(state, left.next(), right.next()).forEach(result::add);
         assertThat(result.weights).as("seed %d", seed).isEqualTo(reference.run(plan).weights);
@@ -171,7 +171,7 @@ class JoinStateTest {
 
   private static StoredJoin onFirstColumn(JoinKind kind, boolean nullsMatch) {
     return new StoredJoin(
-        kind, PAIR, PAIR, List.of(0), List.of(0), List.of(nullsMatch), Ops.TRUE, false);
+        kind, PAIR, PAIR, List.of(0), List.of(0), List.of(nullsMatch), Ops.TRUE, false, true);
   }
 
   private static Batch pair(Long key, Long value, long weight) {

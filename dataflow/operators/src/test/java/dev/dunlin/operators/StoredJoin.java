@@ -28,7 +28,7 @@ final class StoredJoin {
   private final Side left;
   private final Side right;
   private final JoinState state;
-  private boolean hasRoom = true;
+  
   private long epoch;
   private long rowsRead;
 
@@ -40,9 +40,9 @@ final class StoredJoin {
       List<Integer> rightKey,
       List<Boolean> nullsMatch,
       Expr condition,
-      boolean triesAllPairs) {
-    left = new Side(0, leftTypes, leftKey);
-    right = new Side(1, rightTypes, rightKey);
+      boolean triesAllPairs, boolean caches) {
+    left = new Side(0, leftTypes, leftKey, caches);
+    right = new Side(1, rightTypes, rightKey, caches);
     state =
         new JoinState(
             new JoinSpec(kind, leftTypes, rightTypes, leftKey, rightKey, nullsMatch, condition),
@@ -65,11 +65,7 @@ final class StoredJoin {
     state.snapshot(epoch, new Arc(Arc.TURN / 3, Arc.TURN), true, out);
   }
 
-  void dropCaches(boolean mayFillAgain) {
-    left.arrangement.dropCache();
-    right.arrangement.dropCache();
-    hasRoom = mayFillAgain;
-  }
+  void shrinkCaches() { left.arrangement.shrink(); right.arrangement.shrink(); }
 
   long bytes() {
     return left.arrangement.bytes() + right.arrangement.bytes();
@@ -93,10 +89,10 @@ final class StoredJoin {
     final RowSet rows;
     final Arrangement arrangement;
 
-    Side(long store, List<Type> types, List<Integer> key) {
+    Side(long store, List<Type> types, List<Integer> key, boolean caches) {
       this.types = types;
       rows = tree.open(store, Layout.keyed(key));
-      arrangement = new Arrangement(types, key, this, () -> hasRoom);
+      arrangement = new Arrangement(types, key, this, caches);
     }
 
     @Override

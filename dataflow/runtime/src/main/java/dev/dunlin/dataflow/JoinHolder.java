@@ -116,7 +116,13 @@ final class JoinHolder implements Multiplier {
   }
 
   @Override
-  public long rowCount() {
+  public void shrink() {
+    if (sides != null) {
+      Collections.max(sides.arrangements(), Comparator.comparingLong(Arrangement::bytes)).shrink();
+    }
+  }
+
+  @Override public long rowCount() {
     return 0;
   }
 
@@ -270,16 +276,16 @@ final class JoinHolder implements Multiplier {
             Renumbering.onto(present, step.condition()));
     List<Arrangement> arrangements =
         List.of(
-            new Arrangement(left.types, leftKey, left, () -> true),
+            new Arrangement(left.types, leftKey, left, true),
             arrangement == null
-                ? new Arrangement(right.types, rightKey, right, () -> true)
+                ? new Arrangement(right.types, rightKey, right, true)
                 // A cache for each of its readers would undo the sharing.
                 : new Arrangement(
                     right.types,
                     rightKey,
                     new ArrangedRows(
                         arrangement, JoinInputs.arms(step, JoinInputs.current(join, 1)).getFirst()),
-                    () -> false));
+                    false));
     return new Sides(
         join.inlets().size(),
         List.of(left, right),

@@ -40,14 +40,16 @@ public final class Arrangement {
   private final List<Type> types;
   private final List<Integer> key;
   private final StoredRows stored;
-  private final BooleanSupplier hasRoom;
+ private final boolean caches;
+  
 
   /** The changes that the cache has not taken yet, oldest first. */
   private final Deque<Change> waiting = new ArrayDeque<>(0);
 
   private @Nullable RowCache cache;
   private Arc cached = Arc.EMPTY;
-  private long cacheVersion;
+  private long bytesMax;
+ private long cacheVersion;
   private long fillCreditRows;
 
   /** What reads have paid for a cache, less what changes have cost it. */
@@ -55,13 +57,13 @@ public final class Arrangement {
 
   private record Change(long epoch, Batch rows) {}
 
-  /** {@code hasRoom} says whether the cache may grow now. */
+  
   public Arrangement(
-      List<Type> types, List<Integer> key, StoredRows stored, BooleanSupplier hasRoom) {
+      List<Type> types, List<Integer> key, StoredRows stored, boolean caches) {
     this.types = types;
     this.key = key;
     this.stored = stored;
-    this.hasRoom = hasRoom;
+    this.caches = caches; bytesMax = Long.MAX_VALUE / 2;
   }
 
   /** About how much memory the cache holds. */
@@ -69,8 +71,16 @@ public final class Arrangement {
     return cache == null ? 0 : cache.bytes();
   }
 
-  /** Frees the cache. A read that is under way goes on. */
-  public void dropCache() {
+  /** Frees the cache, which then fills to half its size, and grows past that only slowly. */
+  public void shrink() {
+    if (cache != null) {
+      bytesMax = bytes() / 2;
+      dropCache();
+    }
+  }
+
+  /** A read that is under way goes on. */
+  private void dropCache() {
     cache = null;
     cached = Arc.EMPTY;
     fillCreditRows = 0;
@@ -127,7 +137,8 @@ public final class Arrangement {
   /** The distinct keys that are not cached, once the cache has grown for them. */
   private Batch missing(List<Column> keys, int size) {
     balanceRows = Math.min(balanceMax(), balanceRows + (long) CHANGES_PER_READ * size);
-    if (!cached.isWhole() && balanceRows > 0 && hasRoom.getAsBoolean()) {
+    bytesMax += size;
+ if (caches && !cached.isWhole() && balanceRows > 0 && bytes() < bytesMax) {
       fillCreditRows = Math.min(FILL_ROWS_MAX, fillCreditRows + (long) MISS_COST_ROWS * size);
       fill();
     }
