@@ -51,7 +51,15 @@ class JoinStateTest {
       Rel plan = new Rel.Join(kind, scan(0, LEFT), scan(1, RIGHT), keys, condition);
       StoredJoin state =
           new StoredJoin(
-              kind, LEFT, RIGHT, leftKey, rightKey, nullsMatch, condition, seed % 2 == 0, seed % 3 > 0);
+              kind,
+              LEFT,
+              RIGHT,
+              leftKey,
+              rightKey,
+              nullsMatch,
+              condition,
+              seed % 2 == 0,
+              seed % 3 > 0);
       Revisions left = new Revisions(random, LEFT, 4);
       Revisions right = new Revisions(random, RIGHT, 4);
       Reference reference = new Reference(List.of(left.present, right.present));

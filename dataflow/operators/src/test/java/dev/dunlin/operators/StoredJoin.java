@@ -28,7 +28,7 @@ final class StoredJoin {
   private final Side left;
   private final Side right;
   private final JoinState state;
-  
+
   private long epoch;
   private long rowsRead;
 
@@ -40,7 +40,8 @@ final class StoredJoin {
       List<Integer> rightKey,
       List<Boolean> nullsMatch,
       Expr condition,
-      boolean triesAllPairs, boolean caches) {
+      boolean triesAllPairs,
+      boolean caches) {
     left = new Side(0, leftTypes, leftKey, caches);
     right = new Side(1, rightTypes, rightKey, caches);
     state =
@@ -65,7 +66,10 @@ final class StoredJoin {
     state.snapshot(epoch, new Arc(Arc.TURN / 3, Arc.TURN), true, out);
   }
 
-  void shrinkCaches() { left.arrangement.shrink(); right.arrangement.shrink(); }
+  void shrinkCaches() {
+    left.arrangement.shrink();
+    right.arrangement.shrink();
+  }
 
   long bytes() {
     return left.arrangement.bytes() + right.arrangement.bytes();

@@ -15,7 +15,6 @@ import dev.dunlin.operators.Floors;
 import dev.dunlin.store.Probe;
 import dev.dunlin.store.Tier;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,12 +109,9 @@ final class Flow implements ShardFlow {
   @Override
   public void load(Plan cutPlan, long store, Batch rows) {
     adopt((SharedPlan) cutPlan);
-    int operator = Intake.operatorOf(store);
-    if (Intake.partOf(store) == Intake.HALT_PART) {
-      Arrays.stream(Halts.numbers(rows))
-          .forEach(epoch -> halts.add(operator, Halts.numberIn(epoch), Halts.kindIn(epoch)));
-    } else {
-      operators.get(operator).holder.load(Intake.partOf(store), rows);
+    int operator = StoreNumbers.operatorOf(store);
+    for (long epoch : Halts.numbers(rows)) {
+      halts.add(operator, Halts.numberIn(epoch), Halts.kindIn(epoch));
     }
   }
 
@@ -124,7 +120,6 @@ final class Flow implements ShardFlow {
     adopt((SharedPlan) cutPlan);
     lastOpened = epoch;
     cursors.forEach(cursor -> cursor.epoch = epoch + 1);
-    plan.nodes().values().forEach(node -> operators.get(node.operator().number()).holder.loaded());
   }
 
   /** Stages take turns, so that a storm in one leaves the others their share of the thread. */

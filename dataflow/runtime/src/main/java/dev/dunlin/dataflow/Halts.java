@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,9 @@ import java.util.stream.IntStream;
 final class Halts {
   static final int LANE = Integer.MAX_VALUE;
   static final long NEVER = Long.MAX_VALUE;
+
+  /** A halt has no hash, so both halves of a shard keep it. */
+  static final Layout LAYOUT = Layout.unkeyed(Placement.everywhere());
 
   /** An order or a saved halt has its {@link Overrun.Kind} in the top byte of its number. */
   private static final int KIND_SHIFT = 56;

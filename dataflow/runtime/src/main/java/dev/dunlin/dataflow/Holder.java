@@ -38,13 +38,8 @@ interface Holder {
   /** No snapshot of an arc is in sight. */
   default void endArcs() {}
 
-  /** Takes input of epochs that are over, in any order, and gives no changes. */
-  default void load(int part, Batch rows) {
-    throw new IllegalStateException("this operator stores no input");
-  }
-
-  /** Ends a load. */
-  default void loaded() {}
+  /** Frees some of its caches. */
+  default void shrink() {}
 
   /** About how much memory its own state holds. */
   default long bytes() {

@@ -15,6 +15,8 @@ import dev.dunlin.operators.rewrite.Renumbering;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -122,7 +124,8 @@ final class JoinHolder implements Multiplier {
     }
   }
 
-  @Override public long rowCount() {
+  @Override
+  public long rowCount() {
     return 0;
   }
 

@@ -51,7 +51,7 @@ final class JoinStores implements StoredRows {
       parts.add(
           new Part(
               inlet.part(),
-              tree.open(Intake.inTree(join.number(), inlet.part()), layoutOf(step, inlet)),
+              tree.open(StoreNumbers.inTree(join.number(), inlet.part()), layoutOf(step, inlet)),
               placesOf(inlet.carried(Lineage.places(0, all.size())))));
     }
   }

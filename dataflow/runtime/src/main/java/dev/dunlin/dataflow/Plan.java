@@ -53,10 +53,7 @@ public interface Plan {
   /** A view's operators and routes, and what it shares, as lines of text. */
   List<String> explain(RelationId view, Function<RelationId, String> tableName);
 
-  /**
-   * Whether the operator of an {@link Intake}'s store is gone, as opposed to present or yet to
-   * come.
-   */
+  /** Whether the operator of a store is gone, as opposed to present or yet to come. */
   boolean isDropped(long store);
 
   /** How a live store's rows are kept. The rows that are given to it say how many are sums. */

@@ -46,9 +46,6 @@ public interface ShardFlow {
      */
     void send(int route, long epoch, List<Section> sections);
 
-    /** Where to note the rows that enter operators' state in an epoch. */
-    Intake intake(long epoch);
-
     /**
      * Changes to a watched view. They need not be consolidated, and may come in several calls. A
      * view that has halted gives a row of {@link Marks#halted} in their place.
@@ -135,9 +132,8 @@ public interface ShardFlow {
   void tiers(Consumer<Tier> out);
 
   /**
-   * Puts rows that an {@link Intake} gave back into state, in any order, and gives no output. The
-   * store is live in {@code plan}, which is that of the epoch being loaded. No epoch has been
-   * opened.
+   * Takes back the rows of a store that {@link Plan#isLoaded}, in any order. The store is live in
+   * {@code plan}, which is that of the epoch being loaded. No epoch has been opened.
    */
   void load(Plan plan, long store, Batch rows);
 

@@ -5,7 +5,6 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.segment.Layout;
-import dev.dunlin.segment.Placement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -134,38 +133,38 @@ record SharedPlan(
 
   @Override
   public boolean isDropped(long store) {
-    int operator = Intake.operatorOf(store);
+    int operator = StoreNumbers.operatorOf(store);
     return operator < nextOperator && nodes.find(operator) == null;
   }
 
   @Override
   public boolean isOnEveryShard(long store) {
-    return Intake.isHalt(store) || inletOf(store).target() instanceof Section.EveryShard;
+    return StoreNumbers.isHalt(store) || inletOf(store).target() instanceof Section.EveryShard;
   }
 
   private Inlet inletOf(long store) {
-    List<Inlet> inlets = nodes.get(Intake.operatorOf(store)).operator().inlets();
+    List<Inlet> inlets = nodes.get(StoreNumbers.operatorOf(store)).operator().inlets();
     return inlets.stream()
-        .filter(
-            inlet -> !(inlet instanceof Inlet.JoinSide side) || side.part() == Intake.partOf(store))
+        .filter(inlet ->
+            !(inlet instanceof Inlet.JoinSide side) || side.part() == StoreNumbers.partOf(store))
         .findFirst()
         .orElseThrow();
   }
 
   @Override
   public boolean isLoaded(long store) {
-    return Intake.isHalt(store);
+    return StoreNumbers.isHalt(store);
   }
 
   @Override
   public Layout layoutOf(long store) {
-    if (Intake.isHalt(store)) {
-      return Layout.unkeyed(Placement.everywhere());
+    if (StoreNumbers.isHalt(store)) {
+      return Halts.LAYOUT;
     }
     return inletOf(store) instanceof Inlet.JoinSide side
         ? JoinStores.layoutOf((Step.Join) nodes.get(side.join()).operator().step(), side)
         : StateHolder.layoutOf(
-            nodes.get(Intake.operatorOf(store)).operator(), Intake.partOf(store));
+            nodes.get(StoreNumbers.operatorOf(store)).operator(), StoreNumbers.partOf(store));
   }
 
   @Override

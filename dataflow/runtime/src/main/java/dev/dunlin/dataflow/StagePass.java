@@ -292,8 +292,9 @@ final class StagePass {
   private void announceHalt(Running operator) {
     Overrun.Kind kind = halts.kindOf(operator.number);
     shard
-        .intake(epoch.number)
-        .addHalt(operator.number, Halts.marked(halts.firstEpochOf(operator.number), kind));
+        .state()
+        .open(StoreNumbers.inTree(operator.number, StoreNumbers.HALT_PART), Halts.LAYOUT)
+        .add(epoch.number, Halts.row(Halts.marked(halts.firstEpochOf(operator.number), kind)));
     for (Feed feed : operator.node.allFeeds()) {
       if (feed.inlet().stage() != stage.number()) {
         epoch.outbox(feed.inlet().stage()).add(Halts.order(feed.target(), kind));

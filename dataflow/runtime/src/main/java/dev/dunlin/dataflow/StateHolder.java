@@ -158,7 +158,10 @@ class StateHolder implements Holder {
   private RowSet store(int part) {
     RowSet rows = stores.get(part);
     if (rows == null) {
-      rows = shard.state().open(Intake.inTree(operator.number(), part), layoutOf(operator, part));
+      rows =
+          shard
+              .state()
+              .open(StoreNumbers.inTree(operator.number(), part), layoutOf(operator, part));
       stores.put(part, rows);
     }
     return rows;

@@ -329,11 +329,6 @@ final class FakeCluster {
     }
 
     @Override
-    public Intake intake(long epoch) {
-      return new Intake((_, _, _) -> {});
-    }
-
-    @Override
     public void changed(RelationId view, long at, Batch changes) {
       observer.changed(view, at, changes);
     }

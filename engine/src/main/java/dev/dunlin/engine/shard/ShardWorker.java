@@ -11,7 +11,6 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.dataflow.Intake;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.ShardFlow;
@@ -32,6 +31,8 @@ import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Spiller;
 import dev.dunlin.store.StateBudget;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,8 @@ public final class ShardWorker {
   private final Tables tables;
   private final History history;
 
-  private final Deltas deltas;
+  /** The cuts that have been closed and have not finished. */
+  private final Deque<Long> openCuts = new ArrayDeque<>();
 
   /** From the hub. Those that no turn takes are released when the shard is abandoned. */
   private final Queue<Manifest> manifests = new ConcurrentLinkedQueue<>();
@@ -124,7 +126,7 @@ public final class ShardWorker {
     turns = new Turns(worker, hubThread, why -> hub.damaged(shard.id(), why));
     sender = new Sender(shard.id(), sent, turns);
     state = new StateTree(shard::holds, settings);
-    deltas = new Deltas(state);
+
     tables = new Tables(shard, state);
     spiller = new Spiller(budget, flow::tiers);
     footprint =
@@ -169,7 +171,7 @@ public final class ShardWorker {
     flow.loaded(rules.plan(), through);
     history.opened(through);
     questions.forgetBefore(through);
-    deltas.startAfter(through);
+
     sent.forgetThrough(through);
     flowed = through;
     flowedRules = rules;
@@ -249,7 +251,10 @@ public final class ShardWorker {
     turns.submit(() -> {
       rulesOfOpenEpochs.put(epoch, rules);
       enterNextEpoch(epoch);
-      deltas.close(epoch, rules, isCut);
+      if (isCut) {
+        state.cutAt(epoch);
+        openCuts.add(epoch);
+      }
       Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog());
       openEpoch = epoch + 1;
       changes.forEach((table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), rules));
@@ -413,7 +418,7 @@ public final class ShardWorker {
 
   /** Encodes what is kept for recovery, after the rows themselves have gone on. */
   private void queueTidy() {
-    if (!tidyQueued && (sent.hasWork() || deltas.hasWork())) {
+    if (!tidyQueued && (sent.hasWork() || state.hasWork())) {
       tidyQueued = true;
       turns.addChore(this::tidy);
     }
@@ -422,10 +427,15 @@ public final class ShardWorker {
   private void tidy() {
     tidyQueued = false;
     sent.advance();
-    for (StateTree.Checkpoint checkpoint : deltas.advance()) {
+    state.advance();
+    reportCheckpoints();
+    queueTidy();
+  }
+
+  private void reportCheckpoints() {
+    for (StateTree.Checkpoint checkpoint : state.takeCheckpoints()) {
       turns.tellHub(() -> hub.cut(shard.id(), checkpoint));
     }
-    queueTidy();
   }
 
   private void countLoaded(long bytes) {
@@ -487,7 +497,10 @@ public final class ShardWorker {
       if (history.finished(finished)) {
         tables.needsDate(finished);
       }
-      deltas.finish(finished);
+      if (openCuts.remove(finished)) {
+        state.seal(finished);
+        reportCheckpoints();
+      }
       queueTidy();
       long epoch = finished;
       turns.tellHub(() -> hub.finished(shard.id(), epoch));
@@ -526,11 +539,6 @@ public final class ShardWorker {
     }
 
     @Override
-    public Intake intake(long epoch) {
-      return deltas.of(epoch).intake;
-    }
-
-    @Override
     public void changed(RelationId view, long epoch, Batch changes) {
       countInFlow(epoch, changes);
       if (!switches.include(view, epoch)) {
@@ -547,7 +555,7 @@ public final class ShardWorker {
     @Override
     public void epochFinished(long epoch) {
       check(epoch == flowed + 1, "epoch %d finished after %d", epoch, flowed);
-      footprint.publish(sent.bytes() + deltas.bytes());
+      footprint.publish(sent.bytes() + state.memtableBytes());
       flowed = epoch;
       flowedRules = rulesOf(epoch);
       enterNextEpoch(epoch + 1);

@@ -5,14 +5,11 @@ import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.bench.tollgate.Table;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
-import dev.dunlin.core.WireWriter;
-import dev.dunlin.dataflow.Intake;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
@@ -207,7 +204,7 @@ final class LoopedShards {
     private final int index = shards.size();
     private final StateTree state = new StateTree(this::holds, SegmentSettings.DEFAULT);
     private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
-    private Intake intake = new Intake(this::encode);
+
     private final List<Segment> segments = new ArrayList<>();
     private final Map<RelationId, List<Batch>> tables = new HashMap<>();
     private long finished;
@@ -216,15 +213,7 @@ final class LoopedShards {
       while (flow.needsSweeping()) {
         flow.sweep();
       }
-      boolean isCut = isCut();
-      if (isCut) {
-        intake.end();
-      }
-      while (intake.hasWork()) {
-        intake.advance();
-      }
-      if (isCut) {
-        intake = new Intake(this::encode);
+      if (isCut()) {
         state.seal(epoch);
       }
       while (state.hasWork()) {
@@ -249,12 +238,6 @@ final class LoopedShards {
         segments.subList(choice.from(), choice.to()).clear();
         segments.add(choice.from(), Segment.inMemory(merge));
       }
-    }
-
-    private void encode(long store, int sumCount, Batch rows) {
-      WireWriter out = new WireWriter();
-      BatchCodec.write(rows, out);
-      savedBytes += out.size();
     }
 
     @Override
@@ -286,11 +269,6 @@ final class LoopedShards {
       if (bySender.size() == shards.size()) {
         exchange(route, sentByRoute.remove(route));
       }
-    }
-
-    @Override
-    public Intake intake(long at) {
-      return intake;
     }
 
     @Override

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +39,7 @@ public final class Arrangement {
   private final List<Type> types;
   private final List<Integer> key;
   private final StoredRows stored;
- private final boolean caches;
-  
+  private final boolean caches;
 
   /** The changes that the cache has not taken yet, oldest first. */
   private final Deque<Change> waiting = new ArrayDeque<>(0);
@@ -49,7 +47,7 @@ public final class Arrangement {
   private @Nullable RowCache cache;
   private Arc cached = Arc.EMPTY;
   private long bytesMax;
- private long cacheVersion;
+  private long cacheVersion;
   private long fillCreditRows;
 
   /** What reads have paid for a cache, less what changes have cost it. */
@@ -57,13 +55,12 @@ public final class Arrangement {
 
   private record Change(long epoch, Batch rows) {}
 
-  
-  public Arrangement(
-      List<Type> types, List<Integer> key, StoredRows stored, boolean caches) {
+  public Arrangement(List<Type> types, List<Integer> key, StoredRows stored, boolean caches) {
     this.types = types;
     this.key = key;
     this.stored = stored;
-    this.caches = caches; bytesMax = Long.MAX_VALUE / 2;
+    this.caches = caches;
+    bytesMax = Long.MAX_VALUE / 2;
   }
 
   /** About how much memory the cache holds. */
@@ -138,7 +135,7 @@ public final class Arrangement {
   private Batch missing(List<Column> keys, int size) {
     balanceRows = Math.min(balanceMax(), balanceRows + (long) CHANGES_PER_READ * size);
     bytesMax += size;
- if (caches && !cached.isWhole() && balanceRows > 0 && bytes() < bytesMax) {
+    if (caches && !cached.isWhole() && balanceRows > 0 && bytes() < bytesMax) {
       fillCreditRows = Math.min(FILL_ROWS_MAX, fillCreditRows + (long) MISS_COST_ROWS * size);
       fill();
     }
