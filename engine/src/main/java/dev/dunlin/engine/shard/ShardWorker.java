@@ -26,6 +26,7 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
@@ -328,7 +329,11 @@ public final class ShardWorker {
   /** A version at which some relations can be read though others lag, or 0. It queues nothing. */
   public long finishedFor(List<RelationId> relations, CatalogVersion catalog) {
     return relations.stream()
-        .mapToLong(relation -> flow.finishedFor(relation, catalog.isTable(relation)))
+        .mapToLong(relation ->
+            catalog
+                .find(relation)
+                .map(found -> flow.finishedFor(relation, found instanceof Relation.Table))
+                .orElse(0L))
         .min()
         .orElse(0);
   }

@@ -134,6 +134,9 @@ final class Incarnation implements ShardWorker.Hub {
   void askAbout(long version, int rarity) {
     for (Relation relation : rules(version).catalog().relations()) {
       if (version >= loaded && random.nextInt(rarity) == 0) {
+        // The relation may have been dropped by now.
+        assertThat(worker.finishedFor(List.of(relation.id()), rules(closed).catalog()))
+            .isLessThanOrEqualTo(closed);
         askRows(relation, version);
         askHistory(relation.id(), rarity == 1 ? version - 1 : random.nextLong(version), version);
       }
