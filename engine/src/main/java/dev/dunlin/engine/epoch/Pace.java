@@ -29,10 +29,10 @@ public final class Pace {
   private static final int USUAL_EPOCHS = 8;
 
   /** What an epoch's length may grow by, under a load of many writes. */
-  private static final long SLOW_PLAN_MILLIS_MAX = 40;
+  private static final long SLOW_PLAN_MILLIS_MAX = 80;
 
   /** Such an epoch stays open this many times as long as the last ones took to finish. */
-  private static final double LENGTH_OVER_WORK = 2;
+  private static final double LENGTH_OVER_WORK = 1.5;
 
   private record Closing(long epoch, long atMillis) {}
 
