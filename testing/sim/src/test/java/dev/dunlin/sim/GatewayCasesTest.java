@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway's clients see while another node fails, or while their own is voted out. */
 class GatewayCasesTest {
@@ -69,10 +71,15 @@ class GatewayCasesTest {
   }
 
   /** The writes of the pause are several times what the gateway lets in at once. */
-  @Test
-  void noWriteIsRefusedThroughAPauseAndTheGatewayLetsInAsMuchAsBefore() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noWriteIsRefusedThroughAPauseAndTheGatewayLetsInAsMuchAsBefore(boolean isVotedOut) {
     start(5, HEAP_BYTES);
-    console.cluster.processes().getLast().pause();
+    if (isVotedOut) {
+      console.cluster.processes().getLast().pause();
+    } else {
+      console.cluster.processes().getLast().stallHub(3 * SECOND);
+    }
     List<CompletableFuture<Database.Saved>> writes = new ArrayList<>();
     for (int step = 0; step < 40; step++) {
       writes.add(put(database, 0, 3_000, step));
