@@ -33,6 +33,14 @@ The first change needs no roster, which matters since a pause is noticed a secon
 
 A write may wait 1 s plus twice the last stall, for six times that stall. A backlog lasts T / (1 - u), so that covers loads up to about 85%.
 
+## Planted bugs
+
+| bug | caught by |
+|---|---|
+| A fresh read waits for the epoch after the last that its node has seen closed, as it did before. That close may be in the socket when a pause begins | `GatewayCasesTest`, with a pause 3 ms into an epoch |
+| A subscriber stays on a feed that skips | 25 of 40 seeds |
+| A stall gives writes no more time | Not by a pause that gets a roster, as the resend restarts each wait. So `GatewayCasesTest` also stalls a hub for 3 s |
+
 ## Measured
 
 `bench --set full --scenario faults --faults kill --repeats 1 --cards 200000 --history 200000 --rate 12000 --ramp 20s`, once for each commit. Five nodes and the generator shared four cores of a busy machine,
