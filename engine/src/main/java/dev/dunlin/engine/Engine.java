@@ -120,8 +120,7 @@ public final class Engine {
             keeper,
             environment.hub(),
             workerTimes.workers(),
-            environment.memory(),
-            environment.disks().cold());
+            environment.memory());
     headroom = new Headroom(environment, residents);
   }
 

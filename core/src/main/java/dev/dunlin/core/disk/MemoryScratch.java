@@ -4,9 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.random.RandomGenerator;
 
-/** Scratch files in memory, for tests and the simulator. They can fill up and be damaged. */
+/** Scratch files in memory, for tests and the simulator. They can fill up. */
 public final class MemoryScratch implements Scratch {
   private final class MemoryFile implements File {
     byte[] contents = {};
@@ -25,7 +24,7 @@ public final class MemoryScratch implements Scratch {
 
     @Override
     public void read(long offset, byte[] into, int from, int length) {
-      readCount++;
+
       System.arraycopy(contents, (int) offset, into, from, length);
     }
 
@@ -37,7 +36,6 @@ public final class MemoryScratch implements Scratch {
 
   private final List<MemoryFile> files = new ArrayList<>();
   private final BooleanSupplier isFull;
-  private long readCount;
 
   public MemoryScratch(BooleanSupplier isFull) {
     this.isFull = isFull;
@@ -51,19 +49,5 @@ public final class MemoryScratch implements Scratch {
 
   public long totalBytes() {
     return files.stream().mapToLong(file -> file.contents.length).sum();
-  }
-
-  public long readCount() {
-    return readCount;
-  }
-
-  /** Flips one bit of each file. */
-  public void damage(RandomGenerator random) {
-    for (MemoryFile file : files) {
-      if (file.contents.length > 0) {
-        int at = random.nextInt(file.contents.length);
-        file.contents[at] = (byte) (file.contents[at] ^ (1 << random.nextInt(Byte.SIZE)));
-      }
-    }
   }
 }

@@ -1,7 +1,5 @@
 package dev.dunlin.core.disk;
 
-import java.util.List;
-
 /**
  * Files that last no longer than the process, and are never synced. Any thread may make one. Calls
  * wait for the disk.
@@ -18,9 +16,4 @@ public interface Scratch {
   }
 
   File create();
-
-  /** Runs some reads, side by side if that is faster, and returns when all have ended. */
-  default void overlap(List<Runnable> reads) {
-    reads.forEach(Runnable::run);
-  }
 }

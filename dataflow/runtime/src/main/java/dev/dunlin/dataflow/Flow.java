@@ -13,7 +13,6 @@ import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.store.Probe;
-import dev.dunlin.store.Tier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -155,7 +154,7 @@ final class Flow implements ShardFlow {
       backlog.advance(budgetRows);
       return true;
     }
-    return budgetRows <= 0 || prepareArcs();
+    return budgetRows <= 0;
   }
 
   @Override
@@ -227,7 +226,6 @@ final class Flow implements ShardFlow {
         hotValues,
         advisor,
         busyJoins,
-        prepareArcs(),
         measure);
   }
 
@@ -253,11 +251,8 @@ final class Flow implements ShardFlow {
   }
 
   @Override
-  public void tiers(Consumer<Tier> out) {
-
-    for (ObjectCursor<Running> operator : operators.values()) {
-      operator.value.holder.tiers(out);
-    }
+  public Eviction shrink(long bytes) {
+    return Eviction.free(bytes, operators);
   }
 
   @Override
@@ -334,16 +329,6 @@ final class Flow implements ShardFlow {
     if (version >= lacking) {
       throw Marks.exception(Marks.halted());
     }
-  }
-
-  /** Does a little for the scans that are under way, and says whether more is left. */
-  private boolean prepareArcs() {
-    for (int source : plan.fills().cursors().keySet()) {
-      if (operators.get(source).holder.prepareArcs()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** With one epoch open, no stage is far enough ahead for a reader to gain by it. */

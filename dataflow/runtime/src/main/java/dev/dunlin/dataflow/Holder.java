@@ -8,7 +8,6 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.operators.OneOff;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.store.Tier;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +29,6 @@ interface Holder {
    */
   void snapshot(long epoch, Arc arc, Consumer<Batch> rows);
 
-  /** Does a little of what a first snapshot of an arc would have to, and says if more is left. */
-  default boolean prepareArcs() {
-    return false;
-  }
-
-  /** No snapshot of an arc is in sight. */
-  default void endArcs() {}
-
   /** Frees some of its caches. */
   default void shrink() {}
 
@@ -50,9 +41,6 @@ interface Holder {
   default long storedBytes() {
     return bytes();
   }
-
-  /** Gives the parts of that state which can be on disk. */
-  default void tiers(Consumer<Tier> out) {}
 
   static Holder of(Running running, ShardFlow.Shard shard) {
     Operator operator = running.node.operator();

@@ -26,6 +26,9 @@ final class Running {
   /** The rows that it has taken and given. */
   long rowCount;
 
+  /** What {@link #rowCount} was at some past time, which evictions move halfway to the present. */
+  long rowCountBefore;
+
   /** The CPU time that it has taken, with its feeds. */
   long cpuNanos;
 

@@ -6,7 +6,6 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Probe;
-import dev.dunlin.store.Tier;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -128,8 +127,8 @@ public interface ShardFlow {
   /** About how much memory the operators' state holds. Small states may be a few calls late. */
   long bytes();
 
-  /** Gives the parts of that state which can be on disk. */
-  void tiers(Consumer<Tier> out);
+  /** Evicts operators' caches until about this much is free. It goes by the last {@link #bytes}. */
+  Eviction shrink(long bytes);
 
   /**
    * Takes back the rows of a store that {@link Plan#isLoaded}, in any order. The store is live in

@@ -182,9 +182,7 @@ final class StagePass {
             }
           });
     }
-    if (operator.node.taps().isEmpty()) {
-      operator.holder.endArcs();
-    }
+
     List<ViewPlan> views =
         handout.views().stream().filter(view -> epoch.watchers.includes(view.id())).toList();
     if (!views.isEmpty()) {

@@ -128,6 +128,11 @@ class StateHolder implements Holder {
   }
 
   @Override
+  public void shrink() {
+    state.shrink();
+  }
+
+  @Override
   public long storedBytes() {
     long rowCount = 0;
     for (ObjectCursor<RowSet> part : stores.values()) {

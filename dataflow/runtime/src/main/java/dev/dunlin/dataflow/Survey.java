@@ -14,7 +14,6 @@ import java.util.TreeMap;
  * What one shard can tell of builds, runaways and hot keys. It differs from run to run, so it takes
  * effect only through what is logged because of it.
  *
- * @param preparing whether a scan would be held up if its cursor moved now
  * @param passed the views on trial that have all their input, and have not halted
  * @param halts for each halted operator that views are read from, the first epoch that it lacks
  * @param swelling the joins whose result here has grown well past their input
@@ -23,7 +22,6 @@ import java.util.TreeMap;
  * @param joins the many-to-one joins that may have to go to another layout
  */
 public record Survey(
-    boolean preparing,
     List<RelationId> passed,
     SortedMap<Integer, Long> halts,
     List<Integer> swelling,
@@ -68,7 +66,6 @@ public record Survey(
       HotValues hotValues,
       ThresholdAdvisor advisor,
       BusyJoins busyJoins,
-      boolean preparing,
       boolean measure) {
     List<RelationId> passed =
         plan.fills().onTrial().stream()
@@ -78,7 +75,6 @@ public record Survey(
             .toList();
     Survey survey =
         new Survey(
-            preparing,
             passed,
             new TreeMap<>(),
             new ArrayList<>(),

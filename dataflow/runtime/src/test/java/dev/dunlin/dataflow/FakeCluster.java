@@ -9,11 +9,8 @@ import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
-import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
-import dev.dunlin.store.Spiller;
-import dev.dunlin.store.StateBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +26,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Shards joined by an exchange that folds, orders and delays at random. */
 final class FakeCluster {
@@ -123,11 +119,10 @@ final class FakeCluster {
     }
   }
 
-  /** From now on the shards move what state they can to disk. */
-  void spill() {
+  /** From now on the shards often evict their caches. */
+  void evictOften() {
     cutEpochs = 5;
-    StateBudget none = new StateBudget(1, new MemoryScratch(() -> false));
-    shards.forEach(shard -> shard.spiller = new Spiller(none, shard.flow::tiers));
+    shards.forEach(shard -> shard.evicts = true);
   }
 
   /** Loses all that is sent into a stage from now on. */
@@ -259,7 +254,7 @@ final class FakeCluster {
     private long finished;
     private long rowsTaken;
 
-    private @Nullable Spiller spiller;
+    private boolean evicts;
 
     FakeShard(int index, SegmentSettings settings) {
       state = new StateTree(this::holds, settings);
@@ -281,13 +276,8 @@ final class FakeCluster {
         state().advance();
       }
       var _ = state().takeCheckpoints();
-      if (spiller != null) {
-        spiller.weighed(flow.bytes());
-        spiller.credit(random.nextInt(3_000));
-        int steps = random.nextInt(100);
-        while (steps > 0 && spiller.advance()) {
-          steps--;
-        }
+      if (evicts) {
+        var _ = flow.shrink(random.nextLong(1 + 2 * flow.bytes()));
       }
     }
 

@@ -53,7 +53,7 @@ class RandomViewsTest {
     RandomPlans plans = new RandomPlans(random);
     CheckedRun run = new CheckedRun(seed, 1 + random.nextInt(4));
     if (seed % 4 < 2) {
-      run.cluster().spill();
+      run.cluster().evictOften();
     }
     Random layouts = new Random(-seed);
     int nextView = 10;

@@ -48,7 +48,7 @@ class ThresholdTest {
         shop.run.buildSlowly(shop.table);
       }
       if (seed % 3 == 0) {
-        shop.run.cluster().spill();
+        shop.run.cluster().evictOften();
       }
       for (int view = 0; view < 10; view++) {
         shop.addRandomView();

@@ -63,7 +63,7 @@ public record Environment(
    * @param roster used on the sentry
    * @param log used on the hub
    * @param checkpoints used on the keeper
-   * @param cold for the state that does not fit in memory. Used on the workers
+   * @param cold for results and transactions that do not fit in memory
    * @param isNearlyFull whether too little room is left to take more input. Called on the hub,
    *     often
    */

@@ -6,10 +6,10 @@ import java.util.function.BooleanSupplier;
  * A node's heap, and the share of it that each use may take. The shares add up to more than the
  * whole, since they seldom peak together. {@code isNearlyFull} is for when they do.
  *
- * @param hotBytesMax what tables and operators may take before their least used rows go to disk
+ * @param cacheBytesMax what the caches of all shards may take together
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
  */
-public record Memory(long heapBytes, long hotBytesMax, BooleanSupplier isNearlyFull) {
+public record Memory(long heapBytes, long cacheBytesMax, BooleanSupplier isNearlyFull) {
   /** What an idle node holds, with room for the buffers of a load and a compaction. */
   private static final long FIXED_BYTES = 64L << 20;
 
@@ -17,16 +17,14 @@ public record Memory(long heapBytes, long hotBytesMax, BooleanSupplier isNearlyF
     this(heapBytes, stateBytesMax(heapBytes) / 6 * 5, isNearlyFull);
   }
 
-  /**
-   * What tables and operators may take if it cannot go to disk. It leaves room for a failed mate's.
-   */
+  /** What caches may take if they cannot be evicted, since every epoch needs them whole. */
   public long stateBytesMax() {
     return stateBytesMax(heapBytes);
   }
 
-  /** The same, but it spills once state takes this much, if that is sooner. */
-  public Memory spillingPast(long bytes) {
-    return new Memory(heapBytes, Math.min(hotBytesMax, bytes), isNearlyFull);
+  /** The same, but with less room for caches. */
+  public Memory cachingAtMost(long bytes) {
+    return new Memory(heapBytes, Math.min(cacheBytesMax, bytes), isNearlyFull);
   }
 
   private static long stateBytesMax(long heapBytes) {

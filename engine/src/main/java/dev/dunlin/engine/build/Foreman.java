@@ -155,15 +155,17 @@ public final class Foreman {
       });
       orders.addAll(largeTables(sizes, plan));
     }
+    headroom
+        .operatorToSuspend()
+        .ifPresent(
+            operator -> orders.add(Runaways.running(operator, BuildOrder.Cause.LARGE_PARTITIONS)));
     if (isStarving()) {
       orders.add(new BuildOrder.Starve());
     }
     orders.stream().filter(order -> !logged.contains(order)).forEach(log);
     logged.clear();
     logged.addAll(orders);
-    if (movesScans && survey.preparing()) {
-      surveyed = 0;
-    } else if (movesScans && stride.mayStep(headroom.isTight())) {
+    if (movesScans && stride.mayStep(headroom.isTight())) {
       stride.step(plan.scans(), sizes).forEach(log);
     }
     advance();

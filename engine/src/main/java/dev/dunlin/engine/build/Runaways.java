@@ -74,7 +74,7 @@ final class Runaways {
         });
   }
 
-  private static BuildOrder.Suspend running(int operator, BuildOrder.Cause cause) {
+  static BuildOrder.Suspend running(int operator, BuildOrder.Cause cause) {
     return new BuildOrder.Suspend(operator, BuildOrder.Suspend.RUNNING, cause);
   }
 }

@@ -80,7 +80,10 @@ public sealed interface BuildOrder {
         "each new row makes it revise very many others, so it cannot keep up. Give its joins a key, its window functions a PARTITION BY, or its sliding windows a longer step",
         false),
     STOPPED_NODE(
-        "a node has twice stopped by itself while it ran this view. See that node's log", false);
+        "a node has twice stopped by itself while it ran this view. See that node's log", false),
+    LARGE_PARTITIONS(
+        "a few partitions or groups in it take more memory than a node has for them. Partition it by more columns",
+        false);
 
     public final String reason;
     public final boolean keepsRows;

@@ -4,6 +4,9 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.shard.Footprint;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
 
 /**
  * Says what this node is short of, so that the cluster stops taking input in time. Used on the hub.
@@ -18,10 +21,14 @@ public final class Headroom {
   /** As if so many more rows had cost nothing, so that one correction's storm is no trend. */
   private static final double FREE_ROWS = 1_000;
 
+  /**
+   * An operator with less than this part of the limit is not the cause, and then only writes stop.
+   */
+  private static final int BLAMED_PART = 8;
+
   private final Environment environment;
   private final Residents residents;
 
-  private boolean hasSpilled;
   private boolean isFull;
   private boolean isTight;
   private boolean hasRoomForBuilds = true;
@@ -49,6 +56,29 @@ public final class Headroom {
     return hasRoomForBuilds && (shortages & Shortage.STATE.bit()) == 0;
   }
 
+  /**
+   * The operator that is most to blame, if caches that cannot be evicted have passed their limit.
+   * Its views are to go, so that all others can take writes.
+   */
+  public OptionalInt operatorToSuspend() {
+    if (!isFull) {
+      return OptionalInt.empty();
+    }
+    Map<Integer, Long> bytes = new TreeMap<>();
+    residents
+        .ownedWorkers()
+        .forEach(worker ->
+            worker
+                .pinned()
+                .ifPresent(pinned -> bytes.merge(pinned.operator(), pinned.bytes(), Long::sum)));
+    return bytes.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .filter(largest -> largest.getValue() > environment.memory().stateBytesMax() / BLAMED_PART)
+        .stream()
+        .mapToInt(Map.Entry::getKey)
+        .findFirst();
+  }
+
   /** Whether it should let go of recent changes as early as it can. */
   public boolean isTight() {
     return isTight;
@@ -73,23 +103,16 @@ public final class Headroom {
     }
     long stateBytesMax = memory.stateBytesMax();
     reviewState(stateBytes, stateBytesMax);
-    if (!hasSpilled && stateBytes > memory.hotBytesMax()) {
-      hasSpilled = true;
-      environment
-          .observer()
-          .log(
-              "its tables and views take over %d MB of memory: the least used rows go to disk, which is slower. More memory or more nodes would avoid that"
-                  .formatted(memory.hotBytesMax() >> 20));
-    }
+
     hasRoomForBuilds = stateBytes < stateBytesMax / 16 * 15;
     long recentBytesMax = memory.recentBytesMax() / (isFull ? 2 : 1);
     isTight = recentBytes > recentBytesMax / 2;
-    // Operators put off the input of versions that are still readable, and it is not state till
-    // then.
-    residents.setTight(isTight || stateBytes > stateBytesMax / 16 * 15);
+    residents.setTight(isTight);
     shortages =
         (environment.disks().isNearlyFull().getAsBoolean() ? Shortage.DISK.bit() : 0)
-            | (isFull || memory.isNearlyFull().getAsBoolean() ? Shortage.STATE.bit() : 0)
+            | ((isFull && operatorToSuspend().isEmpty()) || memory.isNearlyFull().getAsBoolean()
+                ? Shortage.STATE.bit()
+                : 0)
             | (recentBytes > recentBytesMax ? Shortage.RECENT.bit() : 0);
   }
 
@@ -111,13 +134,13 @@ public final class Headroom {
       environment
           .observer()
           .log(
-              "its tables and views take %d MB of memory that cannot go to disk, and may take %d MB: %s"
+              "its views need %d MB of memory in every epoch, and may take %d MB: %s"
                   .formatted(
                       bytes >> 20,
                       bytesMax >> 20,
                       isFull
-                          ? "the cluster refuses all writes but deletes. Delete rows, drop views or add nodes"
-                          : "there is room for writes again"));
+                          ? "the largest is suspended. If none is large, all writes but deletes are refused until views are dropped or nodes added"
+                          : "there is room again"));
     }
   }
 }

@@ -7,11 +7,11 @@ import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.core.disk.Scratch;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.shard.CacheBudget;
 import dev.dunlin.engine.shard.Footprint;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.engine.shard.WorkerThread;
@@ -19,7 +19,6 @@ import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.StateTree;
-import dev.dunlin.store.StateBudget;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -52,7 +51,7 @@ public final class Residents {
   private final Loop hub;
   private final List<WorkerThread> threads;
   private final Memory memory;
-  private final StateBudget stateBudget;
+  private final CacheBudget cacheBudget;
   private final Loader loader;
   private final Horizon horizon = new Horizon();
   private final Map<ShardId, Shard> shards = new TreeMap<>();
@@ -69,9 +68,8 @@ public final class Residents {
       Archive archive,
       Loop hub,
       List<Executor> threads,
-      Memory memory,
-      Scratch cold) {
-    stateBudget = new StateBudget(memory.hotBytesMax(), cold);
+      Memory memory) {
+    cacheBudget = new CacheBudget(memory.cacheBytesMax());
     this.memory = memory;
     this.ledger = ledger;
     this.lifetimes = lifetimes;
@@ -258,7 +256,7 @@ public final class Residents {
     owned = ownedIds.stream().map(this::resident).toList();
     residents.values().forEach(resident -> resident.isOwned = owned.contains(resident));
 
-    stateBudget.shareAmong(residents.size());
+    cacheBudget.shareAmong(owned.size());
 
     ownedWorkers = owned.stream().map(Resident::worker).toList();
     ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax(), owned.size()));
@@ -280,7 +278,7 @@ public final class Residents {
             new ShardWorker(
                 shard,
                 thread,
-                stateBudget,
+                cacheBudget,
                 archive.segmentSettings(),
                 task -> hub.execute(() -> events.unlessAbandoned(task)),
                 events));

@@ -5,7 +5,6 @@ import dev.dunlin.core.RowBytes;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /** About how much memory one shard holds. Its worker keeps count, and the hub reads the totals. */
@@ -13,14 +12,13 @@ public final class Footprint {
   /** Weighing visits every operator, so it waits for changes of this part of the state. */
   private static final int CHANGED_PART = 100;
 
-  private static final int LOADED_PART = 8;
   private static final int UNWEIGHED_TURNS_MAX = 8;
 
   /** Operators' rows, until their epoch is over and what is left of them has been weighed. */
   private final Tally inFlow = new Tally();
 
   private final LongSupplier scales;
-  private final LongConsumer onChange;
+
   private final AtomicLong newInputRows = new AtomicLong();
   private final AtomicLong newChangeBytes = new AtomicLong();
   private long keptByFlowBytes;
@@ -46,12 +44,9 @@ public final class Footprint {
     }
   }
 
-  /**
-   * {@code scales} weigh the shard's tables and operators. {@code onChange} hears the size of each
-   * input.
-   */
-  Footprint(LongSupplier scales, LongConsumer onChange) {
-    this.onChange = onChange;
+  /** {@code scales} weigh the shard's caches, and evict what is too much. */
+  Footprint(LongSupplier scales) {
+
     this.scales = scales;
   }
 
@@ -73,9 +68,9 @@ public final class Footprint {
     return newChangeBytes.getAndSet(0);
   }
 
-  void addLoaded(long bytes) {
-    unweighedBytes += bytes;
-    if (unweighedBytes > stateBytes / LOADED_PART) {
+  /** For the middle of a long epoch, whose rows may fill the caches before it ends. */
+  void weighIfPast(long changeBytes) {
+    if (unweighedBytes > changeBytes) {
       weighState();
     }
   }
@@ -116,7 +111,6 @@ public final class Footprint {
   }
 
   private void add(long bytes) {
-    onChange.accept(bytes);
 
     newChangeBytes.addAndGet(bytes);
     unweighedBytes += bytes;

@@ -11,6 +11,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.dataflow.Eviction;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.ShardFlow;
@@ -30,8 +31,6 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
-import dev.dunlin.store.Spiller;
-import dev.dunlin.store.StateBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -92,7 +91,7 @@ public final class ShardWorker {
   private final ShardFlow flow = new SharedPlanner().plan().newFlow(new FlowShard());
   private final Outputs outputs;
   private final Switches switches = new Switches(flow);
-  private final Spiller spiller;
+  private final CacheBudget.Account caches;
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Answers answers;
@@ -112,13 +111,13 @@ public final class ShardWorker {
   private boolean advanceQueued;
   private boolean tidyQueued;
   private boolean sweepQueued;
-  private boolean spillQueued;
+
   private long openEpoch = 1;
 
   public ShardWorker(
       Shard shard,
       WorkerThread worker,
-      StateBudget budget,
+      CacheBudget budget,
       SegmentSettings settings,
       Executor hubThread,
       Hub hub) {
@@ -129,9 +128,8 @@ public final class ShardWorker {
     state = new StateTree(shard::holds, settings);
 
     tables = new Tables(shard, state);
-    spiller = new Spiller(budget, flow::tiers);
-    footprint =
-        new Footprint(() -> spiller.weighed(tables.bytes() + flow.bytes()), spiller::credit);
+    caches = budget.open(state, flow);
+    footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new History(shard.id(), state);
     outputs = new Outputs(history);
     answers = new Answers(shard, tables, flow, history, samples);
@@ -163,7 +161,6 @@ public final class ShardWorker {
 
   private void load(long store, Batch rows, Rules rules) {
     flow.load(rules.plan(), Store.idOf(store), rows);
-    countLoaded(RowBytes.onHeap(rows));
   }
 
   private void loaded(long through, Rules rules) {
@@ -338,6 +335,11 @@ public final class ShardWorker {
         .orElse(0);
   }
 
+  /** It queues nothing. */
+  public Optional<Eviction.Pinned> pinned() {
+    return caches.pinned();
+  }
+
   public Footprint footprint() {
     return footprint;
   }
@@ -346,7 +348,7 @@ public final class ShardWorker {
   public void abandon() {
     turns.abandon(() -> {
       questions.abandon();
-      spiller.close();
+      caches.close();
       state.close();
       manifests.forEach(manifest -> manifest.release().run());
     });
@@ -363,8 +365,7 @@ public final class ShardWorker {
 
   private void queueLoad(Restorer restorer, Runnable done) {
     turns.addSlice(() -> {
-      // What has come must find room before more does.
-      if (spiller.advance() || restorer.advance()) {
+      if (restorer.advance()) {
         queueLoad(restorer, done);
       } else {
         done.run();
@@ -386,7 +387,7 @@ public final class ShardWorker {
       questions.answerWaiting();
       queueTidy();
       queueSweep();
-      queueSpill();
+      footprint.weighIfPast(caches.shareBytes() / 4);
     });
   }
 
@@ -401,24 +402,6 @@ public final class ShardWorker {
     sweepQueued = false;
     flow.sweep();
     queueSweep();
-  }
-
-  private void queueSpill() {
-    if (!spillQueued && spiller.hasWork()) {
-      spillQueued = true;
-      if (spiller.isBehind()) {
-        turns.addSlice(this::spill);
-      } else {
-        turns.addChore(this::spill);
-      }
-    }
-  }
-
-  private void spill() {
-    spillQueued = false;
-    if (spiller.advance()) {
-      queueSpill();
-    }
   }
 
   /** Encodes what is kept for recovery, after the rows themselves have gone on. */
@@ -441,11 +424,6 @@ public final class ShardWorker {
     for (StateTree.Checkpoint checkpoint : state.takeCheckpoints()) {
       turns.tellHub(() -> hub.cut(shard.id(), checkpoint));
     }
-  }
-
-  private void countLoaded(long bytes) {
-    spiller.creditLoad(bytes);
-    footprint.addLoaded(bytes);
   }
 
   private void countInFlow(long epoch, Batch rows) {

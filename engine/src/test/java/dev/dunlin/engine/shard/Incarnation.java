@@ -10,7 +10,6 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.ChangeRange;
 import dev.dunlin.engine.message.Command;
@@ -27,7 +26,6 @@ import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Segment;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
-import dev.dunlin.store.StateBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -80,8 +78,7 @@ final class Incarnation implements ShardWorker.Hub {
         new ShardWorker(
             script.ring.roster().shards().get(index),
             new WorkerThread(workerTasks::add),
-            new StateBudget(
-                index % 2 == 0 ? 1 : Long.MAX_VALUE / 2, new MemoryScratch(() -> false)),
+            new CacheBudget(index % 2 == 0 ? 1 : Long.MAX_VALUE / 2),
             SegmentSettings.TINY,
             hubTasks::add,
             this);

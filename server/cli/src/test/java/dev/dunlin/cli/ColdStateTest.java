@@ -3,9 +3,12 @@ package dev.dunlin.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -55,7 +58,7 @@ class ColdStateTest {
     for (int first = 0; first < ROWS; first += BATCH_ROWS) {
       run(insert("t", first, BATCH_ROWS, "(%d, %1$d %% 1000, lpad('%1$d', " + TEXT_LENGTH + "))"));
     }
-    assertThat(coldFiles(nodes.getLast()).stream().mapToLong(file -> file.toFile().length()).sum())
+    assertThat(segments(nodes.getLast()).stream().mapToLong(file -> file.toFile().length()).sum())
         .as("what one node has on disk")
         .isGreaterThan((long) HEAP_MB << 19);
 
@@ -67,16 +70,16 @@ class ColdStateTest {
     checkAnswers();
 
     NodeProcess damaged = nodes.getLast();
-    ProcessHandle process = damaged.process().orElseThrow();
-    for (Path file : coldFiles(damaged)) {
-      try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
-        bytes.write(new byte[(int) bytes.length()]);
+    for (Path file : segments(damaged)) {
+      try (FileChannel bytes = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        bytes.write(ByteBuffer.allocate((int) bytes.size() / 2), bytes.size() / 4);
+      } catch (NoSuchFileException _) {
+        // A merge has just replaced it.
       }
     }
     checkAnswers();
-    process.onExit().get();
-    assertThat(Files.readString(damaged.logFile())).contains("fails its checksum");
-    assertThat(nodes.subList(0, 3)).allMatch(node -> node.process().isPresent());
+    assertThat(Files.readString(damaged.logFile())).contains("damaged");
+    assertThat(nodes).allMatch(node -> node.process().isPresent());
   }
 
   private void checkAnswers() throws Exception {
@@ -91,9 +94,9 @@ class ColdStateTest {
         .isEqualTo(String.valueOf((ROWS / 1000 - 2) * TEXT_LENGTH + "revised".length()));
   }
 
-  private static List<Path> coldFiles(NodeProcess node) throws IOException {
-    try (Stream<Path> files = Files.list(node.folder().resolve("cold"))) {
-      return files.toList();
+  private static List<Path> segments(NodeProcess node) throws IOException {
+    try (Stream<Path> files = Files.list(node.folder().resolve("checkpoints"))) {
+      return files.filter(file -> file.toFile().length() > 100_000).toList();
     }
   }
 

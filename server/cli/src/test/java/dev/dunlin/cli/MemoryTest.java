@@ -33,8 +33,11 @@ class MemoryTest {
   private static final int TEXT_LENGTH = 2_000;
   private static final int HEAP_MB = 160;
 
+  private static final String SUSPENDED = "55000";
   private static final String LARGE_GROUPS =
       "CREATE MATERIALIZED VIEW m AS SELECT k % 49 AS part, length(max(v)) FROM t GROUP BY 1";
+  private static final String LARGE_PARTITIONS =
+      "CREATE MATERIALIZED VIEW w AS SELECT max(n) FROM (SELECT row_number() OVER (PARTITION BY k % 49 ORDER BY k, v) AS n FROM t)";
 
   @TempDir Path directory;
   private List<NodeProcess> nodes = List.of();
@@ -46,7 +49,7 @@ class MemoryTest {
   }
 
   @Test
-  void aFullClusterRefusesGrowthAndGoesOnWithAllElse() throws Exception {
+  void aViewThatCannotFitIsSuspendedAndAllElseGoesOn() throws Exception {
     Run.start(
             directory,
             "--nodes=4",
@@ -60,13 +63,16 @@ class MemoryTest {
     assertThat(run("CREATE MATERIALIZED VIEW c AS SELECT g, count(*) AS n FROM t GROUP BY g"))
         .isEqualTo(SAVED);
 
-    // Tables go to disk, but groups of this size cannot.
     assertThat(run(LARGE_GROUPS)).isEqualTo(SAVED);
 
-    fill();
+    // Tables and groups may be of any size, but a partition in use must fit in memory.
+    assertThat(run(LARGE_PARTITIONS)).isEqualTo(SAVED);
+    while (!persist("SELECT * FROM w", "").equals(SUSPENDED)) {
+      insert(10);
+    }
     assertThat(rows * TEXT_LENGTH).as("an eighth of all heaps").isGreaterThan((long) HEAP_MB << 19);
     assertThat(count()).isEqualTo(rows);
-    assertThat(run("CREATE MATERIALIZED VIEW d AS SELECT * FROM t")).isEqualTo(OUT_OF_MEMORY);
+    assertThat(persist("SELECT * FROM m", "")).isEqualTo(SAVED);
     crowdOneNode();
 
     nodes.getLast().kill();
@@ -76,7 +82,7 @@ class MemoryTest {
     Run.start(directory).assertSuccess();
     assertThat(count()).isEqualTo(rows);
 
-    fill();
+    insert(10);
     try (DunlinClient client =
             DunlinClient.connect(List.of(nodes.getFirst().address().toString()));
         Subscriber counts = client.subscribe("c")) {
@@ -87,12 +93,10 @@ class MemoryTest {
       }
     }
     assertThat(count()).isEqualTo(rows / 10 * 7);
-    awaitRoom();
-
-    fill();
+    insert(10);
     assertThat(run("DROP TABLE t CASCADE")).isEqualTo(SAVED);
     assertThat(run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)")).isEqualTo(SAVED);
-    awaitRoom();
+    insert(1);
     assertThat(nodes).allMatch(node -> node.process().isPresent());
   }
 
@@ -140,17 +144,11 @@ class MemoryTest {
     }
   }
 
-  private void fill() throws Exception {
-    String state = persist(nextInsert(), "");
-    for (; state.equals(SAVED); state = persist(nextInsert(), "")) {
+  private void insert(int batches) throws Exception {
+    for (int batch = 0; batch < batches; batch++) {
+      assertThat(persist(nextInsert(), OUT_OF_MEMORY)).isEqualTo(SAVED);
       rows += BATCH_ROWS;
     }
-    assertThat(state).isEqualTo(OUT_OF_MEMORY);
-  }
-
-  private void awaitRoom() throws Exception {
-    assertThat(persist(nextInsert(), OUT_OF_MEMORY)).isEqualTo(SAVED);
-    rows += BATCH_ROWS;
   }
 
   private String nextInsert() {

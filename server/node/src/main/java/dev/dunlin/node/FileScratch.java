@@ -1,7 +1,6 @@
 package dev.dunlin.node;
 
 import dev.dunlin.core.disk.Scratch;
-import dev.dunlin.store.DamagedStateError;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,7 +8,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +44,7 @@ final class FileScratch implements Scratch, Closeable {
           done += channel.write(part(bytes, from + done, length - done), offset + done);
         }
       } catch (IOException e) {
-        throw new DamagedStateError("cannot write %s (%s)".formatted(path, e));
+        throw new ScratchFileError("cannot write %s (%s)".formatted(path, e));
       }
       size = Math.max(size, offset + length);
       return true;
@@ -58,12 +56,12 @@ final class FileScratch implements Scratch, Closeable {
         for (int done = 0; done < length; ) {
           int count = channel.read(part(into, from + done, length - done), offset + done);
           if (count < 0) {
-            throw new DamagedStateError(path + " has been cut short");
+            throw new ScratchFileError(path + " has been cut short");
           }
           done += count;
         }
       } catch (IOException e) {
-        throw new DamagedStateError("cannot read %s (%s)".formatted(path, e));
+        throw new ScratchFileError("cannot read %s (%s)".formatted(path, e));
       }
     }
 
@@ -74,7 +72,7 @@ final class FileScratch implements Scratch, Closeable {
         channel.close();
         Files.deleteIfExists(path);
       } catch (IOException e) {
-        throw new DamagedStateError("cannot delete %s (%s)".formatted(path, e));
+        throw new ScratchFileError("cannot delete %s (%s)".formatted(path, e));
       }
     }
   }
@@ -83,7 +81,6 @@ final class FileScratch implements Scratch, Closeable {
   private final BooleanSupplier isFull;
   private final AtomicLong fileCount = new AtomicLong();
   private final Set<OpenFile> open = ConcurrentHashMap.newKeySet();
-  private final OverlappedReads reads = new OverlappedReads();
 
   /** While {@code isFull}, no file grows. */
   FileScratch(Path folder, BooleanSupplier isFull) throws IOException {
@@ -104,18 +101,13 @@ final class FileScratch implements Scratch, Closeable {
       open.add(file);
       return file;
     } catch (IOException e) {
-      throw new DamagedStateError("cannot create %s (%s)".formatted(path, e));
+      throw new ScratchFileError("cannot create %s (%s)".formatted(path, e));
     }
   }
 
   @Override
-  public void overlap(List<Runnable> some) {
-    reads.run(some);
-  }
-
-  @Override
   public void close() {
-    reads.close();
+
     open.forEach(OpenFile::delete);
   }
 

@@ -10,7 +10,6 @@ import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.kafka.ConnectorHost;
 import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Monitor;
-import dev.dunlin.store.DamagedStateError;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
@@ -96,7 +95,7 @@ public final class RunningNode implements AutoCloseable {
     try {
       if (failure instanceof NodeException) {
         LOG.log(Level.ERROR, "stopping: " + failure.getMessage());
-      } else if (failure instanceof DamagedStateError) {
+      } else if (failure instanceof ScratchFileError) {
         LOG.log(
             Level.ERROR,
             "stopping: %s. Saved inputs are safe: check the disk, and start the node again"
@@ -193,7 +192,7 @@ public final class RunningNode implements AutoCloseable {
     keep(new HeapWarmer(guard));
     Memory memory =
         new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull)
-            .spillingPast(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
+            .cachingAtMost(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
     FreeSpace space = keep(new FreeSpace(options.directory(), options.diskReserveBytes(), guard));
     FileScratch scratch = keep(new FileScratch(folder.cold(), space::isFull));
     Switchboard links =

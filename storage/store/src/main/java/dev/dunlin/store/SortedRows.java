@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A sorted set of weighted rows for each row of another store, its <em>owner</em>. The sets are
  * treaps whose nodes share one store, so a set costs its owner one link, and each of its rows two.
  */
-public final class SortedRows implements OwnedRows {
+public final class SortedRows {
   /** The number that holds a row's weight. */
   public static final int WEIGHT = 3;
 
@@ -82,7 +82,7 @@ public final class SortedRows implements OwnedRows {
     return priority(id) > Long.MAX_VALUE - Long.divideUnsigned(-1, oneIn);
   }
 
-  @Override
+  /** Adds each change to its owner's set. Returns +1 if its row came, -1 if it went, or else 0. */
   public long[] add(int[] ownerIds, Batch changes) {
     long[] prefixes = prefixes(changes);
     Column[] columns = RowStore.array(changes.columns());
@@ -94,7 +94,7 @@ public final class SortedRows implements OwnedRows {
       if (weight == 0) {
         remove(ownerIds[row], id);
       }
-      presence[row] = RowBag.presenceChange(weight, weights[row]);
+      presence[row] = (weight != 0 ? 1L : 0L) - (weight != weights[row] ? 1L : 0L);
     }
     return presence;
   }
@@ -185,7 +185,7 @@ public final class SortedRows implements OwnedRows {
     return lowestFrom(rows.link(id, HIGHER));
   }
 
-  @Override
+  /** Appends the ids of one set's rows, or of the first so many. */
   public void list(int owner, long countMax, IntArrayList ids) {
     long end = ids.size() + countMax;
     for (int id = startWalk(owner); id != NONE && ids.size() < end; id = walkOn(id)) {
@@ -193,17 +193,15 @@ public final class SortedRows implements OwnedRows {
     }
   }
 
-  @Override
   public long size() {
     return rows.size();
   }
 
-  @Override
   public long bytes() {
     return rows.bytes();
   }
 
-  @Override
+  /** The first cells of these rows, with their weights. */
   public Batch read(int[] ids, int cellCount) {
     return new Batch(rows.columns(ids, cellCount), rows.numbers(ids, WEIGHT));
   }

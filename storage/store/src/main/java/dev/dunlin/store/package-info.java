@@ -1,2 +1,2 @@
-/** The containers that hold rows and operator state. */
+/** The containers in which operators cache their rows. */
 package dev.dunlin.store;

@@ -6,7 +6,6 @@ import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Rosters;
-import dev.dunlin.store.DamagedStateError;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,8 +31,8 @@ public final class Simulation {
 
   private static final int OUTAGE_NODES_MIN = 5;
 
-  /** Nodes of odd seeds keep only so much state in memory. */
-  private static final List<Long> SPILL_BYTES = List.of(1L, 20_000L, 60_000L);
+  /** Nodes of odd seeds have only so much room for caches. */
+  private static final List<Long> CACHE_BYTES = List.of(1L, 20_000L, 60_000L);
 
   // No fault begins after this many events, so that a few long runs don't take most of the time.
   private static final long LIGHT_EVENTS_MAX = 250_000;
@@ -68,7 +67,7 @@ public final class Simulation {
     stage = new Stage(Layout.draw(random), mix, random.split(), options.trace());
     kinds = options.kinds().orElse(drawKinds(random.split()));
     if (seed % 2 != 0) {
-      stage.cluster.spillPast(SPILL_BYTES.get(Math.floorMod(seed / 2, SPILL_BYTES.size())));
+      stage.cluster.limitCaches(CACHE_BYTES.get(Math.floorMod(seed / 2, CACHE_BYTES.size())));
     }
   }
 
@@ -85,7 +84,7 @@ public final class Simulation {
     Simulation simulation = new Simulation(seed, options);
     try {
       return simulation.run();
-    } catch (RuntimeException | AssertionError | StackOverflowError | DamagedStateError failure) {
+    } catch (RuntimeException | AssertionError | StackOverflowError failure) {
       throw new AssertionError(
           "seed %s failed at %s ms on %s nodes with %s: %s"
               .formatted(

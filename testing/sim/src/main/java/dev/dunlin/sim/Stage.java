@@ -154,9 +154,7 @@ final class Stage {
     awaitAnswers();
     audit(Invariant.RESULT_EQUALS_RECOMPUTATION);
     tallyHotRoots();
-    if (cluster.processes().stream().anyMatch(process -> process.cold().readCount() > 0)) {
-      checker.tally("runs that read cold state");
-    }
+
     check(faults.inject(Fault.CRASH_ALL), "a healthy cluster can crash");
     awaitCalm();
     awaitAnswers();

@@ -96,14 +96,21 @@ class BoundsTest {
   }
 
   @Test
-  void aWriteThatFillsTheMemoryOnItsWayStopsInPart() {
+  void groupsLargerThanTheHeapAreKeptAndOnlyAViewThatNeedsThemWholeIsSuspended() {
     start(3, Settings.DEFAULT);
-    // Groups that are this large cannot go to disk.
     console.define(
-        database, "CREATE MATERIALIZED VIEW m AS SELECT k % 12, max(v || k) FROM t GROUP BY 1");
-    assertThat(console.outcome(insert("t", 0, 4_000))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
-    assertThat(console.countRows(database, "SELECT k FROM t")).isBetween(1_000, 3_000);
-    assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(SqlState.OUT_OF_MEMORY);
+        database,
+        "CREATE MATERIALIZED VIEW m AS SELECT k % 12, length(max(v || k)) FROM t GROUP BY 1");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW w AS SELECT max(n) FROM (SELECT row_number() OVER (PARTITION BY k % 12 ORDER BY k, v) AS n FROM t)");
+    assertThat(console.outcome(insert("t", 0, 4_000))).isEqualTo(Console.DONE);
+
+    assertThat(console.countRows(database, "SELECT k FROM t")).isEqualTo(4_000);
+    assertThat(console.countRows(database, "SELECT * FROM m")).isEqualTo(12);
+    assertThat(console.outcome(console.startRead(database, "SELECT * FROM w", 0)))
+        .isEqualTo(SqlState.SUSPENDED);
+    assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(Console.DONE);
   }
 
   @Test

@@ -154,7 +154,7 @@ class BuildCasesTest {
     CompletableFuture<Database.Defined> defined =
         console.startDefine(
             any(),
-            "CREATE MATERIALIZED VIEW v AS SELECT id % 12, max(part || part || part) FROM (SELECT id, repeat(id::text, 1000) AS part FROM t) GROUP BY 1");
+            "CREATE MATERIALIZED VIEW v AS SELECT max(n) FROM (SELECT lag(id) OVER (PARTITION BY id % 12 ORDER BY part || part || part) AS n FROM (SELECT id, repeat(id::text, 1000) AS part FROM t))");
     for (int id = 3_000; !defined.isDone(); id++) {
       fill("t", id, 1, 1);
     }

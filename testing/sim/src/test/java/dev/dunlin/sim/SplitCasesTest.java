@@ -9,6 +9,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -17,6 +18,7 @@ import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Rosters;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +81,7 @@ class SplitCasesTest {
   /** Each shard gets several pieces, and the halves' pieces end elsewhere than the whole's. */
   @Test
   void aLargeWriteCountsOnceAcrossSplitsAndItsRepeatGetsTheSameAnswer() {
-    Console console = console();
+    Console console = console(Settings.DEFAULT);
     Database database = console.cluster.processes().getFirst().database();
     console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, n INT, v TEXT)");
     console.write(database, 1, "INSERT INTO t VALUES " + rows(3));
@@ -117,7 +119,10 @@ class SplitCasesTest {
 
   @Test
   void aForgottenWriteIsRefusedAfterSplitsAndAColdStartToo() {
-    Console console = console();
+    Console console =
+        console(
+            Settings.DEFAULT.withLifetimes(
+                new Lifetimes(Duration.ofMinutes(5), Duration.ofMinutes(5))));
     List<Machine> founders = console.cluster.machines();
     founders.forEach(machine -> machine.setHeapBytes(16 << 20));
     Runnable coldStart =
@@ -137,6 +142,9 @@ class SplitCasesTest {
     int writes = 4_000;
     for (int sequence = 1; sequence <= writes; sequence++) {
       console.write(database, sequence, count);
+      if (sequence == writes / 2) {
+        console.scheduler.runFor(6 * 60 * SECOND);
+      }
     }
     console.cluster.addMachine();
     assertThat(
@@ -177,10 +185,10 @@ class SplitCasesTest {
     return answer.join();
   }
 
-  private static Console console() {
+  private static Console console(Settings settings) {
     Delay quick = new Delay(500, 1000, 10_000);
     return new Console(
-        new Layout(3, 32, 1, 1, false, Settings.DEFAULT, quick, quick, quick, 100),
+        new Layout(3, 32, 1, 1, false, settings, quick, quick, quick, 100),
         new SplittableRandom(1));
   }
 

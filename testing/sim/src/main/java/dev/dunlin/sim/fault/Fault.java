@@ -25,8 +25,7 @@ public enum Fault {
   FULL_DISK,
   /** On a running node, or a stopped one. */
   FLIP_BIT,
-  /** In state that has gone to disk. Its node stops if it reads that. */
-  FLIP_COLD_BIT,
+
   WIPE,
   ROLL_BACK,
   /**

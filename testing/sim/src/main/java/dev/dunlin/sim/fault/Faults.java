@@ -110,7 +110,7 @@ public final class Faults {
           last(LASTING, slowDisk(someDrives(one), random.nextLong(50_000, 1_000_000)));
       case STUCK_DISK -> last(LASTING, stuckDisk(someDrives(one)));
       case FULL_DISK -> last(LASTING, fullDisk(one));
-      case FLIP_COLD_BIT -> one.process().ifPresent(this::damageColdState);
+
       case FLIP_BIT, WIPE, ROLL_BACK, DESTROY -> {
         return lose(fault, one);
       }
@@ -270,18 +270,6 @@ public final class Faults {
     long millis = random.nextBoolean() ? random.nextLong(30_000) : -random.nextLong(3_000);
     scheduler.note(() -> "the clock of %s moves by %s ms".formatted(process.machine(), millis));
     process.moveClock(millis);
-  }
-
-  /** The node is ended in time anyway, or it might stop when the cluster should be calm. */
-  private void damageColdState(NodeProcess process) {
-    process.damageColdState();
-    last(
-        LASTING,
-        () -> {
-          if (process.machine().process().equals(Optional.of(process))) {
-            crash(process.machine());
-          }
-        });
   }
 
   private void stallThread(NodeProcess process) {

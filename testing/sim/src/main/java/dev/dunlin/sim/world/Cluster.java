@@ -42,7 +42,7 @@ public final class Cluster {
   private final Network network;
   private final Map<String, Machine> everMade = new LinkedHashMap<>();
   private List<Machine> machines = List.of();
-  private long hotBytesMax = Long.MAX_VALUE;
+  private long cacheBytesMax = Long.MAX_VALUE;
   private Consumer<Machine> watcher = _ -> {};
 
   /** Founds a cluster. Its nodes start one by one. */
@@ -64,13 +64,13 @@ public final class Cluster {
     rosters = new Rosters(scheduler, founding);
   }
 
-  /** Nodes that start from now on move their state to disk once it takes this much. */
-  public void spillPast(long bytes) {
-    hotBytesMax = bytes;
+  /** Nodes that start from now on have only this much room for caches. */
+  public void limitCaches(long bytes) {
+    cacheBytesMax = bytes;
   }
 
   Memory memoryOf(Machine machine) {
-    return new Memory(machine.heapBytes(), () -> false).spillingPast(hotBytesMax);
+    return new Memory(machine.heapBytes(), () -> false).cachingAtMost(cacheBytesMax);
   }
 
   public Scheduler scheduler() {

@@ -14,7 +14,6 @@ import dev.dunlin.log.UnusableLogException;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
-import dev.dunlin.store.DamagedStateError;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -113,7 +112,6 @@ public final class NodeProcess {
   private long unreadMicros;
 
   private boolean isAlive = true;
-  private boolean hadColdFlip;
 
   NodeProcess(Machine machine, Origin origin, Cluster cluster, SplittableRandom random) {
     this.machine = machine;
@@ -238,12 +236,6 @@ public final class NodeProcess {
     return cold;
   }
 
-  /** Flips a bit in each file of cold state. */
-  public void damageColdState() {
-    cold.damage(random);
-    hadColdFlip = true;
-  }
-
   /** What the engine is told waits for its links. They deliver as fast as before. */
   public void setLinkBacklog(long bytes) {
     linkBacklogBytes = bytes;
@@ -336,10 +328,9 @@ public final class NodeProcess {
     }
     try {
       task.run();
-    } catch (RuntimeException | AssertionError | DamagedStateError failure) {
+    } catch (RuntimeException | AssertionError failure) {
       scheduler.note(() -> machine + " stops on " + failure);
-      if (!(failure instanceof UnusableLogException && machine.log().hadFlip())
-          && !(failure instanceof DamagedStateError && hadColdFlip)) {
+      if (!(failure instanceof UnusableLogException && machine.log().hadFlip())) {
         throw failure;
       }
       // The node has found a flipped bit. It exits, as it must, and its supervisor starts it again.

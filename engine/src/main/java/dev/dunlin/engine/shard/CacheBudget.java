@@ -1,0 +1,83 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.dataflow.Eviction;
+import dev.dunlin.dataflow.ShardFlow;
+import dev.dunlin.segment.StateTree;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that all caches of a node's shards share: the filters and indexes of their segments,
+ * and what operators keep of their stores. A shard may take more than an even share while the
+ * others leave room.
+ */
+public final class CacheBudget {
+  private final long bytesMax;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private volatile int shardCount = 1;
+
+  public CacheBudget(long bytesMax) {
+    this.bytesMax = bytesMax;
+  }
+
+  /** Any thread may call. */
+  public void shareAmong(int shards) {
+    shardCount = Math.max(1, shards);
+  }
+
+  Account open(StateTree state, ShardFlow flow) {
+    return new Account(state, flow);
+  }
+
+  /** One shard's part. Used on its worker. */
+  final class Account {
+    private final StateTree state;
+    private final ShardFlow flow;
+    private long heldBytes;
+    private volatile Optional<Eviction.Pinned> pinned = Optional.empty();
+
+    private Account(StateTree state, ShardFlow flow) {
+      this.state = state;
+      this.flow = flow;
+    }
+
+    long shareBytes() {
+      return bytesMax / shardCount;
+    }
+
+    /** Weighs the caches, evicts what is too much, and says how much the shard then holds. */
+    long settle(long otherBytes) {
+      long operatorBytes = flow.bytes();
+      hold(otherBytes + operatorBytes + state.cacheBytes());
+      long excessBytes = Math.min(usedBytes.get() - bytesMax, heldBytes - shareBytes());
+
+      // A little more goes, so that the next epochs need not evict again.
+      Eviction eviction =
+          excessBytes > 0 ? flow.shrink(excessBytes + shareBytes() / 8) : Eviction.NONE;
+      operatorBytes -= eviction.freedBytes();
+      hold(heldBytes - eviction.freedBytes());
+      pinned = eviction.pinned();
+
+      // Every write asks the filters, so operators cannot push them below half of the share.
+      state.limitCache(Math.max(shareBytes() / 2, shareBytes() - otherBytes - operatorBytes));
+      return heldBytes;
+    }
+
+    /**
+     * The operator that kept the most in the last eviction, if the shard had to evict. Any thread
+     * may ask.
+     */
+    Optional<Eviction.Pinned> pinned() {
+      return pinned;
+    }
+
+    void close() {
+      hold(0);
+    }
+
+    private void hold(long bytes) {
+      usedBytes.addAndGet(bytes - heldBytes);
+      heldBytes = bytes;
+    }
+  }
+}
