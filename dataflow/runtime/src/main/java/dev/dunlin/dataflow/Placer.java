@@ -87,7 +87,14 @@ final class Placer {
           throw new IllegalArgumentException("a threshold has the stage of its members");
       case Step.Keep keep -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
-        Family family = Family.ofRows(stage, step.types(), keep.keyCount());
+        // With no operator's number in the hash, a row that has its table's key stays on that
+        // shard.
+        Family family =
+            Family.ofRows(stage, step.types(), keep.keyCount())
+                .placedBy(
+                    planVersion < GroupPlacement.SINCE_PLAN_VERSION
+                        ? GroupPlacement.SCATTERED
+                        : Lineage.places(0, keep.keyCount()));
         yield member(number, step, lineage, family, keep.input());
       }
     };

@@ -31,6 +31,7 @@ final class StagePass {
   private final Halts halts;
   private final ShardFlow.Shard shard;
   private final PassMeter meter;
+  private final InPlaceWrites inPlace;
   private final Stage stage;
   private final Deque<Running> queue = new ArrayDeque<>();
   private final Fanout.Sink<Inlet> sink = this::send;
@@ -57,6 +58,7 @@ final class StagePass {
     this.halts = halts;
     this.shard = shard;
     this.stage = stage;
+    inPlace = new InPlaceWrites(epoch, operators, shard);
     meter = new PassMeter(epoch, overruns, this::forEachHeld);
   }
 
@@ -393,7 +395,9 @@ final class StagePass {
         add(operators.get(side.join()), side.part(), rows);
       }
     } else if (fuse == null) {
-      epoch.outbox(inlet.stage()).add(inlet, rows);
+      epoch
+          .outbox(inlet.stage())
+          .add(inlet, inlet instanceof Inlet.Rows kept ? inPlace.take(kept, rows) : rows);
     } else {
       fuse.hold(inlet, rows);
     }

@@ -94,11 +94,14 @@ class StateHolder implements Holder {
   @Override
   public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
     List<Integer> columns = operator.lineage().arcColumns();
+    // An earlier stage may have written a later epoch's kept rows in place.
+    Stores before =
+        operator.step() instanceof Step.Keep ? new Stores.Draft(parts, epoch - 1) : live(epoch);
     if (columns.size() == keyCount) {
-      state.snapshot(live(epoch), arc, rows);
+      state.snapshot(before, arc, rows);
     } else {
       // Only a keyed view of format 4 is stored in another order than its readers ask for.
-      state.snapshot(live(epoch), Arc.WHOLE, some -> rows.accept(arc.select(some, columns)));
+      state.snapshot(before, Arc.WHOLE, some -> rows.accept(arc.select(some, columns)));
     }
   }
 

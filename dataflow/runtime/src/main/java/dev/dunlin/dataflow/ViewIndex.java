@@ -4,6 +4,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
@@ -43,10 +44,15 @@ public record ViewIndex(
             places,
             IntStream.range(0, places.size())
                 .anyMatch(column -> fallibility.mayFail(tail.source(), column)),
-            nodes.get(tail.source()).operator().inlets().getFirst()
-                    instanceof Inlet.Partials partials
-                ? partials.family().placedBy()
-                : GroupPlacement.SCATTERED));
+            placedBy(nodes.get(tail.source()).operator().inlets().getFirst())));
+  }
+
+  /** A family's rows travel after their operator's number. */
+  private static List<Integer> placedBy(Inlet inlet) {
+    List<Integer> hashed = ((Section.ByKey) inlet.target()).columns();
+    return hashed.contains(0)
+        ? GroupPlacement.SCATTERED
+        : hashed.stream().map(column -> column - 1).toList();
   }
 
   /** Where a view shows one of its operator's first columns, or a copy of it. -1 if it does not. */

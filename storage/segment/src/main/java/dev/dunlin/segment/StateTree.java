@@ -144,6 +144,13 @@ public final class StateTree {
     }
   }
 
+  /** As {@link #advance}, for a writer that takes no checkpoints. Whoever does still finds work. */
+  public void advanceAhead() {
+    boolean hadWork = hasWork();
+    advance();
+    hasNewSeal = hadWork;
+  }
+
   /** Gives each sealed cut's runs once, in order, when they are all encoded. */
   public List<Checkpoint> takeCheckpoints() {
     List<Checkpoint> taken = new ArrayList<>();
