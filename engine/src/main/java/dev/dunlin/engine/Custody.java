@@ -2,6 +2,7 @@ package dev.dunlin.engine;
 
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.resident.WarmUp;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Sentry;
 import dev.dunlin.overlay.Member;
@@ -17,10 +18,7 @@ import java.util.Optional;
  * them.
  */
 final class Custody {
-  /**
-   * Every report leads to a roster, and each costs all nodes a moment. So a node reports all at
-   * once, or this late.
-   */
+  /** Every report leads to a vote. So a node reports all at once, or this late. */
   private static final int GATHER_TICKS_MAX = 50;
 
   private static final int REST_TICKS_MAX = 200;
@@ -28,6 +26,7 @@ final class Custody {
   private final Seat seat;
   private final InputLog log;
   private final Residents residents;
+  private final WarmUp warmUp;
   private final Sentry membership;
 
   /** The safe cut that each chain reached first under this roster. */
@@ -42,7 +41,8 @@ final class Custody {
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
 
-  Custody(Seat seat, InputLog log, Residents residents, Sentry membership) {
+  Custody(Seat seat, InputLog log, Residents residents, WarmUp warmUp, Sentry membership) {
+    this.warmUp = warmUp;
     this.seat = seat;
     this.log = log;
     this.residents = residents;
@@ -62,9 +62,12 @@ final class Custody {
   }
 
   void tick() {
-    // A new roster interrupts the recovery from the last. So a step that can wait does so until a
-    // cut has
-    // become safe, which shows that every shard has caught up, and then for as long again.
+    seat.ring.keptBy(seat.self).stream()
+        .filter(shard -> shard.successor().equals(Optional.of(seat.self)) && isPrepared(shard))
+        .findFirst()
+        .ifPresent(shard -> warmUp.advance(seat.ring, shard));
+    // A move holds the versions up. So the next waits until a cut has become safe, which shows that
+    // every shard has caught up, and then for as long again.
     if (++ticks < restedTick && restsBetweenSteps) {
       return;
     }
@@ -73,16 +76,15 @@ final class Custody {
     List<ShardId> nowWarm = new ArrayList<>();
     boolean moreToCome = false;
     for (Shard shard : seat.ring.keptBy(seat.self)) {
-      boolean isHeld = chainsHeld.containsKey(shard.id()) && log.isLevel(shard.id());
       if (shard.active() && !shard.complete().contains(seat.self)) {
-        if (isHeld) {
+        if (isHeld(shard)) {
           nowComplete.add(shard.id());
         } else {
           moreToCome = true;
         }
       }
       if (shard.active() && !toWarm(shard).isEmpty()) {
-        if (isHeld && toWarm(shard).stream().allMatch(residents::isWarm)) {
+        if (isPrepared(shard) && warmUp.isDone()) {
           nowWarm.add(shard.id());
         } else {
           moreToCome = true;
@@ -97,6 +99,14 @@ final class Custody {
       warm = nowWarm;
       membership.report(seat.roster.number(), complete, warm);
     }
+  }
+
+  private boolean isHeld(Shard shard) {
+    return chainsHeld.containsKey(shard.id()) && log.isLevel(shard.id());
+  }
+
+  private boolean isPrepared(Shard shard) {
+    return isHeld(shard) && toWarm(shard).stream().allMatch(residents::isWarm);
   }
 
   /** What this node is to have in memory for a shard, besides what it runs. */

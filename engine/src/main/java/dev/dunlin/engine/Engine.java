@@ -17,6 +17,7 @@ import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.resident.WarmUp;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
@@ -70,6 +71,7 @@ public final class Engine {
   private final Keeper keeper;
   private final Residents residents;
   private final Headroom headroom;
+  private final WarmUp warmUp;
   private final Sentry membership;
   private final List<Early> early = new ArrayList<>();
   private long earlyBytes;
@@ -121,6 +123,7 @@ public final class Engine {
             environment.hub(),
             workerTimes.workers(),
             environment.memory());
+    warmUp = new WarmUp(residents, keeper, log, environment.hub());
     headroom = new Headroom(environment, residents);
   }
 
@@ -318,7 +321,7 @@ public final class Engine {
 
   private void takeSeat(Seat next) {
     seat = next;
-    custody = new Custody(next, log, residents, membership);
+    custody = new Custody(next, log, residents, warmUp, membership);
     residents.adopt(next.ring, next.self);
     headroom.review();
     if (run != null) {
@@ -357,6 +360,7 @@ public final class Engine {
     workerTimes.tick(seat == null ? List.of() : seat.ring.ownedBy(seat.self));
     gateway.events().tick();
     standDownIfCutOff();
+    warmUp.tick();
     if (custody != null) {
       custody.tick();
     }

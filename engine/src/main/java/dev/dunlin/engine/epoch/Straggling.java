@@ -26,8 +26,8 @@ public final class Straggling {
   /** Twice the usual cost. */
   private static final long SLOW_STEPS_MIN = 4;
 
-  /** About 1.4 times the usual cost. */
-  private static final long QUICK_STEPS_MAX = 2;
+  /** About 1.7 times the usual cost. */
+  private static final long QUICK_STEPS_MAX = 3;
 
   private static final double BUSY_PART_MIN = 0.7;
   private static final int WINDOWS_TO_SLOW = 3;
@@ -43,7 +43,7 @@ public final class Straggling {
   private OptionalLong cost = OptionalLong.empty();
   private OptionalLong usualCost = OptionalLong.empty();
   private boolean isSlow;
-  private int windowsInARow;
+  private int contraryWindows;
 
   public Straggling(Consumer<Boolean> setSlow) {
     this.setSlow = setSlow;
@@ -68,9 +68,10 @@ public final class Straggling {
         isSlow
             ? excess <= QUICK_STEPS_MAX || busyPart < IDLE_PART_MAX
             : busyPart >= BUSY_PART_MIN && excess >= SLOW_STEPS_MIN;
-    windowsInARow = isOtherwise ? windowsInARow + 1 : 0;
-    if (windowsInARow >= (isSlow ? WINDOWS_TO_QUICK : WINDOWS_TO_SLOW)) {
-      windowsInARow = 0;
+    // One odd window, as of a garbage collection, does not start the count again.
+    contraryWindows = isOtherwise ? contraryWindows + 1 : Math.max(0, contraryWindows - 1);
+    if (contraryWindows >= (isSlow ? WINDOWS_TO_QUICK : WINDOWS_TO_SLOW)) {
+      contraryWindows = 0;
       isSlow = !isSlow;
       setSlow.accept(isSlow);
     }

@@ -262,29 +262,27 @@ public final class Residents {
     ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax(), owned.size()));
   }
 
-  /** Makes an empty resident, in place of any that there is, on the worker with the least to do. */
+  /** Makes an empty resident, in place of any that there is. */
   private Resident renew(ShardId id) {
     Resident old = residents.remove(id);
     if (old != null) {
       old.abandon();
     }
+    Resident resident = newResident(requireNonNull(shards.get(id)), new FromWorker());
+    residents.put(id, resident);
+    return resident;
+  }
+
+  /** A shard with no state yet, on the worker with the least to do. */
+  Resident newResident(Shard shard, ShardWorker.Hub events) {
     WorkerThread thread = Collections.min(threads, Comparator.comparingDouble(this::loadOf));
-    Shard shard = requireNonNull(shards.get(id));
-    FromWorker events = new FromWorker();
-    Resident resident =
+    ToHub toHub = new ToHub();
+    toHub.resident =
         new Resident(
             shard,
             thread,
-            new ShardWorker(
-                shard,
-                thread,
-                cacheBudget,
-                archive.segmentSettings(),
-                task -> hub.execute(() -> events.unlessAbandoned(task)),
-                events));
-    events.resident = resident;
-    residents.put(id, resident);
-    return resident;
+            new ShardWorker(shard, thread, cacheBudget, archive.segmentSettings(), toHub, events));
+    return toHub.resident;
   }
 
   private double loadOf(Executor thread) {
@@ -335,15 +333,21 @@ public final class Residents {
     }
   }
 
-  private final class FromWorker implements ShardWorker.Hub {
+  /** Passes on what a worker has for the hub, unless its resident has been abandoned. */
+  private final class ToHub implements Executor {
     @Nullable Resident resident;
 
-    void unlessAbandoned(Runnable task) {
-      if (!requireNonNull(resident).abandoned) {
-        task.run();
-      }
+    @Override
+    public void execute(Runnable task) {
+      hub.execute(() -> {
+        if (!requireNonNull(resident).abandoned) {
+          task.run();
+        }
+      });
     }
+  }
 
+  private final class FromWorker implements ShardWorker.Hub {
     @Override
     public void reply(NodeId gateway, Message.Reply reply) {
       if (listener != null) {
