@@ -86,7 +86,8 @@ final class RecentRows {
    * Gives the rows of every key that has a position in a range. It may leave out those of other
    * times.
    */
-  void read(long from, long to, long version, TimeRange times, Consumer<Batch> out) {
+  void read(
+      long from, long to, long version, int timeColumn, TimeRange times, Consumer<Batch> out) {
     int end = rowCount(version);
     if (from == 0 && to == Positions.END) {
       entries.stream().filter(entry -> entry.end() <= end).map(Entry::rows).forEach(out);
@@ -95,22 +96,21 @@ final class RecentRows {
     IntArrayList rows = new IntArrayList();
     byKey().between(from >>> Positions.ROW_BITS, (to - 1) >>> Positions.ROW_BITS, rows);
     rows.removeAll((int row) -> row >= end);
-    gather(rows.toArray(), times, out);
+    gather(rows.toArray(), timeColumn, times, out);
   }
 
   /** Gives some rows by their numbers, and may change the array. */
   void gather(int[] rows, Consumer<Batch> out) {
-    gather(rows, TimeRange.ALL, out);
+    gather(rows, Layout.NO_TIME, TimeRange.ALL, out);
   }
 
-  private void gather(int[] rows, TimeRange times, Consumer<Batch> out) {
+  /** The time column is the reader's, since a store's may have changed since these were added. */
+  private void gather(int[] rows, int timeColumn, TimeRange times, Consumer<Batch> out) {
     Arrays.sort(rows);
     for (int next = 0; next < rows.length; ) {
       Entry entry = entryOf(rows[next]);
       LongColumn stored =
-          times.equals(TimeRange.ALL)
-              ? null
-              : (LongColumn) entry.rows().column(layout.timeColumn());
+          times.equals(TimeRange.ALL) ? null : (LongColumn) entry.rows().column(timeColumn);
       int count = 0;
       for (; next < rows.length && rows[next] < entry.end(); next++) {
         int row = rows[next] - entry.start();

@@ -47,7 +47,8 @@ record Sources(
   @Nullable SortedRows read(long from, long to) {
     List<Batch> parts = new ArrayList<>();
     runs.forEach(run -> run.read(run.firstBlock(from), run.endBlock(to), this::decode, parts::add));
-    recents.forEach(recent -> recent.read(from, to, version, times, parts::add));
+    recents.forEach(
+        recent -> recent.read(from, to, version, layout.timeColumn(), times, parts::add));
     return parts.isEmpty()
         ? null
         : SortedRows.between(layout.select(Batch.concat(parts), times), layout, from, to);

@@ -178,7 +178,10 @@ class StateTreeTest {
               one.total().sum());
         }
       }
-      open(store).add(epoch, rows.build());
+      // A store's time column may change, unless it discards rows.
+      Layout layout = open(store).layout();
+      int timeColumn = store == 0 || random.nextBoolean() ? 0 : random.nextInt(Layout.NO_TIME, 2);
+      tree.open(store, layout.withTime(timeColumn)).add(epoch, rows.build());
     }
 
     /** Zero and NULL have one hash, and many rows. */
