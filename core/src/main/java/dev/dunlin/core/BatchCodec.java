@@ -205,25 +205,26 @@ public final class BatchCodec {
   /** A small direct-mapped cache finds repeats. A miss only costs a second dictionary entry. */
   private static void writeObjects(@Nullable Object[] values, WireWriter out) {
     int mask = Math.min(1024, Integer.highestOneBit(values.length | 1) * 8) - 1;
-    int[] cache = new int[mask + 1];
+    // The rows' codes, and after them the cache.
+    long[] codes = out.scratch(values.length + mask + 1);
+    Arrays.fill(codes, values.length, values.length + mask + 1, 0);
     // Entry 0 is unused, since 0 marks an empty slot. Codes are one less than entries.
     @Nullable Object[] entries = new Object[Math.min(values.length + 1, FIRST_ENTRIES)];
     entries[0] = NO_ENTRY;
     int count = 0;
-    long[] codes = new long[values.length];
     for (int row = 0; row < values.length; row++) {
       Object cell = values[row];
       // A direct call: the one in Objects is shared by all callers, so it is never inlined.
       int hash = cell instanceof String text ? text.hashCode() : Objects.hashCode(cell);
-      int slot = ((hash * 0x9E3779B9) >>> 16) & mask;
-      int entry = cache[slot];
+      int slot = values.length + (((hash * 0x9E3779B9) >>> 16) & mask);
+      int entry = (int) codes[slot];
       if (!isSame(entries[entry], cell)) {
         entry = ++count;
         if (entry == entries.length) {
           entries = Arrays.copyOf(entries, values.length + 1);
         }
         entries[entry] = cell;
-        cache[slot] = entry;
+        codes[slot] = entry;
       }
       codes[row] = entry - 1L;
     }
@@ -231,7 +232,7 @@ public final class BatchCodec {
     for (int entry = 1; entry <= count; entry++) {
       writeCell(entries[entry], out);
     }
-    out.writePacked(codes);
+    out.writePacked(codes, values.length);
   }
 
   @SuppressWarnings("ReferenceEquality") // Repeats are mostly one object.

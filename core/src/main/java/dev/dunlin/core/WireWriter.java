@@ -27,8 +27,12 @@ public final class WireWriter {
   /** A packed number of more bits than this could span nine bytes, so it takes all 64. */
   static final int PACKED_BITS_MAX = 56;
 
+  private static final int SCRATCH_NUMBERS_MAX = 32 << 10;
+  private static final long[] NO_NUMBERS = {};
+
   private byte[] bytes;
   private int size;
+  private long[] numbers = NO_NUMBERS;
 
   public WireWriter() {
     this(128);
@@ -137,32 +141,48 @@ public final class WireWriter {
    * steps in the fewest bits. Not the count. Starts of minutes, say, then take a few bits each.
    */
   public WireWriter writePacked(long[] values) {
-    if (values.length == 0) {
+    return writePacked(values, values.length);
+  }
+
+  /** At least so many numbers of any value, to work in until the next call. */
+  long[] scratch(int length) {
+    if (length > SCRATCH_NUMBERS_MAX) {
+      return new long[length];
+    }
+    if (numbers.length < length) {
+      numbers = new long[Math.clamp(2L * numbers.length, length, SCRATCH_NUMBERS_MAX)];
+    }
+    return numbers;
+  }
+
+  /** Packs only the first {@code count} values. */
+  WireWriter writePacked(long[] values, int count) {
+    if (count == 0) {
       return this;
     }
     long least = values[0];
     long most = least;
-    for (long value : values) {
-      least = Math.min(least, value);
-      most = Math.max(most, value);
+    for (int i = 0; i < count; i++) {
+      least = Math.min(least, values[i]);
+      most = Math.max(most, values[i]);
     }
     writeLong(least);
     if (least == most) {
       return writeByte(0);
     }
-    long step = most - least > 0 ? commonStep(values, least, most - least) : 1;
+    long step = most - least > 0 ? commonStep(values, count, least, most - least) : 1;
     int width = Long.SIZE - Long.numberOfLeadingZeros((most - least) / step);
     width = width > PACKED_BITS_MAX ? Long.SIZE : width;
     writeByte(width).writeLong(step);
-    makeRoom(Math.toIntExact((long) values.length * width / Byte.SIZE + 2 * Long.BYTES));
+    makeRoom(Math.toIntExact((long) count * width / Byte.SIZE + 2 * Long.BYTES));
     int shift = Long.numberOfTrailingZeros(step);
     long inverse = inverseOf(step >>> shift);
     byte[] into = bytes;
     int at = size;
     long pending = 0;
     int pendingBits = 0;
-    for (long value : values) {
-      long steps = ((value - least) >>> shift) * inverse;
+    for (int i = 0; i < count; i++) {
+      long steps = ((values[i] - least) >>> shift) * inverse;
       pending |= steps << pendingBits;
       pendingBits += width;
       if (pendingBits >= Long.SIZE) {
@@ -179,12 +199,12 @@ public final class WireWriter {
   }
 
   /** The greatest common divisor of the excesses, of which {@code range} is the largest. */
-  private static long commonStep(long[] values, long least, long range) {
+  private static long commonStep(long[] values, int count, long least, long range) {
     long step = range;
-    for (int i = 0; i < values.length && step > 1; ) {
+    for (int i = 0; i < count && step > 1; ) {
       long rest = (values[i] - least) % step;
       if (rest == 0) {
-        i = skipMultiples(values, i + 1, least, step);
+        i = skipMultiples(values, i + 1, count, least, step);
       }
       while (rest != 0) {
         long next = step % rest;
@@ -199,17 +219,17 @@ public final class WireWriter {
    * The first value from {@code from} on whose excess is no multiple of the step. It needs no
    * division for each.
    */
-  private static int skipMultiples(long[] values, int from, long least, long step) {
+  private static int skipMultiples(long[] values, int from, int count, long least, long step) {
     int shift = Long.numberOfTrailingZeros(step);
     long inverse = inverseOf(step >>> shift);
     long quotientMax = Long.MAX_VALUE / step;
-    for (int i = from; i < values.length; i++) {
+    for (int i = from; i < count; i++) {
       long quotient = Long.rotateRight((values[i] - least) * inverse, shift);
       if (quotient < 0 || quotient > quotientMax) {
         return i;
       }
     }
-    return values.length;
+    return count;
   }
 
   /**

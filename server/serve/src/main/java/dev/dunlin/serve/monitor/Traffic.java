@@ -35,6 +35,7 @@ final class Traffic {
 
   private static final Duration PROBE_PAUSE = Duration.ofMillis(100);
   private static final Duration PROBE_STEP = Duration.ofMillis(3);
+  private static final int PROBE_PRECISION = 8;
   private static final long PROBE_NANOS_MAX = TimeUnit.MINUTES.toNanos(1);
   static final long NONE = -1;
 
@@ -145,9 +146,11 @@ final class Traffic {
   /** Follows one write at a time, so that the cost does not grow with the load. */
   private void probe(CompletableFuture<Database.Saved> saving, long startNanos) {
     try {
-      long waitedNanos;
+      long waitedNanos = 0;
       do {
-        Thread.sleep(PROBE_STEP);
+        // A longer wait needs no finer steps, and each step wakes two threads.
+        Thread.sleep(
+            PROBE_STEP.plusNanos(Math.min(waitedNanos / PROBE_PRECISION, PROBE_PAUSE.toNanos())));
         if (saving.isCompletedExceptionally()) {
           return;
         }
