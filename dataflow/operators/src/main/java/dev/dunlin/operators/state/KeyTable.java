@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A flat hash table. Each key has a row of numbers, which start at zero, and of objects, which
- * start as null. Rows lie end to end in one array, so an update touches a slot and a row, and makes
+ * start as null. Rows lie end to end in a few arrays, so an update touches a slot and a row, and makes
  * no garbage. Ids count up from 0, and change only in {@link #retain}.
  */
 public final class KeyTable {
   private static final long SCATTER = 0x9E3779B97F4A7C15L;
   private static final int CAPACITY_MIN = 4;
   private static final int OBJECT_BYTES = 48;
-  private static final int WARM_ROWS = 64;
+  private static final int PAGE_BITS = 10;
+ private static final int PAGE_ROWS = 1 << PAGE_BITS;
+ private static final int WARM_ROWS = 64;
   private static final int IN_WORD = -1;
 
   /** An object whose size varies. Its holder reports each change to {@link #noteBytes}. */
@@ -41,8 +43,8 @@ public final class KeyTable {
   /** For each key column its place among a row's objects, or {@link #IN_WORD}. */
   private final int[] keyObjects;
 
-  /** A row's key, in which a hash stands for each object, and then its numbers. */
-  private long[] words = {};
+  /** Rows: a key, in which a hash stands for each object, and then numbers. Growing copies one page. */
+  private long[][] pages = {};
 
   private @Nullable Object[] objects = {};
 
@@ -58,6 +60,10 @@ public final class KeyTable {
   private int end;
 
   private int capacity;
+
+ /** The rows that the objects and marks have room for. */
+ private int sideCapacity;
+
   private long objectBytes;
 
   /** What warming has read. Keeping it stops the compiler from dropping those reads. */
@@ -81,7 +87,7 @@ public final class KeyTable {
   }
 
   public long bytes() {
-    return (long) Long.BYTES * words.length
+    return (long) Long.BYTES * stride * capacity
         + (long) Integer.BYTES * (slots.length + objects.length)
         + objectBytes;
   }
@@ -99,7 +105,7 @@ public final class KeyTable {
       Column column = rows.column(cell);
       keyWords[cell] = column instanceof LongColumn longs ? longs.values() : wordsOf(column);
       if (column.marks() != null && marks == null) {
-        marks = new byte[capacity * keyCount];
+        marks = new byte[sideCapacity * keyCount];
       }
     }
     isPlain &= marks == null;
@@ -121,16 +127,16 @@ public final class KeyTable {
   }
 
   public long number(int id, int number) {
-    return words[id * stride + keyCount + number];
+    return page(id)[start(id) + keyCount + number];
   }
 
   public void setNumber(int id, int number, long value) {
-    words[id * stride + keyCount + number] = value;
+    page(id)[start(id) + keyCount + number] = value;
   }
 
   /** Returns what the number becomes. */
   public long addNumber(int id, int number, long change) {
-    return words[id * stride + keyCount + number] += change;
+    return page(id)[start(id) + keyCount + number] += change;
   }
 
   public long[] numbers(int[] ids, int number) {
@@ -150,7 +156,7 @@ public final class KeyTable {
   long keyCell(int id, int cell, long ifMarked) {
     return marks != null && marks[id * keyCount + cell] != Marks.VALUE
         ? ifMarked
-        : words[id * stride + cell];
+        : page(id)[start(id) + cell];
   }
 
   /** These rows' keys, in a list that the caller may add to. */
@@ -180,17 +186,13 @@ public final class KeyTable {
   void retain(IntPredicate test) {
     int kept = 0;
     for (int id = 0; id < size; id++) {
-      if (test.test(id)) {
-        move(id, kept++);
-      }
+      if (test.test(id) && kept++ < id) { move(id, kept - 1); }
     }
     if (kept == size) {
       return;
     }
     cutTo(kept);
-    if (4L * kept < capacity) {
-      resize(2 * kept);
-    }
+    if (2L * kept <= capacity) { resize(kept); }
     objectBytes = 0;
     for (int at = 0; at < kept * objectStride; at++) {
       objectBytes += bytesOf(objects[at]);
@@ -214,8 +216,8 @@ public final class KeyTable {
         read += slots[slotOf(hashes[row])];
       }
       for (int row = from; row < to; row++) {
-        int start = Math.max(0, slots[slotOf(hashes[row])] - 1) * stride;
-        read += words[start] + words[start + stride - 1];
+        int id = Math.max(0, slots[slotOf(hashes[row])] - 1);
+        read += page(id)[start(id)] + page(id)[start(id) + stride - 1];
       }
       warmed += read;
     }
@@ -227,7 +229,7 @@ public final class KeyTable {
     int id = size++;
     end = size;
     for (int cell = 0; cell < keyCount; cell++) {
-      words[id * stride + cell] = keyWords[cell][row];
+      page(id)[start(id) + cell] = keyWords[cell][row];
       if (marks != null) {
         marks[id * keyCount + cell] = rows.column(cell).mark(row);
       }
@@ -246,7 +248,7 @@ public final class KeyTable {
 
   private boolean hasWords(int id, long[][] keyWords, int row) {
     for (int cell = 0; cell < keyWords.length; cell++) {
-      if (words[id * stride + cell] != keyWords[cell][row]) {
+      if (page(id)[start(id) + cell] != keyWords[cell][row]) {
         return false;
       }
     }
@@ -272,7 +274,7 @@ public final class KeyTable {
     for (int id = 0; id < size; id++) {
       int hash = 0;
       for (int cell = 0; cell < keyCount; cell++) {
-        hash = mix(hash, words[id * stride + cell]);
+        hash = mix(hash, page(id)[start(id) + cell]);
       }
       int slot = slotOf(hash);
       while (slots[slot] != 0) {
@@ -291,21 +293,42 @@ public final class KeyTable {
     return hash & (slots.length - 1);
   }
 
+  private long[] page(int id) {
+    return pages[id >>> PAGE_BITS];
+  }
+
+  private int start(int id) {
+    return (id & (PAGE_ROWS - 1)) * stride;
+  }
+
   private void makeRoom() {
     if (end == capacity) {
-      resize(Math.max(CAPACITY_MIN, capacity + capacity / 2 + 1));
+      resize(capacity < PAGE_ROWS ? Math.max(CAPACITY_MIN, 2 * capacity) : capacity + PAGE_ROWS);
     }
   }
 
+  /** Only a first page that is alone may be short. */
   private void resize(int rowCount) {
-    capacity = rowCount;
-    words = Arrays.copyOf(words, Math.multiplyExact(capacity, stride));
-    objects = Arrays.copyOf(objects, Math.multiplyExact(capacity, objectStride));
-    marks = marks == null ? null : Arrays.copyOf(marks, capacity * keyCount);
+    int pageCount = Math.ceilDiv(rowCount, PAGE_ROWS);
+    int pageRows = Math.min(rowCount, PAGE_ROWS);
+    int oldCount = pages.length;
+    capacity = pageCount * pageRows;
+    pages = Arrays.copyOf(pages, pageCount);
+    if (oldCount > 0 && pageCount > 0 && pages[0].length != pageRows * stride) {
+      pages[0] = Arrays.copyOf(pages[0], pageRows * stride);
+    }
+    for (int page = oldCount; page < pageCount; page++) {
+      pages[page] = new long[pageRows * stride];
+    }
+    if (capacity > sideCapacity || capacity < sideCapacity / 2) {
+      sideCapacity = capacity + capacity / 2;
+      objects = Arrays.copyOf(objects, Math.multiplyExact(sideCapacity, objectStride));
+      marks = marks == null ? null : Arrays.copyOf(marks, sideCapacity * keyCount);
+    }
   }
 
   private void move(int from, int to) {
-    System.arraycopy(words, from * stride, words, to * stride, stride);
+    System.arraycopy(page(from), start(from), page(to), start(to), stride);
     if (objectStride > 0) {
       System.arraycopy(objects, from * objectStride, objects, to * objectStride, objectStride);
     }
@@ -315,7 +338,9 @@ public final class KeyTable {
   }
 
   private void cutTo(int rowCount) {
-    Arrays.fill(words, rowCount * stride, end * stride, 0);
+    for (int id = rowCount; id < end; id++) {
+      Arrays.fill(page(id), start(id), start(id) + stride, 0);
+    }
     Arrays.fill(objects, rowCount * objectStride, end * objectStride, null);
     if (marks != null) {
       Arrays.fill(marks, rowCount * keyCount, end * keyCount, Marks.VALUE);
@@ -327,7 +352,7 @@ public final class KeyTable {
   private long[] wordsAt(int[] ids, int offset) {
     long[] found = new long[ids.length];
     for (int row = 0; row < ids.length; row++) {
-      found[row] = words[ids[row] * stride + offset];
+      found[row] = page(ids[row])[start(ids[row]) + offset];
     }
     return found;
   }
