@@ -33,6 +33,10 @@ final class Flow implements ShardFlow {
   private static final int OPERATORS_PER_WEIGHING = 256;
   private static final int WEIGHING_TURNS_MAX = 8;
   private static final int AGE_EPOCHS = 256;
+
+  /** Most late revisions are only minutes late, and each miss costs as much as a hundred hits. */
+  private static final int AGES_PER_CACHE_AGE = 32;
+
   private static final long SMALL_BYTES_MAX = 1 << 20;
 
   private final Shard shard;
@@ -309,7 +313,9 @@ final class Flow implements ShardFlow {
         number += AGE_EPOCHS) {
       Running operator = operators.get(number);
       if (operator != null && operator.holder instanceof StateHolder holder) {
-        holder.state.age();
+        if ((epoch / AGE_EPOCHS + number / AGE_EPOCHS) % AGES_PER_CACHE_AGE == 0) {
+          holder.state.age();
+        }
         backlog.age(operator);
       }
     }

@@ -111,7 +111,7 @@ public final class AggregateState implements OperatorState {
 
   @Override
   public void shrink() {
-    caches.stream().filter(KeyCache::isWorthEmptying).forEach(KeyCache::clear);
+    caches.forEach(KeyCache::shrink);
   }
 
   @Override

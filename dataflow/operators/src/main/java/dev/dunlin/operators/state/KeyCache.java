@@ -18,14 +18,14 @@ public final class KeyCache {
   public static final int FIRST_NUMBER = 1;
 
   /** Past this, half of the keys go. It bounds the pause in which a table grows or is sifted. */
-  private static final int KEYS_MAX = 400_000;
+  private static final int KEYS_MAX = 4_000_000;
 
   /**
    * A cache of so few keys may hold much for each, and would have to read all that again at once.
    */
   private static final int PRECIOUS_KEYS_MAX = 16;
 
-  private static final int IDLE_AGES_MAX = 8;
+  private static final int IDLE_AGES_MAX = 2;
   private static final int SAMPLES = 16;
 
   /** The time of a key that has none. It is later than the bound of an empty store. */
@@ -91,14 +91,28 @@ public final class KeyCache {
     return table.size() > PRECIOUS_KEYS_MAX || calls == callsWhenAged;
   }
 
-  /** If it is overfull, evicts about the half of the keys that has been unused the longest. */
   public void bound() {
     if (isOverfull()) {
-      long[] uses = new long[SAMPLES];
-      Arrays.setAll(uses, at -> table.number(table.size() / SAMPLES * at, LAST_USE));
-      Arrays.sort(uses);
-      evict(id -> table.number(id, LAST_USE) <= uses[SAMPLES / 2]);
+      shrink();
     }
+  }
+
+  /** Evicts the past windows if those are much of it, or else the half that has been unused longest. */
+  public void shrink() {
+    if (table.size() <= PRECIOUS_KEYS_MAX) {
+      evict(_ -> isWorthEmptying());
+      return;
+    }
+    int[] samples = new int[SAMPLES];
+    Arrays.setAll(samples, at -> table.size() / SAMPLES * at);
+    long current = currentTime();
+    IntPredicate isPast = id -> timeOf(id) < current;
+    long[] uses = table.numbers(samples, LAST_USE);
+    Arrays.sort(uses);
+    evict(
+        Ids.where(samples, isPast).length >= SAMPLES / 4
+            ? isPast
+            : id -> table.number(id, LAST_USE) <= uses[SAMPLES / 2]);
   }
 
   public long bytes() {
@@ -115,11 +129,8 @@ public final class KeyCache {
     if (idleAges >= IDLE_AGES_MAX) {
       return _ -> true;
     }
-    // A few samples are of late revisions, which must not make their old windows current.
-    long[] times = recentTimes.clone();
-    Arrays.sort(times);
-    long current = times[(int) Math.min(calls, SAMPLES) / 4];
-    return id -> table.number(id, LAST_USE) <= usedAfter && timeOf(id) < current;
+    long current = currentTime();
+return id -> table.number(id, LAST_USE) <= usedAfter && timeOf(id) < current;
   }
 
   public void evict(IntPredicate leaves) {
@@ -134,6 +145,13 @@ public final class KeyCache {
 
   public void clear() {
     table.retain(_ -> false);
+  }
+
+  /** The earliest window in use. A few samples are of late revisions, and those do not count. */
+  private long currentTime() {
+    long[] times = recentTimes.clone();
+    Arrays.sort(times);
+    return times[(int) Math.min(calls, SAMPLES) / 4];
   }
 
   private long timeOf(int id) {

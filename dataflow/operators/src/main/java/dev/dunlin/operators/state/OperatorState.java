@@ -33,10 +33,10 @@ public interface OperatorState {
   /** The operator is new. Its next changes include any row that it has without input. */
   default void begin() {}
 
-  /** To be called every few seconds. What has gone quiet leaves the cache. */
+  /** To be called every few minutes. What has gone quiet leaves the cache. */
   default void age() {}
 
-  /** Frees what memory it can. */
+  /** Frees much of the cache, beginning with what is least likely to be needed. */
   default void shrink() {}
 
   /** About how much memory the cache holds. */
