@@ -56,8 +56,8 @@ final class RankCut {
   static final int NUMBER_COUNT = REFILLS + 1;
 
   private static final long PLACES_MAX = 100_000;
-  private static final int SPARES_MIN = 4;
-  private static final int DOUBLINGS_MAX = 14;
+  private static final int SPARES_MIN = 2;
+  private static final int DOUBLINGS_MAX = 15;
 
   private final RankState rank;
   private final RowOrder order;
@@ -106,9 +106,14 @@ final class RankCut {
     rank.add(near);
     // Rows that become leaders at once cancel here, and never reach the rest.
     List<Batch> toRest = new ArrayList<>(List.of(near));
-    if (near.hasDeletes()) {
-      refill(Ids.where(touched, id -> lastCached(id) != NONE), toRest);
+    IntArrayList weakened = new IntArrayList(0);
+    for (int row = 0; row < ids.length; row++) {
+      if (sides[row] == NEAR && rows.weights()[row] < 0 && lastCached(ids[row]) != NONE) {
+        partitions.setNumber(ids[row], LAST_CACHED, 0);
+        weakened.add(ids[row]);
+      }
     }
+    refill(weakened.toArray(), toRest);
     List<Batch> shown = new ArrayList<>();
     rank.flush(placed -> {
       shown.add(placed.withColumns(placed.columns().subList(0, rank.width)));
@@ -124,7 +129,10 @@ final class RankCut {
     if (!toRest.isEmpty()) {
       stores.add(REST, Batches.net(toRest));
     }
-    trim(touched);
+    // A filled partition that has only gained rows is still filled, and has the same last row.
+    trim(
+        Ids.where(
+            touched, id -> lastCached(id) == NONE || partitions.number(id, GAINED) > spares(id)));
   }
 
   /** Reads more rows for those of some partitions that no longer fill their places. */
@@ -194,15 +202,16 @@ final class RankCut {
       int last = owners[at] == NONE ? NONE : walkPlaces(owners[at]);
       if (last != NONE && partitions.number(id, GAINED) > spares(id)) {
         last = listSurplus(last, spares(id), surplus);
+        while (!surplus.isEmpty()) {
+          sorted.remove(owners[at], surplus.removeLast());
+        }
         partitions.setNumber(id, GAINED, 0);
       } else if (last != NONE) {
         last = sorted.last(owners[at]);
       }
       partitions.setNumber(id, LAST_CACHED, last + 1L);
     }
-    if (!surplus.isEmpty()) {
-      rank.load(sorted.read(surplus.toArray(), rank.width).negate());
-    }
+    
   }
 
   /** Goes on with a walk that has filled the places. Returns the last row that stays. */
