@@ -211,7 +211,6 @@ final class RankCut {
       }
       partitions.setNumber(id, LAST_CACHED, last + 1L);
     }
-    
   }
 
   /** Goes on with a walk that has filled the places. Returns the last row that stays. */

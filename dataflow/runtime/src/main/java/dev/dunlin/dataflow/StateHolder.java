@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** An operator whose state is in the shard's state tree: any but a table, constants or a join. */
 class StateHolder implements Holder {
   /** Larger input is applied in slices, so that other work gets its turns. */
-  private static final int SLICE_ROWS = 8_192;
+  private static final int SLICE_ROWS = 4_096;
 
   final OperatorState state;
 
@@ -111,7 +111,7 @@ class StateHolder implements Holder {
   }
 
   long storedRowCount(long version) {
-    return store(0).at(version).rowCount();
+    return state.snapshotRowCount(new Stores.Draft(parts, version));
   }
 
   /** The changes that more input would make to what {@link #read} gives. Nothing is stored. */

@@ -105,6 +105,16 @@ public final class AggregateState implements OperatorState {
   }
 
   @Override
+  public long snapshotRowCount(Stores stores) {
+    long groupCount = stores.saved(0).rowCount();
+    long valuesMax = summaries == null ? Long.MAX_VALUE : Summaries.LARGE_ROWS_MIN * groupCount;
+    return groupCount
+        + layout.bags.stream()
+            .mapToLong(bag -> Math.min(valuesMax, stores.saved(bag.part()).rowCount()))
+            .sum();
+  }
+
+  @Override
   public void age() {
     caches.forEach(each -> each.evict(each.age()));
   }

@@ -23,7 +23,7 @@ import java.util.Objects;
  */
 final class Summaries {
   /** A smaller group's values fit one stored block, which costs no more to read than a summary. */
-  private static final int LARGE_ROWS_MIN = 64;
+  static final int LARGE_ROWS_MIN = 64;
 
   private final int part;
   private final int keyCount;

@@ -97,7 +97,9 @@ public final class KeyCache {
     }
   }
 
-  /** Evicts the past windows if those are much of it, or else the half that has been unused longest. */
+  /**
+   * Evicts the past windows if those are much of it, or else the half that has been unused longest.
+   */
   public void shrink() {
     if (table.size() <= PRECIOUS_KEYS_MAX) {
       evict(_ -> isWorthEmptying());
@@ -130,7 +132,7 @@ public final class KeyCache {
       return _ -> true;
     }
     long current = currentTime();
-return id -> table.number(id, LAST_USE) <= usedAfter && timeOf(id) < current;
+    return id -> table.number(id, LAST_USE) <= usedAfter && timeOf(id) < current;
   }
 
   public void evict(IntPredicate leaves) {

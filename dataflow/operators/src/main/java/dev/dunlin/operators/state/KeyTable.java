@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A flat hash table. Each key has a row of numbers, which start at zero, and of objects, which
- * start as null. Rows lie end to end in a few arrays, so an update touches a slot and a row, and makes
- * no garbage. Ids count up from 0, and change only in {@link #retain}.
+ * start as null. Rows lie end to end in a few arrays, so an update touches a slot and a row, and
+ * makes no garbage. Ids count up from 0, and change only in {@link #retain}.
  */
 public final class KeyTable {
   private static final long SCATTER = 0x9E3779B97F4A7C15L;
   private static final int CAPACITY_MIN = 4;
   private static final int OBJECT_BYTES = 48;
   private static final int PAGE_BITS = 10;
- private static final int PAGE_ROWS = 1 << PAGE_BITS;
- private static final int WARM_ROWS = 64;
+  private static final int PAGE_ROWS = 1 << PAGE_BITS;
+  private static final int WARM_ROWS = 64;
   private static final int IN_WORD = -1;
 
   /** An object whose size varies. Its holder reports each change to {@link #noteBytes}. */
@@ -43,7 +43,9 @@ public final class KeyTable {
   /** For each key column its place among a row's objects, or {@link #IN_WORD}. */
   private final int[] keyObjects;
 
-  /** Rows: a key, in which a hash stands for each object, and then numbers. Growing copies one page. */
+  /**
+   * Rows: a key, in which a hash stands for each object, and then numbers. Growing copies one page.
+   */
   private long[][] pages = {};
 
   private @Nullable Object[] objects = {};
@@ -61,8 +63,8 @@ public final class KeyTable {
 
   private int capacity;
 
- /** The rows that the objects and marks have room for. */
- private int sideCapacity;
+  /** The rows that the objects and marks have room for. */
+  private int sideCapacity;
 
   private long objectBytes;
 
@@ -186,13 +188,17 @@ public final class KeyTable {
   void retain(IntPredicate test) {
     int kept = 0;
     for (int id = 0; id < size; id++) {
-      if (test.test(id) && kept++ < id) { move(id, kept - 1); }
+      if (test.test(id) && kept++ < id) {
+        move(id, kept - 1);
+      }
     }
     if (kept == size) {
       return;
     }
     cutTo(kept);
-    if (2L * kept <= capacity) { resize(kept); }
+    if (2L * kept <= capacity) {
+      resize(kept);
+    }
     objectBytes = 0;
     for (int at = 0; at < kept * objectStride; at++) {
       objectBytes += bytesOf(objects[at]);

@@ -27,6 +27,11 @@ public interface OperatorState {
   /** Gives the operator's rows whose keys hash onto an arc. It leaves the cache alone. */
   void snapshot(Stores stores, Arc arc, Consumer<Batch> rows);
 
+  /** About how many stored rows a snapshot of all keys reads. */
+  default long snapshotRowCount(Stores stores) {
+    return stores.saved(0).rowCount();
+  }
+
   /** From now on, changes and snapshots may lack the rows below these floors. */
   default void showOnly(Floors floors) {}
 
