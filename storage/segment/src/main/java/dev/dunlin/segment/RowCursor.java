@@ -40,7 +40,7 @@ public final class RowCursor {
     SortedRows rows = now.read(from, to);
     left -= to - from;
     from = to % Positions.END;
-    Batch selected = rows == null ? null : select.apply(rows.rows());
+    Batch selected = rows == null ? null : select.apply(rows.slice(0, rows.size()));
     if (selected != null && !selected.isEmpty()) {
       out.accept(selected);
     }

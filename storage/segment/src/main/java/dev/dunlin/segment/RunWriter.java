@@ -60,7 +60,7 @@ final class RunWriter {
     if (blockFirsts.size() == Page.BLOCKS) {
       endPage();
     }
-    Batch most = rows.rows().slice(from, Math.min(rows.size(), from + settings.blockRows()));
+    Batch most = rows.slice(from, Math.min(rows.size(), from + settings.blockRows()));
     long bytesMax = (long) settings.blockRows() * SegmentSettings.ROW_BYTES;
     Batch block = most.slice(0, RowBytes.endOfRun(most, 0, bytesMax));
     blockFirsts.add(rows.positions()[from]);
