@@ -107,6 +107,10 @@ final class JoinInputs {
     BitSet own = columnsOf(step, side, node.columnsRead());
     if (step.isOfFirstPlanVersion()) {
       own.set(0, Arm.types(step.inputs().get(side)).size());
+    } else if (node.operator().lineage().multiplies()
+        && (side == 0 || step.types().size() > Arm.types(step.left()).size())) {
+      // Rows that folded into one would have their weights multiplied, which could overflow.
+      Lineage.rowKey(step.inputs().get(side), sources).forEach(own::set);
     }
     return own;
   }

@@ -116,6 +116,17 @@ class RunawayTest implements FakeCluster.Observer {
   }
 
   @Test
+  void rowsThatDifferOnlyInUnreadColumnsDoNotOverflowAChainOfJoins() {
+    RelationId count =
+        add(
+            "SELECT count(*) FROM t, t b, t c, t d, t e WHERE b.a = t.a AND c.a = t.a AND d.a = t.a AND e.a = t.a");
+
+    long halted = run(Map.of(LEFT, rows(10_000, 1)));
+
+    assertThat(firstSigns).isEqualTo(Map.of(count, halted));
+  }
+
+  @Test
   void onlyJoinsWithNoKeyOnEitherSideCanMultiply() {
     add("SELECT t.s FROM t JOIN u ON u.id = t.a JOIN t AS again ON again.id = u.b");
     add("SELECT t.s FROM u JOIN t ON t.a = u.id WHERE t.b IN (SELECT b FROM u)");

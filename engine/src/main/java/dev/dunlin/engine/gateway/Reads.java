@@ -45,6 +45,7 @@ final class Reads {
    */
   private static final long FRESH_WAIT_MILLIS = 2_000;
 
+  private static final long WORK_WAIT_MILLIS = 30_000;
   private static final long FEW_BYTES_MAX = 1 << 10;
   private static final long ANSWER_WAIT_MILLIS = 60_000;
 
@@ -219,10 +220,30 @@ final class Reads {
     boolean stale = version < read.versionWanted;
     if (version < read.versionMin
         || !gathers.hasRoom()
-        || (stale && desk.nowMillis() - read.wantedAtMillis < FRESH_WAIT_MILLIS)) {
+        || (stale && goesOnWaiting(read, cluster))) {
       return false;
     }
     return tryAskAt(read, version, stale, cluster.rules());
+  }
+
+  /**
+   * If the tables have reached the version, the cluster is whole and only a view is still at work,
+   * as on a large correction. A query that could not take an older version then waits for it.
+   */
+  private boolean goesOnWaiting(Read read, Cluster cluster) {
+    long waitedMillis = desk.nowMillis() - read.wantedAtMillis;
+    if (waitedMillis < FRESH_WAIT_MILLIS) {
+      return true;
+    }
+    List<RelationId> table =
+        cluster.rules().catalog().relations().stream()
+            .filter(Relation.Table.class::isInstance)
+            .map(Relation::id)
+            .limit(1)
+            .toList();
+    return waitedMillis < WORK_WAIT_MILLIS
+        && cluster.finishedFor(table) >= read.versionWanted
+        && !read.query.usesVersion();
   }
 
   private boolean tryAsk(Read read, Desk.Standstill still, boolean hasWaited) {

@@ -2,6 +2,7 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.expr.Expr;
 import java.util.List;
 import java.util.Map;
 
@@ -18,5 +19,16 @@ public record Query(
     Map<RelationId, Overlay> overlays) {
   public Query(Rel rows, List<Field> fields, List<SortKey> order, long offset, long limit) {
     this(rows, fields, order, offset, limit, Map.of());
+  }
+
+  /** Whether it reads {@code _version} anywhere. */
+  public boolean usesVersion() {
+    Rel without =
+        Rels.mapExpressions(
+            rows,
+            expr ->
+                expr.mapLeaves(leaf ->
+                    leaf instanceof Expr.ReadVersion ? new Expr.Literal(leaf.type(), 0L) : leaf));
+    return !without.equals(rows);
   }
 }

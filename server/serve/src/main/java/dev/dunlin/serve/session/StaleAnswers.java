@@ -6,10 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Query;
-import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.Rels;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -53,21 +50,11 @@ final class StaleAnswers {
    */
   private static boolean carriesVersion(Query query, Batch rows, long version) {
     return !rows.isEmpty()
-        && usesVersion(query.rows())
+        && query.usesVersion()
         && IntStream.range(0, query.fields().size())
             .anyMatch(c ->
                 rows.column(c) instanceof LongColumn cells
                     && Arrays.stream(cells.values(), 0, rows.size())
                         .allMatch(cell -> cell == version));
-  }
-
-  private static boolean usesVersion(Rel rows) {
-    Rel without =
-        Rels.mapExpressions(
-            rows,
-            expr ->
-                expr.mapLeaves(leaf ->
-                    leaf instanceof Expr.ReadVersion ? new Expr.Literal(leaf.type(), 0L) : leaf));
-    return !without.equals(rows);
   }
 }
