@@ -209,28 +209,22 @@ final class Gathers {
     CompletableFuture<?> taken = requireNonNull(gather.overflow).take(part.rows());
     hold(part.rows(), taken);
     var _ =
-        taken.whenCompleteAsync(
-            (_, failure) -> {
-              Cluster cluster = desk.readable();
-              if (failure != null) {
-                failed(
-                    part.ticket(),
-                    SqlException.of(
-                        (RuntimeException)
-                            (failure instanceof CompletionException
-                                ? requireNonNull(failure.getCause())
-                                : failure)));
-              } else if (cluster != null && open.containsKey(part.ticket())) {
-                Message.Ask more =
-                    new Message.Ask(
-                        desk.place().self(),
-                        part.ticket(),
-                        gather.version,
-                        new Question.More(count));
-                cluster.sendToOwner(part.shard(), new Message.AskOne(part.shard(), more));
-              }
-            },
-            desk.hub);
+        taken.whenComplete(
+            (_, failure) -> desk.hub.execute(() -> goOn(part, gather, count, failure)));
+  }
+
+  private void goOn(
+      Message.Answered part, Gather gather, int partsTaken, @Nullable Throwable failure) {
+    Cluster cluster = desk.readable();
+    if (failure != null) {
+      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+      failed(part.ticket(), SqlException.of((RuntimeException) requireNonNull(cause)));
+    } else if (cluster != null && open.containsKey(part.ticket())) {
+      Message.Ask more =
+          new Message.Ask(
+              desk.place().self(), part.ticket(), gather.version, new Question.More(partsTaken));
+      cluster.sendToOwner(part.shard(), new Message.AskOne(part.shard(), more));
+    }
   }
 
   void failed(long ticket, SqlException error) {

@@ -187,8 +187,14 @@ final class Subscriber {
   /** Changes would pile up while so large a snapshot is read, so they are fetched after it. */
   private CompletableFuture<?> putAway(List<Tagged> part, Spool spool) {
     leaveFeed();
-    return CompletableFuture.runAsync(
-        () -> part.forEach(rows -> spool.add(rows.encodedRows())), desk.queries);
+    CompletableFuture<Spool> taken = new CompletableFuture<>();
+    desk.compute(
+        taken,
+        () -> {
+          part.forEach(rows -> spool.add(rows.encodedRows()));
+          return spool;
+        });
+    return taken;
   }
 
   private void fetchHistory(long through) {
