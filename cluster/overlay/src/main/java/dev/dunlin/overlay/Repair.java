@@ -1,4 +1,6 @@
 package dev.dunlin.overlay;
+import java.util.HashSet;
+import java.util.ArrayList;
 
 import dev.dunlin.core.NodeId;
 import java.util.Comparator;
@@ -19,6 +21,9 @@ final class Repair {
   private final Map<NodeId, Integer> owned;
   private final List<NodeId> takers;
   private final List<NodeId> up;
+
+  /** The groups whose new owner might as well be their other complete replica. */
+  private final List<Draft.Group> inherited = new ArrayList<>();
 
   Repair(Draft draft, Facts facts, Set<NodeId> interrupted) {
     this.draft = draft;
@@ -42,6 +47,36 @@ final class Repair {
               && group.nodes.size() == Founding.GROUP_SIZE
               && group.nodes.stream().allMatch(draft::isUp);
     }
+    for (Draft.Group group : inherited) {
+      NodeId heir = group.owner();
+      var _ = passOn(heir, group.weight, owned.getOrDefault(heir, 0), new HashSet<>());
+    }
+  }
+
+  /**
+   * Looks for a chain of inherited shards that, each going to its other replica, takes one from a node
+   * and leaves all under this load. The busiest heir decides how long a failover takes.
+   */
+  private boolean passOn(NodeId from, int weight, int load, Set<NodeId> tried) {
+    tried.add(from);
+    for (Draft.Group group : inherited) {
+      if (group.weight != weight || !group.owner().equals(from)) {
+        continue;
+      }
+      for (NodeId to : group.followers()) {
+        if (group.complete.contains(to)
+            && !draft.isLeaving(to)
+            && !draft.isSlow(to)
+            && !tried.contains(to)
+            && (owned.getOrDefault(to, 0) + weight < load || passOn(to, weight, load, tried))) {
+          group.makeOwner(to);
+          owned.merge(from, -weight, Integer::sum);
+          owned.merge(to, weight, Integer::sum);
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void updateTrust(Draft.Group group) {
@@ -88,6 +123,9 @@ final class Repair {
                 .thenComparing(draft::isSlow)
                 .thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {
+          if (!heir.equals(group.successor)) {
+ inherited.add(group);
+ }
           group.makeOwner(heir);
           owned.merge(heir, group.weight, Integer::sum);
         });

@@ -177,6 +177,17 @@ class PlacementTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"5,4", "6,4", "5,8", "9,4"})
+  void theShardsOfANodeThatFailsAreSharedEvenlyAtOnce(int nodes, int shardsPerNode) {
+    Roster roster = founded(nodes, shardsPerNode, nodes, false);
+    for (Member failed : roster.members()) {
+      Ring ring = new Ring(next(roster, Set.of(failed.id()), List.of()));
+      assertThat(roster.members())
+          .allMatch(member -> ring.ownedBy(member.id()).size() <= Math.ceilDiv(nodes * shardsPerNode, nodes - 1));
+    }
+  }
+
   @Test
   void aNodeThatReturnsGetsItsShardsOneAtATime() {
     NodeId returned = new NodeId(2);
