@@ -56,3 +56,5 @@ and an old disk is short but never wrong. "Copying" then matters only for choosi
 - The grid is made of the present owners, so above one hop, a failure shifts places and changes many links.
 
 None of these three has been measured at scale.
+
+They proved too high under 3,000 queries. [Terms](terms.md) and links that send again have since taken over two of the three jobs.

@@ -1,9 +1,9 @@
 package dev.dunlin.overlay;
-import java.util.HashSet;
-import java.util.ArrayList;
 
 import dev.dunlin.core.NodeId;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,8 +54,8 @@ final class Repair {
   }
 
   /**
-   * Looks for a chain of inherited shards that, each going to its other replica, takes one from a node
-   * and leaves all under this load. The busiest heir decides how long a failover takes.
+   * Looks for a chain of inherited shards that, each going to its other replica, takes one from a
+   * node and leaves all under this load. The busiest heir decides how long a failover takes.
    */
   private boolean passOn(NodeId from, int weight, int load, Set<NodeId> tried) {
     tried.add(from);
@@ -124,8 +124,8 @@ final class Repair {
                 .thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {
           if (!heir.equals(group.successor)) {
- inherited.add(group);
- }
+            inherited.add(group);
+          }
           group.makeOwner(heir);
           owned.merge(heir, group.weight, Integer::sum);
         });

@@ -184,7 +184,8 @@ class PlacementTest {
     for (Member failed : roster.members()) {
       Ring ring = new Ring(next(roster, Set.of(failed.id()), List.of()));
       assertThat(roster.members())
-          .allMatch(member -> ring.ownedBy(member.id()).size() <= Math.ceilDiv(nodes * shardsPerNode, nodes - 1));
+          .allMatch(member ->
+              ring.ownedBy(member.id()).size() <= Math.ceilDiv(nodes * shardsPerNode, nodes - 1));
     }
   }
 
