@@ -208,7 +208,8 @@ final class Archive {
           error -> {
             // The view may be there, and still building, from a try that got no answer.
             Users.requireReason(
-                Users.isPassing(error) || error.state().equals(SqlState.OUTDATED_PLAN),
+                users.isPassingFor(definitions.getFirst(), error)
+                    || error.state().equals(SqlState.OUTDATED_PLAN),
                 definitions.getFirst(),
                 error);
             define(finish);

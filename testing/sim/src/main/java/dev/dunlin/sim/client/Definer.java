@@ -91,9 +91,7 @@ final class Definer {
   }
 
   private void failed(Step step, SqlException error) {
-    boolean mayBuild = step.sql().contains("MATERIALIZED VIEW") && !step.sql().startsWith("DROP");
-    boolean isPassing = mayBuild ? users.isPassingForWrites(error) : Users.isPassing(error);
-    if (!isPassing && !error.state().equals(SqlState.OUTDATED_PLAN)) {
+    if (!users.isPassingFor(step.sql(), error) && !error.state().equals(SqlState.OUTDATED_PLAN)) {
       // A DROP of a view cancels its build.
       boolean isDropped =
           error.state().equals(SqlState.CANCELED)

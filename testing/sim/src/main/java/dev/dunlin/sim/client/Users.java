@@ -87,6 +87,12 @@ final class Users {
         || (error.state().equals(SqlState.DISK_FULL) && cluster.wasEverShortOfDisk());
   }
 
+  /** A build needs disk as a write does. No other definition may be refused for that. */
+  boolean isPassingFor(String definition, SqlException error) {
+    boolean mayBuild = definition.contains("MATERIALIZED VIEW") && !definition.startsWith("DROP");
+    return mayBuild ? isPassingForWrites(error) : isPassing(error);
+  }
+
   static void requireReason(boolean hasReason, String what, SqlException error) {
     if (!hasReason) {
       AssertionError violation =
