@@ -37,15 +37,26 @@ final class FlowBenchmark {
   /** One payment in this many is deleted, as many epochs later. */
   private static final int DELETED_ONE_IN = 50;
 
-  private FlowBenchmark() {}
+  /** For each payment. */
+record Cost(double micros, double rowsSent, double garbageBytes, double savedBytes, double cacheBytes) {
+ @Override public String toString() {
+  return "for each payment: %.1f us, %.1f rows sent, and bytes: %.0f of garbage, %.0f of checkpoints, %.0f of caches".formatted(micros, rowsSent, garbageBytes, savedBytes, cacheBytes);
+ }
+}
+
+private FlowBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
     QuerySet queries = QuerySet.read(Path.of(arguments[0])).first(Integer.parseInt(arguments[1]));
-    int shards = Integer.parseInt(arguments[2]);
-    int shardRows = Integer.parseInt(arguments[3]);
-    int epochRows = shards * shardRows;
-    int epochs = Integer.parseInt(arguments[4]) / epochRows;
-    Scale scale = new Scale(CARDS, 0);
+int payments = Integer.parseInt(arguments[4]);
+System.out.println(measure(queries, CARDS, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), payments / 2, payments / 2));
+}
+
+static Cost measure(QuerySet queries, int cards, int shards, int shardRows, int warmUpPayments, int payments) {
+int epochRows = shards * shardRows;
+int warmUpEpochs = warmUpPayments / epochRows;
+int epochs = warmUpEpochs + payments / epochRows;
+Scale scale = new Scale(cards, 0);
     Generator generator =
         new Generator(new Workload(queries, Scenario.STEADY, scale, 1), START_MICROS);
     LoopedShards cluster = new LoopedShards(queries, shards, SHARD_RATE / shardRows);
@@ -59,7 +70,7 @@ final class FlowBenchmark {
     Deque<Batch> deletes = new ArrayDeque<>();
     Reading start = null;
     for (int epoch = 0; epoch < epochs; epoch++) {
-      if (epoch == epochs / 2) {
+      if (epoch == warmUpEpochs) {
         start = Reading.of(cluster);
       }
       long slot = (long) epoch * epochRows;
@@ -71,7 +82,7 @@ final class FlowBenchmark {
               ? Batch.concat(List.of(rows, deletes.removeFirst()))
               : rows);
     }
-    Reading.of(cluster).printSince(requireNonNull(start), (epochs - epochs / 2.0) * epochRows);
+    return Reading.of(cluster).since(requireNonNull(start), (double) (epochs - warmUpEpochs) * epochRows);
   }
 
   private static Batch newPayments(Inputs inputs) {
@@ -92,15 +103,6 @@ final class FlowBenchmark {
           cluster.stateBytes());
     }
 
-    void printSince(Reading start, double events) {
-      System.out.printf(
-          "for each payment: %.1f us, %.1f rows sent, and bytes: %.0f of garbage, %.0f of"
-              + " checkpoints, %.0f of state%n",
-          (nanos - start.nanos) / events / 1000,
-          (sent - start.sent) / events,
-          (garbage - start.garbage) / events,
-          (saved - start.saved) / events,
-          (state - start.state) / events);
-    }
-  }
-}
+Cost since(Reading start, double events) {
+ return new Cost((nanos - start.nanos) / events / 1000, (sent - start.sent) / events, (garbage - start.garbage) / events, (saved - start.saved) / events, (state - start.state) / events);
+} } }
