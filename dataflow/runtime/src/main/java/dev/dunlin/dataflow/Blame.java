@@ -29,10 +29,6 @@ final class Blame {
         .toList();
   }
 
-  static boolean isOpenEnded(Feed feed) {
-    return termsOf(feed).anyMatch(OpenEnded::isIn);
-  }
-
   static boolean uses(ViewPlan view, Object call) {
     return Stream.concat(view.tail().conditions().stream(), view.tail().columns().stream())
         .anyMatch(expression -> contains(expression, call));

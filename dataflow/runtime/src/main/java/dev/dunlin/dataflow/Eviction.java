@@ -39,9 +39,10 @@ public record Eviction(long freedBytes, Optional<Pinned> pinned) {
     for (Running operator : holding) {
       if (freed < bytes) {
         operator.holder.shrink();
-        long left = operator.holder.bytes();
-        freed += operator.bytes - left;
-        operator.bytes = left;
+        long before = operator.bytes;
+        operator.weigh();
+        long left = operator.bytes;
+        freed += before - left;
         most = left > most.bytes() ? new Pinned(operator.number, left) : most;
       }
       operator.rowCountBefore += (operator.rowCount - operator.rowCountBefore) / 2;

@@ -148,10 +148,13 @@ record Family(
   boolean covers(Family other) {
     return stage == other.stage
         && kind == other.kind
-        && keyTypes.equals(other.keyTypes)
+        && hasKeyOf(other)
         && otherTypes.equals(other.otherTypes)
-        && placedBy.equals(other.placedBy)
         && hasRoomFor(other.calls);
+  }
+
+  boolean hasKeyOf(Family other) {
+    return keyTypes.equals(other.keyTypes) && placedBy.equals(other.placedBy);
   }
 
   boolean hasRoomFor(List<CallShape> wanted) {

@@ -4,7 +4,6 @@ import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import com.carrotsearch.hppc.cursors.ObjectCursor;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
@@ -30,14 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flow implements ShardFlow {
   private static final int TURN_ROWS = 4_096;
-  private static final int OPERATORS_PER_WEIGHING = 256;
-  private static final int WEIGHING_TURNS_MAX = 8;
   private static final int AGE_EPOCHS = 256;
 
   /** Most late revisions are only minutes late, and each miss costs as much as a hundred hits. */
   private static final int AGES_PER_CACHE_AGE = 32;
-
-  private static final long SMALL_BYTES_MAX = 1 << 20;
 
   private final Shard shard;
   private final List<Epoch> open = new ArrayList<>();
@@ -58,7 +53,7 @@ final class Flow implements ShardFlow {
   private long finishedCut;
   private int turn;
   private boolean hasStageFinished;
-  private long weighings;
+  private long cacheBytes;
 
   /** Set while later epochs are open, for readers on other threads. */
   private volatile @Nullable Progress progress;
@@ -266,22 +261,7 @@ final class Flow implements ShardFlow {
 
   @Override
   public long bytes() {
-    // Reaching a small state costs far more than it could have grown by, so those take turns.
-    int turns = Math.min(1 + operators.size() / OPERATORS_PER_WEIGHING, WEIGHING_TURNS_MAX);
-    weighings++;
-    plan.fills().filling().forEach(number -> operators.get(number).mayLeap = true);
-    long bytes = 0;
-    for (ObjectCursor<Running> each : operators.values()) {
-      Running operator = each.value;
-      if ((operator.number + weighings) % turns == 0
-          || operator.bytes > SMALL_BYTES_MAX
-          || operator.mayLeap) {
-        operator.bytes = operator.holder.bytes();
-        operator.mayLeap = operator.node.operator().lineage().amplified();
-      }
-      bytes += operator.bytes;
-    }
-    return bytes;
+    return cacheBytes;
   }
 
   /** By all its joins so far. */
@@ -317,6 +297,10 @@ final class Flow implements ShardFlow {
           holder.state.age();
         }
         backlog.age(operator);
+      }
+      // A join also fills the caches of the arrangements that it reads.
+      if (operator != null) {
+        operator.weigh();
       }
     }
   }
@@ -441,7 +425,7 @@ final class Flow implements ShardFlow {
   }
 
   private void add(Node node, long epoch) {
-    Running operator = new Running(node, epoch, shard);
+    Running operator = new Running(node, epoch, shard, more -> cacheBytes += more);
     operators.put(operator.number, operator);
     if (node.operator().step() instanceof Step.Join join
         && join.storage() == Step.Join.Storage.RIGHT_ARRANGED) {
@@ -457,7 +441,7 @@ final class Flow implements ShardFlow {
   private void remove(Operator operator) {
     // A cut from before this plan may still lack the operator's rows.
     backlog.catchUp(operators.get(operator.number()));
-    operators.remove(operator.number());
+    cacheBytes -= operators.remove(operator.number()).bytes;
     halts.remove(operator.number());
     if (operator.step() instanceof Step.Table table) {
       tables.remove(table.scan().relation());

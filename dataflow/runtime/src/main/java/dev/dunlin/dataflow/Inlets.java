@@ -16,6 +16,13 @@ final class Inlets {
   /** A stage with this many families puts new aggregates into wider ones, where it has them. */
   private static final int EXACT_FAMILIES_MAX = 12;
 
+  /**
+   * The first shapes that are placed by one column have their own families all the same. Those are
+   * the common ones, whose idle calls would cost the most, and a {@link Shuffle} leaves their lanes
+   * nearly empty.
+   */
+  private static final int EXACT_FAMILIES_PER_KEY = 8;
+
   private static final int MERGED_CALLS_MAX = 12;
 
   private final SequencedMap<Family, Inlet> byFamily = new LinkedHashMap<>();
@@ -46,7 +53,10 @@ final class Inlets {
   Family familyFor(int stage, Step.Aggregate aggregate, List<Integer> placedBy) {
     Family exact = Family.ofPartials(stage, aggregate, placedBy);
     List<Family> families = byFamily.keySet().stream().filter(f -> f.stage() == stage).toList();
-    if (families.size() < EXACT_FAMILIES_MAX) {
+    boolean isAmongFirstOfItsKey =
+        placedBy.size() == 1
+            && families.stream().filter(exact::hasKeyOf).count() < EXACT_FAMILIES_PER_KEY;
+    if (families.size() < EXACT_FAMILIES_MAX || isAmongFirstOfItsKey) {
       return exact;
     }
     return families.stream()
@@ -58,9 +68,7 @@ final class Inlets {
   /** A new family that also has the calls of an old one, so that later aggregates will fit it. */
   private static Family widest(Family exact, List<Family> families) {
     return families.stream()
-        .filter(family ->
-            family.keyTypes().equals(exact.keyTypes())
-                && family.placedBy().equals(exact.placedBy()))
+        .filter(exact::hasKeyOf)
         .map(exact::merge)
         .filter(family -> family.calls().size() <= MERGED_CALLS_MAX)
         .max(Comparator.comparingInt(family -> family.calls().size()))

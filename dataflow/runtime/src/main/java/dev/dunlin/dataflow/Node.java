@@ -3,7 +3,6 @@ package dev.dunlin.dataflow;
 import com.carrotsearch.hppc.IntHashSet;
 import dev.dunlin.core.Arc;
 import dev.dunlin.dataflow.match.Fanout;
-import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -30,16 +29,23 @@ final class Node {
   private final IntTrie<Feed> feeds;
   private final IntTrie<Tap> taps;
   private final int viewCount;
+  private final FeedIndexes indexes;
   private @Nullable Map<BitSet, Fanout<Inlet>> fanouts;
   private @Nullable List<Shuffle> shuffles;
   private @Nullable List<Bundle> bundles;
   private @Nullable BitSet columnsRead;
 
   Node(Operator operator) {
-    this(operator, new IntTrie<>(), new IntTrie<>(), 0);
+    this(operator, new IntTrie<>(), new IntTrie<>(), 0, new FeedIndexes());
   }
 
-  private Node(Operator operator, IntTrie<Feed> feeds, IntTrie<Tap> taps, int viewCount) {
+  private Node(
+      Operator operator,
+      IntTrie<Feed> feeds,
+      IntTrie<Tap> taps,
+      int viewCount,
+      FeedIndexes indexes) {
+    this.indexes = indexes;
     this.operator = operator;
     this.feeds = feeds;
     this.taps = taps;
@@ -110,32 +116,32 @@ final class Node {
 
   Node with(Feed feed) {
     int number = feed.number();
-    return new Node(operator, feeds.with(number, feed), taps.without(number), viewCount);
+    return new Node(operator, feeds.with(number, feed), taps.without(number), viewCount, indexes);
   }
 
   Node with(Tap tap) {
     int number = tap.feed().number();
-    return new Node(operator, feeds.without(number), taps.with(number, tap), viewCount);
+    return new Node(operator, feeds.without(number), taps.with(number, tap), viewCount, indexes);
   }
 
   Node without(Feed feed) {
     int number = feed.number();
-    return new Node(operator, feeds.without(number), taps.without(number), viewCount);
+    return new Node(operator, feeds.without(number), taps.without(number), viewCount, indexes);
   }
 
   Node withOperator(Operator changed) {
-    return new Node(changed, feeds, taps, viewCount);
+    return new Node(changed, feeds, taps, viewCount, indexes);
   }
 
   Node withMoreViews(int more) {
-    return new Node(operator, feeds, taps, viewCount + more);
+    return new Node(operator, feeds, taps, viewCount + more, indexes);
   }
 
   /** Built by the first shard that has rows for it: many versions never see any. */
   synchronized List<Shuffle> shuffles() {
     if (shuffles == null) {
       // What a threshold gives is at its root already.
-      shuffles = operator.isThreshold() ? List.of() : Shuffle.among(feeds.values());
+      shuffles = operator.isThreshold() ? List.of() : indexes.shufflesAmong(feeds.values());
     }
     return shuffles;
   }
@@ -152,7 +158,7 @@ final class Node {
           shuffled.stream()
               .forEach(
                   place -> shuffles().get(place).feeds().forEach(feed -> taken.add(feed.number())));
-          return Feed.fanout(
+          return indexes.fanoutOf(
               feeds.values().stream().filter(feed -> !taken.contains(feed.number())).toList());
         });
   }
@@ -162,9 +168,7 @@ final class Node {
     if (columnsRead == null) {
       columnsRead = new BitSet();
       for (Feed feed : allFeeds()) {
-        for (Term term : Step.concat(feed.conditions(), feed.columns())) {
-          columnsRead.or(term.expression().inputs());
-        }
+        feed.addInputsTo(columnsRead);
       }
     }
     return columnsRead;

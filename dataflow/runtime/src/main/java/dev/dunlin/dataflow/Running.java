@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import java.util.function.LongConsumer;
+
 /** An operator on one shard. */
 final class Running {
   final int number;
@@ -32,13 +34,14 @@ final class Running {
   /** The CPU time that it has taken, with its feeds. */
   long cpuNanos;
 
-  /** Its state's size when it was last weighed. */
+  /** The size of its caches when it was last weighed. */
   long bytes;
 
-  /** Whether that size may be far off, since it is new, is being built or follows a multiplier. */
-  boolean mayLeap = true;
+  /** Keeps the sum of those sizes on its shard. */
+  private final LongConsumer growth;
 
-  Running(Node node, long firstEpoch, ShardFlow.Shard shard) {
+  Running(Node node, long firstEpoch, ShardFlow.Shard shard, LongConsumer growth) {
+    this.growth = growth;
     this.node = node;
     this.firstEpoch = firstEpoch;
     number = node.operator().number();
@@ -46,5 +49,12 @@ final class Running {
 
     router = new Router(shard.ringShare());
     scanned = node.operator().step().canBeScanned();
+  }
+
+  /** To be called after it has worked, so that nothing has to visit the operators that have not. */
+  void weigh() {
+    long before = bytes;
+    bytes = holder.bytes();
+    growth.accept(bytes - before);
   }
 }

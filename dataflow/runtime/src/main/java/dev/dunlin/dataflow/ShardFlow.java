@@ -124,7 +124,7 @@ public interface ShardFlow {
   /** About how much memory it holds for reads of recent versions, and as input that waits. */
   long recentBytes();
 
-  /** About how much memory the operators' state holds. Small states may be a few calls late. */
+  /** About how much memory the operators' state holds. */
   long bytes();
 
   /** Evicts operators' caches until about this much is free. It goes by the last {@link #bytes}. */

@@ -33,6 +33,7 @@ final class Shuffle {
 
   private final List<Feed> feeds;
   private final IntHashSet targets = new IntHashSet();
+  private final FeedIndexes indexes;
   private final List<Term> key;
   private final Inlet.SourceRows inlet;
 
@@ -45,14 +46,14 @@ final class Shuffle {
 
   private record Route(int stage, List<Term> key) {}
 
-  private Shuffle(Route route, List<Feed> feeds) {
+  private Shuffle(Route route, List<Feed> feeds, FeedIndexes indexes) {
+    this.indexes = indexes;
     this.feeds = feeds;
     key = route.key();
     BitSet read = new BitSet();
     for (Feed feed : feeds) {
       targets.add(feed.target());
-      feed.conditions().forEach(term -> read.or(term.inputs()));
-      feed.columns().forEach(term -> read.or(term.inputs()));
+      feed.addInputsTo(read);
     }
     columnsRead = read.stream().toArray();
     computedKey = key.stream().filter(term -> !(term.expression() instanceof Expr.Input)).toList();
@@ -64,24 +65,28 @@ final class Shuffle {
 
   /**
    * One for each key that several of a source's feeds share. A feed that may be slow stays at its
-   * source, where it is metered.
+   * source, where it is metered. Those {@code earlier} ones that have not changed are given again.
    */
-  static List<Shuffle> among(List<Feed> feeds) {
+  static List<Shuffle> among(List<Feed> feeds, List<Shuffle> earlier, FeedIndexes indexes) {
     Map<Route, List<Feed>> byRoute = new LinkedHashMap<>();
     for (Feed feed : feeds) {
       if (feed.inlet() instanceof Inlet.Partials partials
           && partials.family().kind() == Family.Kind.PARTIALS
           && !partials.family().isScattered()
-          && !Blame.isOpenEnded(feed)) {
+          && !feed.isOpenEnded()) {
         // A feed's first column is its target's number.
-        List<Term> key =
-            partials.family().placedBy().stream().map(at -> feed.columns().get(1 + at)).toList();
+        List<Term> key = new ArrayList<>(1);
+        partials.family().placedBy().forEach(place -> key.add(feed.columns().get(1 + place)));
         byRoute.computeIfAbsent(new Route(partials.stage(), key), _ -> new ArrayList<>()).add(feed);
       }
     }
     return byRoute.entrySet().stream()
         .filter(group -> group.getValue().size() > 1)
-        .map(group -> new Shuffle(group.getKey(), group.getValue()))
+        .map(group ->
+            earlier.stream()
+                .filter(shuffle -> shuffle.feeds.equals(group.getValue()))
+                .findFirst()
+                .orElseGet(() -> new Shuffle(group.getKey(), group.getValue(), indexes)))
         .toList();
   }
 
@@ -171,10 +176,10 @@ final class Shuffle {
     return matcher;
   }
 
-  /** Takes the source's rows, and gives the rows of the aggregates' families. */
+  /** Takes the source's whole rows, and gives the rows of the aggregates' families. */
   synchronized Fanout<Inlet> fanout() {
     if (fanout == null) {
-      fanout = Feed.fanout(feeds);
+      fanout = indexes.fanoutOf(feeds);
     }
     return fanout;
   }

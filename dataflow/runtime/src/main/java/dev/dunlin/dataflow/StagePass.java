@@ -237,6 +237,7 @@ final class StagePass {
       halt(operator, overrun);
       announceHalt(operator);
     }
+    operator.weigh();
     return more && overrun == null;
   }
 

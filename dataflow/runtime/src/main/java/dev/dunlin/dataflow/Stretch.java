@@ -136,6 +136,7 @@ final class Stretch {
     while (holder.absorb(lastEpoch)) {
       // A share has few slices.
     }
+    operator.weigh();
     operator.rowCount += InputPart.rowCount(share);
     return InputPart.rowCount(share);
   }

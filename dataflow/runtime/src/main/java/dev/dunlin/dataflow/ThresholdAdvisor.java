@@ -25,6 +25,9 @@ final class ThresholdAdvisor {
   /** A repeat outweighs this many new keys, so the lead grows while four keys in five are new. */
   private static final int NEW_KEYS_PER_REPEAT = 4;
 
+  /** A few thousand keys are evidence enough, and the sooner rows move, the fewer they are. */
+  private static final int LEAD_ROWS_PER_NEW_KEY = 8;
+
   private static final long LEAD_MAX = 65_536;
 
   /** A row is released to several members, and a short burst must not cost two scans. */
@@ -79,7 +82,9 @@ final class ThresholdAdvisor {
         .removeIf(lane -> Shuffle.containing(Shuffle.operatorOf(lane), plan.nodes()).isEmpty());
     byLane.forEach((lane, keys) -> {
       if (keys.peak > 0 && canHaveThreshold(lane, keys, plan)) {
-        steps.add(new Survey.ThresholdStep(Shuffle.operatorOf(lane), ThresholdOrder.IN, keys.peak));
+        steps.add(
+            new Survey.ThresholdStep(
+                Shuffle.operatorOf(lane), ThresholdOrder.IN, LEAD_ROWS_PER_NEW_KEY * keys.peak));
       }
       keys.peak = 0;
     });

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import com.carrotsearch.hppc.IntIntHashMap;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.normal.Arm;
@@ -16,12 +17,14 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Works out the {@link Step.Threshold} for a {@link Shuffle}'s aggregates. A member has a window of
@@ -55,36 +58,33 @@ final class ThresholdDesign {
   static Optional<Step.Threshold> around(
       int aggregate, IntTrie<Node> nodes, IntTrie<ViewPlan> views, Set<Integer> excluded) {
     List<Feed> feeds = Shuffle.containing(aggregate, nodes).map(Shuffle::feeds).orElse(List.of());
-    Map<Integer, Floors> floors = new HashMap<>();
-    for (ViewPlan view : feeds.size() < MEMBERS_MIN ? List.<ViewPlan>of() : views.values()) {
-      Arm tail = view.tail();
-      int keyCount = nodes.get(tail.source()).operator().step().keyTypes().size();
-      floors.merge(tail.source(), Floors.of(tail.conditions(), keyCount), Floors::or);
+    int membersMin = Math.max(MEMBERS_MIN, feeds.size() / 2);
+    if (feeds.size() < membersMin) {
+      return Optional.empty();
+    }
+    SortedMap<Integer, Floors> bounded = floorsOf(feeds, nodes, views);
+    bounded.keySet().removeAll(excluded);
+    if (bounded.size() < membersMin) {
+      return Optional.empty();
     }
     List<Member> candidates = new ArrayList<>();
-    for (Feed feed : feeds) {
-      Node node = nodes.get(feed.target());
-      int keyCount = node.operator().step().keyTypes().size();
-      for (Feed reader : node.allFeeds()) {
-        floors.merge(
-            feed.target(),
-            Floors.of(reader.conditions().stream().map(Term::expression).toList(), keyCount),
-            Floors::or);
+    bounded.forEach((number, floors) -> {
+      Operator operator = nodes.get(number).operator();
+      if (!operator.isSplit() && operator.canMove(nodes)) {
+        member(operator, floors).ifPresent(candidates::add);
       }
-      if (!excluded.contains(feed.target())
-          && !node.operator().isSplit()
-          && node.operator().canMove(nodes)) {
-        member(node.operator(), floors.getOrDefault(feed.target(), Floors.NONE))
-            .ifPresent(candidates::add);
-      }
-    }
+    });
     // The shorter its windows, the fewer rows a cell has. So a few long ones may stay outside.
     return candidates.stream()
+        .collect(
+            Collectors.toMap(
+                Member::fixed, member -> member, (first, _) -> first, LinkedHashMap::new))
+        .values()
+        .stream()
         .sorted(Comparator.comparingLong(member -> member.fixed().strideMicros()))
         .filter(outer -> 4 * within(outer, candidates).size() >= 3 * candidates.size())
         .findFirst()
-        .filter(
-            outer -> within(outer, candidates).size() >= Math.max(MEMBERS_MIN, feeds.size() / 2))
+        .filter(outer -> within(outer, candidates).size() >= membersMin)
         .map(
             outer -> design(outer, within(outer, candidates).stream().limit(MEMBERS_MAX).toList()));
   }
@@ -117,6 +117,35 @@ final class ThresholdDesign {
     return expression instanceof Expr.Literal
         ? expression
         : new Expr.Input(placeOf(expression, columns), expression.type());
+  }
+
+  /**
+   * For each of some feeds' targets whose readers all have floors, what any of those readers wants.
+   */
+  private static SortedMap<Integer, Floors> floorsOf(
+      List<Feed> feeds, IntTrie<Node> nodes, IntTrie<ViewPlan> views) {
+    SortedMap<Integer, Floors> floors = new TreeMap<>();
+    IntIntHashMap keyCounts = new IntIntHashMap();
+    for (Feed feed : feeds) {
+      Node node = nodes.get(feed.target());
+      int keyCount = Family.of(node.operator()).keyTypes().size();
+      keyCounts.put(feed.target(), keyCount);
+      for (Feed reader : node.hasFeeds() ? node.allFeeds() : List.<Feed>of()) {
+        floors.merge(
+            feed.target(),
+            Floors.of(reader.conditions().stream().map(Term::expression).toList(), keyCount),
+            Floors::or);
+      }
+    }
+    for (ViewPlan view : views.values()) {
+      Arm tail = view.tail();
+      if (keyCounts.containsKey(tail.source())) {
+        floors.merge(
+            tail.source(), Floors.of(tail.conditions(), keyCounts.get(tail.source())), Floors::or);
+      }
+    }
+    floors.values().removeIf(Floors.NONE::equals);
+    return floors;
   }
 
   private static Optional<Limit> limit(int call, Measure measure, BigDecimal least) {

@@ -44,6 +44,16 @@ class RandomViewsTest {
         run.change(table, plans.revise(table, 3_000, 5_000));
         run.epoch();
       }
+      // A few changes among many views patch the indexes that those have.
+      for (int change = 0; change < 8; change++) {
+        run.remove(run.views().get(17 * change).id());
+        run.add(
+            view(
+                200 + change,
+                plans.filteredAggregate(new Rel.Scan(table, RandomPlans.TABLE_TYPES))));
+        run.change(table, plans.revise(table, 100, 5_000));
+        run.epoch();
+      }
       assertThat(run.finish()).isPositive();
     }
   }

@@ -6,8 +6,8 @@ import dev.dunlin.bench.tollgate.QuerySet;
 import org.junit.jupiter.api.Test;
 
 /**
- * Holds what a payment costs the plan of all 3,000 queries, in counts that no other load can change.
- * The limits are a little above today's figures, and should follow those down.
+ * Holds what a payment costs the plan of all 3,000 queries, in counts that no other load can
+ * change. The limits are a little above today's figures, and should follow those down.
  */
 class EventCostTest {
   private static final int CARDS = 200_000;
@@ -23,7 +23,8 @@ class EventCostTest {
   @Test
   void aPaymentSendsFewRowsAndMakesLittleGarbage() {
     FlowBenchmark.Cost cost =
-        FlowBenchmark.measure(QuerySet.named("full"), CARDS, SHARDS, SHARD_ROWS, WARM_UP_PAYMENTS, PAYMENTS);
+        FlowBenchmark.measure(
+            QuerySet.named("full"), CARDS, SHARDS, SHARD_ROWS, WARM_UP_PAYMENTS, PAYMENTS);
     assertThat(cost.rowsSent()).as("%s", cost).isLessThan(11);
     assertThat(cost.garbageBytes()).as("%s", cost).isLessThan(20_000);
     assertThat(cost.savedBytes()).as("%s", cost).isLessThan(130);

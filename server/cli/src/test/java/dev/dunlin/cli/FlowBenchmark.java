@@ -38,25 +38,36 @@ final class FlowBenchmark {
   private static final int DELETED_ONE_IN = 50;
 
   /** For each payment. */
-record Cost(double micros, double rowsSent, double garbageBytes, double savedBytes, double cacheBytes) {
- @Override public String toString() {
-  return "for each payment: %.1f us, %.1f rows sent, and bytes: %.0f of garbage, %.0f of checkpoints, %.0f of caches".formatted(micros, rowsSent, garbageBytes, savedBytes, cacheBytes);
- }
-}
+  record Cost(
+      double micros, double rowsSent, double garbageBytes, double savedBytes, double cacheBytes) {
+    @Override
+    public String toString() {
+      return "for each payment: %.1f us, %.1f rows sent, and bytes: %.0f of garbage, %.0f of checkpoints, %.0f of caches"
+          .formatted(micros, rowsSent, garbageBytes, savedBytes, cacheBytes);
+    }
+  }
 
-private FlowBenchmark() {}
+  private FlowBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
     QuerySet queries = QuerySet.read(Path.of(arguments[0])).first(Integer.parseInt(arguments[1]));
-int payments = Integer.parseInt(arguments[4]);
-System.out.println(measure(queries, CARDS, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), payments / 2, payments / 2));
-}
+    int payments = Integer.parseInt(arguments[4]);
+    System.out.println(
+        measure(
+            queries,
+            CARDS,
+            Integer.parseInt(arguments[2]),
+            Integer.parseInt(arguments[3]),
+            payments / 2,
+            payments / 2));
+  }
 
-static Cost measure(QuerySet queries, int cards, int shards, int shardRows, int warmUpPayments, int payments) {
-int epochRows = shards * shardRows;
-int warmUpEpochs = warmUpPayments / epochRows;
-int epochs = warmUpEpochs + payments / epochRows;
-Scale scale = new Scale(cards, 0);
+  static Cost measure(
+      QuerySet queries, int cards, int shards, int shardRows, int warmUpPayments, int payments) {
+    int epochRows = shards * shardRows;
+    int warmUpEpochs = warmUpPayments / epochRows;
+    int epochs = warmUpEpochs + payments / epochRows;
+    Scale scale = new Scale(cards, 0);
     Generator generator =
         new Generator(new Workload(queries, Scenario.STEADY, scale, 1), START_MICROS);
     LoopedShards cluster = new LoopedShards(queries, shards, SHARD_RATE / shardRows);
@@ -82,7 +93,8 @@ Scale scale = new Scale(cards, 0);
               ? Batch.concat(List.of(rows, deletes.removeFirst()))
               : rows);
     }
-    return Reading.of(cluster).since(requireNonNull(start), (double) (epochs - warmUpEpochs) * epochRows);
+    return Reading.of(cluster)
+        .since(requireNonNull(start), (double) (epochs - warmUpEpochs) * epochRows);
   }
 
   private static Batch newPayments(Inputs inputs) {
@@ -103,6 +115,13 @@ Scale scale = new Scale(cards, 0);
           cluster.stateBytes());
     }
 
-Cost since(Reading start, double events) {
- return new Cost((nanos - start.nanos) / events / 1000, (sent - start.sent) / events, (garbage - start.garbage) / events, (saved - start.saved) / events, (state - start.state) / events);
-} } }
+    Cost since(Reading start, double events) {
+      return new Cost(
+          (nanos - start.nanos) / events / 1000,
+          (sent - start.sent) / events,
+          (garbage - start.garbage) / events,
+          (saved - start.saved) / events,
+          (state - start.state) / events);
+    }
+  }
+}

@@ -135,13 +135,8 @@ final class LoopedShards {
     return savedBytes;
   }
 
-  /** Small states are weighed in turns, so it asks often enough for all of them. */
   long stateBytes() {
-    long bytes = 0;
-    for (int turn = 0; turn < 16; turn++) {
-      bytes = shards.stream().mapToLong(shard -> shard.flow.bytes()).sum();
-    }
-    return bytes;
+    return shards.stream().mapToLong(shard -> shard.flow.bytes()).sum();
   }
 
   private boolean isCut() {

@@ -3,7 +3,9 @@ package dev.dunlin.plan;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Walks and rewrites plans. */
@@ -96,9 +98,18 @@ public final class Rels {
 
   /** The tables and views that a plan reads, each once. */
   public static List<RelationId> relations(Rel rel) {
-    return rel instanceof Rel.Scan scan
-        ? List.of(scan.relation())
-        : inputs(rel).stream().flatMap(input -> relations(input).stream()).distinct().toList();
+    Set<RelationId> found = new LinkedHashSet<>();
+    addRelations(rel, found);
+    return List.copyOf(found);
+  }
+
+  private static void addRelations(Rel rel, Set<RelationId> found) {
+    if (rel instanceof Rel.Scan scan) {
+      found.add(scan.relation());
+    }
+    for (Rel input : inputs(rel)) {
+      addRelations(input, found);
+    }
   }
 
   private static <T> List<T> each(List<T> items, UnaryOperator<T> change) {

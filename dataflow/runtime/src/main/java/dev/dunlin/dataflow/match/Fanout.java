@@ -33,7 +33,7 @@ public final class Fanout<D> {
     void accept(D destination, Batch rows);
   }
 
-  private final List<D> destinations = new ArrayList<>();
+  private final List<D> destinations;
   private final PredicateIndex index;
   private final Term[] terms;
   private final int[] usersByTerm;
@@ -45,13 +45,26 @@ public final class Fanout<D> {
   /** The paths with each distinct filter. */
   private final int[][] pathsByFilter;
 
+  /** Each path's place in the list that was given. */
+  private final int[] places;
+
+  /** The places of the paths that are gone, and what serves those that have come since. */
+  private final BitSet gone;
+
+  private final @Nullable Fanout<D> added;
+
   public Fanout(List<Path<D>> paths) {
-    IdentityHashMap<D, List<Path<D>>> byDestination = new IdentityHashMap<>();
-    for (Path<D> path : paths) {
+    destinations = new ArrayList<>();
+    places = new int[paths.size()];
+    gone = new BitSet(0);
+    added = null;
+    IdentityHashMap<D, List<Integer>> byDestination = new IdentityHashMap<>();
+    for (int place = 0; place < paths.size(); place++) {
+      Path<D> path = paths.get(place);
       if (!byDestination.containsKey(path.destination())) {
         destinations.add(path.destination());
       }
-      byDestination.computeIfAbsent(path.destination(), _ -> new ArrayList<>()).add(path);
+      byDestination.computeIfAbsent(path.destination(), _ -> new ArrayList<>()).add(place);
     }
     pathEnds = new int[destinations.size()];
     termsByPath = new int[paths.size()][];
@@ -59,7 +72,9 @@ public final class Fanout<D> {
     Map<List<Term>, List<Integer>> filters = new LinkedHashMap<>();
     int number = 0;
     for (int destination = 0; destination < pathEnds.length; destination++) {
-      for (Path<D> path : requireNonNull(byDestination.get(destinations.get(destination)))) {
+      for (int place : requireNonNull(byDestination.get(destinations.get(destination)))) {
+        Path<D> path = paths.get(place);
+        places[number] = place;
         filters.computeIfAbsent(path.conditions(), _ -> new ArrayList<>()).add(number);
         termsByPath[number++] =
             path.columns().stream()
@@ -78,7 +93,31 @@ public final class Fanout<D> {
             .toArray(int[][]::new);
   }
 
+  private Fanout(Fanout<D> base, BitSet gone, @Nullable Fanout<D> added) {
+    destinations = base.destinations;
+    index = base.index;
+    terms = base.terms;
+    usersByTerm = base.usersByTerm;
+    termsByPath = base.termsByPath;
+    pathEnds = base.pathEnds;
+    pathsByFilter = base.pathsByFilter;
+    places = base.places;
+    this.gone = gone;
+    this.added = added;
+  }
+
+  /**
+   * The paths that it was compiled for, less those at some places, and with those of another.
+   * Nothing is compiled, and a destination may then get two batches.
+   */
+  public Fanout<D> patched(BitSet gonePlaces, @Nullable Fanout<D> more) {
+    return new Fanout<>(this, gonePlaces, more);
+  }
+
   public void send(Batch batch, Sink<D> sink) {
+    if (added != null) {
+      added.send(batch, sink);
+    }
     for (int from = 0; from < batch.size(); from += CHUNK_ROWS) {
       new Pass(batch.slice(from, Math.min(from + CHUNK_ROWS, batch.size()))).run(sink);
     }
@@ -101,7 +140,7 @@ public final class Fanout<D> {
           _ -> true,
           (filter, rows) -> {
             for (int path : pathsByFilter[filter]) {
-              matched.set(path);
+              matched.set(path, !gone.get(places[path]));
               rowsByPath[path] = rows;
             }
           });

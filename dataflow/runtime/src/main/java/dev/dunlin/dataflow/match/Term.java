@@ -5,6 +5,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.OpenEnded;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public final class Term {
   private final Expr expression;
   private final Evaluator evaluator;
   private final BitSet inputs;
+  private final boolean isOpenEnded;
   private final @Nullable Comparison comparison;
 
   Term(Expr expression) {
@@ -24,6 +26,7 @@ public final class Term {
     evaluator = Evaluator.compile(expression);
     comparison = Comparison.of(expression);
     inputs = expression.inputs();
+    isOpenEnded = OpenEnded.isIn(expression);
   }
 
   /**
@@ -42,6 +45,11 @@ public final class Term {
   /** The columns that it reads. The set must not be changed. */
   public BitSet inputs() {
     return inputs;
+  }
+
+  /** As {@link OpenEnded#isIn}. */
+  public boolean isOpenEnded() {
+    return isOpenEnded;
   }
 
   public Column evaluate(Batch batch) {

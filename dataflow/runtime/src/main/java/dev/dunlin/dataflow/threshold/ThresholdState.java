@@ -39,6 +39,7 @@ public final class ThresholdState implements OperatorState {
   /** A cache that took less than one in so many of an age's rows only serves late revisions. */
   private static final int QUIET_ONE_IN = 256;
 
+  private static final int COMING_WINDOWS = 2;
   private static final int IDLE_AGES_MAX = 8;
   private static final long LEAD_MAX = 1 << 20;
 
@@ -96,7 +97,10 @@ public final class ThresholdState implements OperatorState {
   @Override
   public void age() {
     idleAges = rowsInAge == 0 ? idleAges + 1 : 0;
-    drop(cache -> idleAges >= IDLE_AGES_MAX || cache.rowsInAge < rowsInAge / QUIET_ONE_IN);
+    List<Cache> coming = comingWindows();
+    drop(cache ->
+        idleAges >= IDLE_AGES_MAX
+            || (cache.rowsInAge < rowsInAge / QUIET_ONE_IN && !coming.contains(cache)));
     byWindow.values().forEach(cache -> cache.rowsInAge = 0);
     others.rowsInAge = 0;
     rowsInAge = 0;
@@ -168,6 +172,16 @@ public final class ThresholdState implements OperatorState {
       byWindow.put(window, cache);
     }
     return cache == null ? others : cache;
+  }
+
+  /** The windows just after the busiest. They are quiet only because they have hardly begun. */
+  private List<Cache> comingWindows() {
+    List<Cache> all = List.copyOf(byWindow.values());
+    long mostRows = all.stream().mapToLong(cache -> cache.rowsInAge).max().orElse(0);
+    return all.stream()
+        .dropWhile(cache -> cache.rowsInAge < mostRows)
+        .limit(1 + COMING_WINDOWS)
+        .toList();
   }
 
   private void drop(Predicate<Cache> leaves) {

@@ -1,0 +1,76 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.dataflow.match.Fanout;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What has been compiled for one operator's feeds. All versions of its {@link Node} share it, so
+ * that a query change compiles about as much as it changes. Any thread may call.
+ */
+final class FeedIndexes {
+  /**
+   * Shards differ in the shuffles that they use, and each shuffle has a fan-out for its hot keys.
+   */
+  private static final int FANOUTS_MAX = 12;
+
+  /** A fan-out is compiled anew once more than one feed in so many has come or gone. */
+  private static final int PATCH_ONE_IN = 16;
+
+  private final Deque<Compiled> fanouts = new ArrayDeque<>(0);
+  private List<Shuffle> shuffles = List.of();
+
+  private record Compiled(List<Feed> feeds, Fanout<Inlet> fanout) {}
+
+  /** Feeds are given in the order of their numbers. */
+  synchronized List<Shuffle> shufflesAmong(List<Feed> feeds) {
+    shuffles = Shuffle.among(feeds, shuffles, this);
+    return shuffles;
+  }
+
+  /** Feeds are given in the order of their numbers. */
+  synchronized Fanout<Inlet> fanoutOf(List<Feed> feeds) {
+    for (Compiled compiled : fanouts) {
+      Optional<Fanout<Inlet>> patched = patch(compiled, feeds);
+      if (patched.isPresent()) {
+        return patched.get();
+      }
+    }
+    if (fanouts.size() == FANOUTS_MAX) {
+      fanouts.removeLast();
+    }
+    fanouts.addFirst(new Compiled(feeds, Feed.fanout(feeds)));
+    return fanouts.getFirst().fanout();
+  }
+
+  private static Optional<Fanout<Inlet>> patch(Compiled old, List<Feed> feeds) {
+    int changesLeft = feeds.size() / PATCH_ONE_IN;
+    BitSet gone = new BitSet();
+    List<Feed> added = new ArrayList<>();
+    int before = 0;
+    int after = 0;
+    while (before < old.feeds().size() || after < feeds.size()) {
+      int order = Integer.compare(numberAt(old.feeds(), before), numberAt(feeds, after));
+      if (order == 0) {
+        before++;
+        after++;
+      } else if (--changesLeft < 0 || (order < 0 && old.feeds().get(before).isOpenEnded())) {
+        // An index would go on computing a slow expression for a feed that is gone.
+        return Optional.empty();
+      } else if (order < 0) {
+        gone.set(before++);
+      } else {
+        added.add(feeds.get(after++));
+      }
+    }
+    return Optional.of(old.fanout().patched(gone, added.isEmpty() ? null : Feed.fanout(added)));
+  }
+
+  private static int numberAt(List<Feed> feeds, int place) {
+    return place < feeds.size() ? feeds.get(place).number() : Integer.MAX_VALUE;
+  }
+}
