@@ -38,13 +38,14 @@ public record FaultFigures(
       FaultSource.Mark mark = marks.get(index);
       long untilMillis =
           index + 1 < marks.size() ? marks.get(index + 1).atMillis() : Long.MAX_VALUE;
-      // A write that is on its way at an event counts for that, and for the last only if it is
-      // late.
+      // A write that is on its way at an event counts for that. It counts for the last only if it
+      // is late, or has waited for half of the time between them.
+      long patienceMillis = Math.min(limit.toMillis(), (untilMillis - mark.atMillis()) / 2);
       List<Trace.Times> met =
           writes.stream()
               .filter(write ->
                   write.shownMillis() >= mark.atMillis()
-                      && Math.min(write.shownMillis(), write.plannedMillis() + limit.toMillis())
+                      && Math.min(write.shownMillis(), write.plannedMillis() + patienceMillis)
                           < untilMillis)
               .sorted(Comparator.comparingLong(Trace.Times::waitMillis))
               .toList();

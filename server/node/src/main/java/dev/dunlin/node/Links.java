@@ -160,15 +160,17 @@ final class Links implements Environment.Network, OutLink.Listener {
 
   /** Takes over a caller's channel, which is on no loop. Any thread may call. */
   void adopt(Greeting.Link link, Channel channel) {
-    hub.loop()
-        .register(channel)
-        .addListener(registered ->
-            hub.guard()
-                .run(() -> {
-                  if (registered.isSuccess() && channel.isActive()) {
-                    resume(link, channel);
-                  }
-                }));
+    // By way of the guard, since the port still takes calls for a moment after the hub has stopped.
+    hub.execute(() ->
+        hub.loop()
+            .register(channel)
+            .addListener(registered ->
+                hub.guard()
+                    .run(() -> {
+                      if (registered.isSuccess() && channel.isActive()) {
+                        resume(link, channel);
+                      }
+                    })));
   }
 
   @Override
