@@ -88,6 +88,44 @@ class InputLogTest {
   }
 
   @Test
+  void anOwnerThatGetsANewFollowerGoesOnTakingAppends() {
+    adoptGroup(List.of(0, 1, 2), List.of(0, 1, 2), List.of(0, 1, 2, 3, 4));
+    group.settle();
+    scene.owner().seek(ID, 0, 0);
+    scene.save("before");
+    adoptGroup(List.of(0, 1, 3), List.of(0, 1), List.of(0, 1, 2, 3, 4));
+    scene.append("meanwhile");
+    scene.owner().closeEpoch(ID);
+    assertThat(scene.owner().openEpoch(ID)).isEqualTo(2);
+    group.settleWithout(scene.node(3));
+    assertThat(scene.drain()).containsExactly("1:before");
+    group.settle();
+    assertThat(scene.drain()).containsExactly("1:meanwhile", "1 closed");
+  }
+
+  @Test
+  void anOwnerThatMissedAnotherOwnersTermRecoversWhatThatOneWrote() {
+    adoptGroup(List.of(0, 1, 2), List.of(0, 1, 2), List.of(0, 1, 2, 3, 4));
+    group.settle();
+    adoptGroup(List.of(1, 2, 3), List.of(1, 2), List.of(1, 2, 3, 4));
+    group.settle();
+    scene.node(1).log.append(ID, "theirs".getBytes(StandardCharsets.UTF_8));
+    group.settle();
+    adoptGroup(List.of(0, 1, 2), List.of(1, 2), List.of(0, 1, 2, 3, 4));
+    group.settle();
+    scene.owner().seek(ID, 0, 0);
+    assertThat(scene.drain()).containsExactly("1:theirs");
+  }
+
+  /** A roster under which no message was lost, and of which only some nodes learn. */
+  private void adoptGroup(List<Integer> members, List<Integer> complete, List<Integer> learners) {
+    Shard shard =
+        TestGroup.shard(0, OneShard.ids(members), OneShard.ids(complete), List.of(), true);
+    Roster roster = group.roster(List.of(shard), Set.of(), List.of());
+    learners.forEach(node -> scene.node(node).learn(roster));
+  }
+
+  @Test
   void aWholeNewGroupIsFilledByAFormer() {
     String large = "x".repeat(5 << 20);
     scene.save(large);
