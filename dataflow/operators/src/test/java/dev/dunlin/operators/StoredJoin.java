@@ -62,8 +62,9 @@ final class StoredJoin {
   }
 
   void snapshot(Consumer<Batch> out) {
-    state.snapshot(epoch, new Arc(0, Arc.TURN / 3), true, out);
-    state.snapshot(epoch, new Arc(Arc.TURN / 3, Arc.TURN), true, out);
+    for (Arc arc : List.of(new Arc(0, Arc.TURN / 3), new Arc(Arc.TURN / 3, Arc.TURN))) {
+ state.beginSnapshot(epoch, arc, true);
+ for (boolean more = true; more; ) { more = state.advance(out); } }
   }
 
   void shrinkCaches() {

@@ -1,5 +1,8 @@
 package dev.dunlin.dataflow;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
@@ -41,12 +44,15 @@ final class JoinHolder implements Multiplier {
   private final Majority manySideKeys = new Majority();
   private final long[] recentChanges = new long[JoinLayout.SIDES];
   private final List<Added> input = new ArrayList<>(0);
-  private @Nullable Sides sides;
+  private final Deque<WantedRows> snapshots = new ArrayDeque<>(0);
+ private @Nullable Sides sides;
   private @Nullable JoinHolder arrangement;
   private boolean begun;
   private long rowsWhenCounted;
 
   private record Added(int part, Batch rows) {}
+
+ private record WantedRows(long version, Arc arc, Consumer<Batch> out) {}
 
   /**
    * What follows from a join's inlets.
@@ -88,6 +94,10 @@ final class JoinHolder implements Multiplier {
 
   @Override
   public boolean advance(long epoch, Consumer<Batch> changes) {
+    if (!snapshots.isEmpty()) {
+      advanceSnapshot();
+      return true;
+    }
     Sides now = sides();
     if (!begun) {
       begin(now, epoch);
@@ -96,20 +106,14 @@ final class JoinHolder implements Multiplier {
     return begun;
   }
 
+  /** One key may have millions of rows, so they come in the first slices of {@link #advance}. */
   @Override
   public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
-    Sides now = sides();
-    // The stores are sorted by the join's key. An arc of other columns costs a scan of all rows.
-    boolean isByKey = lineage.arcsByKey(step);
-    now.state()
-        .snapshot(
-            epoch - 1,
-            isByKey ? arc : Arc.WHOLE,
-            manySide == 0,
-            joined -> {
-              Batch all = result(now, joined);
-              rows.accept(isByKey ? all : arc.select(all, lineage.arcColumns()));
-            });
+    snapshots.add(new WantedRows(epoch - 1, arc, rows));
+    // A fuse would take them for changes.
+    while (lineage.multiplies() && !snapshots.isEmpty()) {
+      advanceSnapshot();
+    }
   }
 
   @Override
@@ -185,6 +189,21 @@ final class JoinHolder implements Multiplier {
         oneSideRows,
         recentChanges[manySide],
         recentChanges[1 - manySide]);
+  }
+
+  private void advanceSnapshot() {
+    Sides now = sides();
+    WantedRows wanted = snapshots.getFirst();
+    // The stores are sorted by the join's key. An arc of other columns costs a scan of all rows.
+    boolean isByKey = lineage.arcsByKey(step);
+    if (!begun) {
+      now.state().beginSnapshot(wanted.version(), isByKey ? wanted.arc() : Arc.WHOLE, manySide == 0);
+    }
+    Arc rest = isByKey ? Arc.WHOLE : wanted.arc();
+    begun = now.state().advance(joined -> wanted.out().accept(rest.select(result(now, joined), lineage.arcColumns())));
+    if (!begun) {
+      snapshots.removeFirst();
+    }
   }
 
   private void begin(Sides now, long epoch) {

@@ -86,18 +86,18 @@ public final class JoinState {
   }
 
   /**
-   * Gives, between epochs, the joined rows whose keys of one side hash onto an arc. Only an inner
+   * Starts, between epochs, to give the joined rows whose keys of one side hash onto an arc. Only an inner
    * join can go by its right side.
    */
-  public void snapshot(long version, Arc arc, boolean byLeft, Consumer<Batch> out) {
+  public void beginSnapshot(long version, Arc arc, boolean byLeft) {
     check(tasks.isEmpty(), "a snapshot of a join in the middle of an epoch");
-    left.advanceTo(version);
+    epoch = version; left.advanceTo(version);
     right.advanceTo(version);
-    snapshot(byLeft ? spec.left : spec.right, arc, spec.givesPairs(), out);
+    snapshot(byLeft ? spec.left : spec.right, arc, spec.givesPairs());
     List<Column> padding = Batch.nulls(spec.left.types(), 1);
     if (spec.right.standsAlone()
         && arc.holds(Hashing.hash(spec.left.key().stream().map(padding::get).toList(), 1)[0])) {
-      snapshot(spec.right, Arc.WHOLE, false, out);
+      snapshot(spec.right, Arc.WHOLE, false);
     }
   }
 
@@ -124,17 +124,13 @@ public final class JoinState {
     return count;
   }
 
-  private void snapshot(JoinSide side, Arc arc, boolean givesPairs, Consumer<Batch> out) {
-    for (Iterator<Batch> rows = arrangement(side).scan(arc); rows.hasNext(); ) {
-      Probe probe = givesPairs ? probe(side, rows.next()) : firstMatches(side, rows.next());
-      while (probe.hasMore()) {
-        probe.nextSlice();
-        if (givesPairs) {
-          probe.emitPairs(out);
-        }
-      }
-      spec.emitShown(side, probe.rows, probe.matches, out);
-    }
+  private void snapshot(JoinSide side, Arc arc, boolean givesPairs) {
+    forEach(
+        arrangement(side).scan(arc),
+        rows -> {
+          Probe probe = givesPairs ? probe(side, rows) : firstMatches(side, rows);
+          run(probe, givesPairs, false, out -> spec.emitShown(side, rows, probe.matches, out));
+        });
   }
 
   /** Gives all that a side's changed rows make with the other side's stored ones. */
