@@ -63,8 +63,11 @@ final class StoredJoin {
 
   void snapshot(Consumer<Batch> out) {
     for (Arc arc : List.of(new Arc(0, Arc.TURN / 3), new Arc(Arc.TURN / 3, Arc.TURN))) {
- state.beginSnapshot(epoch, arc, true);
- for (boolean more = true; more; ) { more = state.advance(out); } }
+      state.beginSnapshot(epoch, arc, true);
+      for (boolean more = true; more; ) {
+        more = state.advance(out);
+      }
+    }
   }
 
   void shrinkCaches() {

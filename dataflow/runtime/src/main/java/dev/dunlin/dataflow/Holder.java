@@ -25,7 +25,8 @@ interface Holder {
 
   /**
    * The rows whose {@link Lineage#arcColumns} hash onto an arc, before the input that was added
-   * since the last epoch. It costs about as much as those rows. They may come as late as in {@link #advance}, before its changes.
+   * since the last epoch. It costs about as much as those rows. They may come as late as in {@link
+   * #advance}, before its changes.
    */
   void snapshot(long epoch, Arc arc, Consumer<Batch> rows);
 

@@ -1,8 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
@@ -15,11 +12,13 @@ import dev.dunlin.operators.join.Iterators;
 import dev.dunlin.operators.join.JoinSpec;
 import dev.dunlin.operators.join.JoinState;
 import dev.dunlin.operators.rewrite.Renumbering;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -45,14 +44,14 @@ final class JoinHolder implements Multiplier {
   private final long[] recentChanges = new long[JoinLayout.SIDES];
   private final List<Added> input = new ArrayList<>(0);
   private final Deque<WantedRows> snapshots = new ArrayDeque<>(0);
- private @Nullable Sides sides;
+  private @Nullable Sides sides;
   private @Nullable JoinHolder arrangement;
   private boolean begun;
   private long rowsWhenCounted;
 
   private record Added(int part, Batch rows) {}
 
- private record WantedRows(long version, Arc arc, Consumer<Batch> out) {}
+  private record WantedRows(long version, Arc arc, Consumer<Batch> out) {}
 
   /**
    * What follows from a join's inlets.
@@ -197,10 +196,14 @@ final class JoinHolder implements Multiplier {
     // The stores are sorted by the join's key. An arc of other columns costs a scan of all rows.
     boolean isByKey = lineage.arcsByKey(step);
     if (!begun) {
-      now.state().beginSnapshot(wanted.version(), isByKey ? wanted.arc() : Arc.WHOLE, manySide == 0);
+      now.state()
+          .beginSnapshot(wanted.version(), isByKey ? wanted.arc() : Arc.WHOLE, manySide == 0);
     }
     Arc rest = isByKey ? Arc.WHOLE : wanted.arc();
-    begun = now.state().advance(joined -> wanted.out().accept(rest.select(result(now, joined), lineage.arcColumns())));
+    begun =
+        now.state()
+            .advance(joined ->
+                wanted.out().accept(rest.select(result(now, joined), lineage.arcColumns())));
     if (!begun) {
       snapshots.removeFirst();
     }

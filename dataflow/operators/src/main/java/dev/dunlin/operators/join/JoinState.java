@@ -86,12 +86,13 @@ public final class JoinState {
   }
 
   /**
-   * Starts, between epochs, to give the joined rows whose keys of one side hash onto an arc. Only an inner
-   * join can go by its right side.
+   * Starts, between epochs, to give the joined rows whose keys of one side hash onto an arc. Only
+   * an inner join can go by its right side.
    */
   public void beginSnapshot(long version, Arc arc, boolean byLeft) {
     check(tasks.isEmpty(), "a snapshot of a join in the middle of an epoch");
-    epoch = version; left.advanceTo(version);
+    epoch = version;
+    left.advanceTo(version);
     right.advanceTo(version);
     snapshot(byLeft ? spec.left : spec.right, arc, spec.givesPairs());
     List<Column> padding = Batch.nulls(spec.left.types(), 1);
