@@ -17,7 +17,7 @@ public final class SlicedScan {
 
   SlicedScan(ViewRead read) {
     this.read = read;
-    length = Math.ceilDiv(Arc.TURN, 1 + read.storedRowCount() / SLICE_ROWS);
+    length = Math.ceilDiv(Arc.TURN, 1 + read.scanCostRows() / SLICE_ROWS);
   }
 
   /** Gives a few milliseconds' worth of rows, as {@link ShardFlow#scan} would. */

@@ -110,7 +110,7 @@ class StateHolder implements Holder {
     state.snapshot(new Stores.Draft(parts, version), arc, rows);
   }
 
-  long storedRowCount(long version) {
+  long scanCostRows(long version) {
     return state.snapshotRowCount(new Stores.Draft(parts, version));
   }
 

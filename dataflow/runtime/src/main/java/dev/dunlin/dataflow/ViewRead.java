@@ -43,8 +43,8 @@ final class ViewRead {
     changes.forEach(rows -> view.derive(arc.select(rows, key), out));
   }
 
-  /** About how many stored rows a scan of all keys reads. */
-  long storedRowCount() {
-    return holder.storedRowCount(version);
+  /** About how many stored rows a scan of all keys reads. A wide row counts as several. */
+  long scanCostRows() {
+    return holder.scanCostRows(version);
   }
 }

@@ -165,7 +165,7 @@ public final class Foreman {
     orders.stream().filter(order -> !logged.contains(order)).forEach(log);
     logged.clear();
     logged.addAll(orders);
-    if (movesScans && stride.mayStep(headroom.isTight())) {
+    if (movesScans && stride.mayStep(headroom.isAnyTight())) {
       stride.step(plan.scans(), sizes).forEach(log);
     }
     advance();

@@ -298,6 +298,7 @@ public final class Epochs {
       expiry.setTime(ClusterTime.of(barrier.nodesByClock(), nodesUp));
       straggling.heard(barrier.nodesByCost());
       shortages = barrier.shortages();
+      headroom.heard(shortages);
       headroom.review();
       pace.setHurried(headroom.isTight());
       if (headroom.wantsEpochs()) {

@@ -9,7 +9,9 @@ public enum Shortage {
   STATE(2),
 
   /** Memory for more recent changes. That comes back by itself, as cuts become safe. */
-  RECENT(4);
+  RECENT(4),
+  /** Half of that. It holds back only builds, so that writes need not wait. */
+  RECENT_FOR_BUILDS(8);
 
   private final long bit;
 

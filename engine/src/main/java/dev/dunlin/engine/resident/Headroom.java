@@ -31,6 +31,7 @@ public final class Headroom {
 
   private boolean isFull;
   private boolean isTight;
+  private boolean isAnotherTight;
   private boolean hasRoomForBuilds = true;
   private long shortages;
   private double inputRows;
@@ -91,6 +92,16 @@ public final class Headroom {
     return isTight || isFull;
   }
 
+  /** The same of any node, since a build's rows may pile up far from the node that paces it. */
+  public boolean isAnyTight() {
+    return isTight || isAnotherTight;
+  }
+
+  /** Takes the bits of all that any owner is short of. */
+  public void heard(long clusterShortages) {
+    isAnotherTight = (clusterShortages & Shortage.RECENT_FOR_BUILDS.bit()) != 0;
+  }
+
   /** Called once an epoch. */
   public void review() {
     Memory memory = environment.memory();
@@ -113,6 +124,7 @@ public final class Headroom {
             | ((isFull && operatorToSuspend().isEmpty()) || memory.isNearlyFull().getAsBoolean()
                 ? Shortage.STATE.bit()
                 : 0)
+            | (isTight ? Shortage.RECENT_FOR_BUILDS.bit() : 0)
             | (recentBytes > recentBytesMax ? Shortage.RECENT.bit() : 0);
   }
 

@@ -29,6 +29,9 @@ final class LongRead {
   /** A read of so few rows is tried on the worker first, which saves two changes of thread. */
   private static final int BRIEF_ROWS_MAX = 4_096;
 
+  /** Every shard of a node holds a slice at once, and rows may be wide. */
+  private static final long SLICE_BYTES = 512 << 10;
+
   private static final long BRIEF_NANOS = 2_000_000;
 
   /** A slice is longer than a few milliseconds only if it cannot be cut, as one partition. */
@@ -103,7 +106,7 @@ final class LongRead {
 
   /** Takes the next slice of rows, on the worker. Throws an error for the client. */
   void scan() {
-    while (!isScanned() && pieceRows <= BRIEF_ROWS_MAX) {
+    while (!isScanned() && pieceRows <= BRIEF_ROWS_MAX && pieceBytes <= SLICE_BYTES) {
       List<Batch> rows = new ArrayList<>();
       boolean more =
           meter

@@ -101,10 +101,11 @@ class MemoryTest {
   }
 
   private void crowdOneNode() throws Exception {
-    assertThat(run("SELECT * FROM t")).isEqualTo("54000");
+    assertThat(run("SELECT * FROM t ORDER BY v")).isEqualTo("54000");
     assertThat(run("INSERT INTO t (k) VALUES (0)" + ",(0)".repeat(200_000))).isEqualTo("54000");
 
-    String large = "SELECT * FROM t WHERE k < 5000";
+    // A sorted result is held in memory, where any other would wait on the disk.
+    String large = "SELECT * FROM t WHERE k < 5000 ORDER BY k";
     List<Callable<String>> readers = new ArrayList<>();
     for (int reader = 0; reader < 30; reader++) {
       readers.add(() -> run(large));

@@ -92,6 +92,13 @@ public final class Snapshot {
     return sum(RunInfo::rowCount, recent -> recent.rowCount(version));
   }
 
+  /** What a scan would take, counted in rows. A wide row in a file counts as several. */
+  public long scanCostRows() {
+    return sum(
+        run -> Math.max(run.rowCount(), run.length() / SegmentSettings.ROW_BYTES),
+        recent -> recent.rowCount(version));
+  }
+
   /** The sum of all weights. It counts discarded rows, and a split's other half, until merges. */
   public long estimatedWeight() {
     return sum(RunInfo::weight, recent -> recent.weight(version));

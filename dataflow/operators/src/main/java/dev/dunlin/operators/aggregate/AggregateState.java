@@ -106,11 +106,11 @@ public final class AggregateState implements OperatorState {
 
   @Override
   public long snapshotRowCount(Stores stores) {
-    long groupCount = stores.saved(0).rowCount();
+    long groupCount = stores.saved(0).scanCostRows();
     long valuesMax = summaries == null ? Long.MAX_VALUE : Summaries.LARGE_ROWS_MIN * groupCount;
     return groupCount
         + layout.bags.stream()
-            .mapToLong(bag -> Math.min(valuesMax, stores.saved(bag.part()).rowCount()))
+            .mapToLong(bag -> Math.min(valuesMax, stores.saved(bag.part()).scanCostRows()))
             .sum();
   }
 

@@ -29,7 +29,7 @@ public interface OperatorState {
 
   /** About how many stored rows a snapshot of all keys reads. */
   default long snapshotRowCount(Stores stores) {
-    return stores.saved(0).rowCount();
+    return stores.saved(0).scanCostRows();
   }
 
   /** From now on, changes and snapshots may lack the rows below these floors. */
