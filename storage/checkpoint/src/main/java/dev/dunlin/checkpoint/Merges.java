@@ -6,6 +6,7 @@ import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Merge;
 import dev.dunlin.segment.MergePolicy;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and paces the merges of a node's owned shards. The other replicas copy the outcomes.
- * Merges run side by side, so that a long one never lets small segments pile up.
+ * Starts and paces the merges of a node's replicas, owned or not. Merges run side by side, so that
+ * a long one never lets small segments pile up.
  */
 final class Merges {
   private static final int RUNNING_MAX = 3;
@@ -53,13 +54,13 @@ final class Merges {
     this.replicas = replicas;
   }
 
-  void safe(long cut, Map<ShardId, Sieve> sieves) {
+  void safe(long cut, Map<ShardId, Sieve> sieves, Collection<ShardId> kept) {
     safeCuts.put(cut, sieves);
     if (safeCuts.size() > host.settings.cutsKept() + 1) {
       safeCuts.pollFirstEntry();
     }
     if (safeCuts.size() > host.settings.cutsKept()) {
-      unjudged.addAll(sieves.keySet());
+      unjudged.addAll(kept);
       startDue();
     }
   }
@@ -69,11 +70,11 @@ final class Merges {
     while (running.size() < RUNNING_MAX && !unjudged.isEmpty()) {
       ShardId shard = unjudged.removeFirst();
       long cut = safeCuts.firstKey();
-      Sieve sieve = safeCuts.firstEntry().getValue().get(shard);
+      Sieve sieve = safeCuts.firstEntry().getValue().values().stream().findFirst().orElse(null);
       Replica replica = replicas.apply(shard);
       if (sieve != null
           && replica != null
-          && replica.isOwner()
+          && replica.isKept()
           && replica.chain.inventory().safeCut() <= cut) {
         try {
           replica
@@ -112,7 +113,7 @@ final class Merges {
             replica,
             inputs,
             manifest.cut(),
-            new Merge(manifest, choice, sieve::isLive, sieve::holds, host.settings.segments()),
+            new Merge(manifest, choice, sieve::isLive, replica::holds, host.settings.segments()),
             running.getLast())
         .start();
   }
@@ -140,7 +141,7 @@ final class Merges {
 
     @Override
     public boolean isWanted() {
-      return replica.isOwner();
+      return replica.isKept();
     }
 
     /** All shards fall due at about the same time, and in one burst would hold up the live work. */
