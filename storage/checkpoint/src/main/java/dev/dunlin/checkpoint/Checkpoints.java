@@ -159,7 +159,7 @@ public final class Checkpoints {
   /** A cut is safe. A merge for it keeps only what passes its shard's sieve. */
   public void safe(long cut, Map<ShardId, Sieve> sieves) {
     replicas.values().stream().filter(Replica::isOwner).forEach(replica -> replica.safe(cut));
-    merges.safe(cut, sieves, replicas.keySet());
+    merges.safe(cut, sieves);
   }
 
   /**

@@ -6,7 +6,6 @@ import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Merge;
 import dev.dunlin.segment.MergePolicy;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +18,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and paces the merges of a node's replicas, owned or not. Merges run side by side, so that
- * a long one never lets small segments pile up.
+ * Starts and paces the merges of a node's owned shards. The other replicas copy the outcomes.
+ * Merges run side by side, so that a long one never lets small segments pile up.
  */
 final class Merges {
   private static final int RUNNING_MAX = 3;
@@ -54,13 +53,13 @@ final class Merges {
     this.replicas = replicas;
   }
 
-  void safe(long cut, Map<ShardId, Sieve> sieves, Collection<ShardId> kept) {
+  void safe(long cut, Map<ShardId, Sieve> sieves) {
     safeCuts.put(cut, sieves);
     if (safeCuts.size() > host.settings.cutsKept() + 1) {
       safeCuts.pollFirstEntry();
     }
     if (safeCuts.size() > host.settings.cutsKept()) {
-      unjudged.addAll(kept);
+      unjudged.addAll(sieves.keySet());
       startDue();
     }
   }
@@ -70,11 +69,11 @@ final class Merges {
     while (running.size() < RUNNING_MAX && !unjudged.isEmpty()) {
       ShardId shard = unjudged.removeFirst();
       long cut = safeCuts.firstKey();
-      Sieve sieve = safeCuts.firstEntry().getValue().values().stream().findFirst().orElse(null);
+      Sieve sieve = safeCuts.firstEntry().getValue().get(shard);
       Replica replica = replicas.apply(shard);
       if (sieve != null
           && replica != null
-          && replica.isKept()
+          && replica.isOwner()
           && replica.chain.inventory().safeCut() <= cut) {
         try {
           replica
@@ -113,7 +112,7 @@ final class Merges {
             replica,
             inputs,
             manifest.cut(),
-            new Merge(manifest, choice, sieve::isLive, replica::holds, host.settings.segments()),
+            new Merge(manifest, choice, sieve::isLive, sieve::holds, host.settings.segments()),
             running.getLast())
         .start();
   }
@@ -141,7 +140,7 @@ final class Merges {
 
     @Override
     public boolean isWanted() {
-      return replica.isKept();
+      return replica.isOwner();
     }
 
     /** All shards fall due at about the same time, and in one burst would hold up the live work. */

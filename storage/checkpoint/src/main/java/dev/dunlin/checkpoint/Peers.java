@@ -97,14 +97,14 @@ final class Peers {
   }
 
   /**
-   * What to fetch next of the chain up to a safe cut. Only gaps are filled: each replica merges for
-   * itself.
+   * What to fetch next of the chain up to a safe cut. Gaps are filled first, in the quickest way.
+   * Merged deltas then free space.
    */
   Optional<Errand> history(Inventory own, long safeCut) {
     Inventory all = joint(own);
     long cut = Math.min(safeCut, all.reach(0));
     Optional<List<Span>> tiling =
-        own.reach(0) < cut ? all.nearestTiling(cut, own) : Optional.empty();
+        own.reach(0) < cut ? all.nearestTiling(cut, own) : all.bestTiling(cut);
     return errandFor(tiling.orElse(List.of()).stream().filter(span -> !own.has(span)).toList());
   }
 

@@ -42,7 +42,6 @@ final class Replica {
 
   private final Set<Long> cutsBeingWritten = new HashSet<>();
   private @Nullable Term term;
-  private @Nullable Shard range;
   private long safeCut;
   private boolean isOwner;
   private boolean isKept = true;
@@ -62,17 +61,12 @@ final class Replica {
     return isOwner;
   }
 
-  boolean holds(long hash) {
-    return range != null && range.holds(hash);
-  }
-
   boolean isKept() {
     return isKept;
   }
 
   void adopt(Roster roster, Shard shard, NodeId self) {
     suspend();
-    range = shard;
     isKept = shard.group().contains(self);
     isOwner = isKept && shard.owner().equals(self);
     if (!isOwner) {
