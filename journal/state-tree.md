@@ -50,3 +50,13 @@ One thread, 10 million rows of 11 columns like a payment's, in epochs of 400 and
   Finding all pages first, and a line of four words in place of eight, gave the 30%. What is left is about 20 ns for each run, and is memory.
 - A hit decoded all 128 rows of its block. It now decodes the key's columns, and then only the matching rows.
 - "About one cache miss" for a new payment is not met: it is one for each run. One filter for all of a shard's history would meet it, but would have to be rebuilt or loaded at a failover.
+- Sorting then copied each row three times: joined, gathered in order, and cut into blocks. Gathering each block straight from the order took the garbage of an encode from 588 to 328 B
+  for each row, and of a merge from 761 to 505 B.
+
+## Format 4
+
+The old chunks are unsorted, so they cannot be read in place. Converting them on the worker, by adding them to the tree as new rows, would have needed a checkpoint from epoch 0 and all the
+state in memory. The checkpoint thread converts them instead, as a merge whose inputs are of the old form, so it gets a merge's safety for nothing.
+
+A cluster of `5bce8da` with 3 nodes of one core, 300 views, 1.4 million payments and 707 MB in all was stopped and started with the new build. It took writes again after 7 s, of which about 5 were the conversion.
+The 1.1 million rows of the views, the cards and an eighth of the payments were the same before and after.

@@ -30,7 +30,7 @@ public final class LocalCluster {
   private static final Duration STOP_WAIT = Duration.ofSeconds(15);
   private static final Duration NOTICE_EVERY = Duration.ofSeconds(15);
 
-  /** A restart loads all the state from its checkpoints. */
+  /** The first start after an upgrade may convert all the state. */
   private static final Duration READY_WAIT = Duration.ofHours(1);
 
   private final Path directory;

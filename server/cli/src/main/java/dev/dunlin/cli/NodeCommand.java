@@ -118,7 +118,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--standby",
-      description = "Keep each shard's state in memory on a second node too. Founders must agree.")
+      description = "Name each shard's next owner in advance. Founders must agree.")
   private @Nullable Boolean standby;
 
   @Option(
