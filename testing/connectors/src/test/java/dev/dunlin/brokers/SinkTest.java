@@ -3,6 +3,7 @@ package dev.dunlin.brokers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a sink writes to a real topic. */
 @ExtendWith(SharedRig.class)
@@ -60,7 +62,13 @@ class SinkTest {
   }
 
   @Test
-  void aSinkThatWasAwayTooLongPutsItsTopicRight(Rig rig) throws Exception {
+  void aSinkThatWasAwayTooLongPutsItsTopicRight(@TempDir Path folder) throws Exception {
+    try (Rig rig = new Rig(folder, 3, 256, "--cores-per-node=1", "--keep-changes=1m")) {
+      stayAwayTooLong(rig);
+    }
+  }
+
+  private static void stayAwayTooLong(Rig rig) throws Exception {
     rig.createTopic("stock", 1);
     rig.sql(
         "CREATE TABLE stock (id INT PRIMARY KEY, n INT, note TEXT); INSERT INTO stock VALUES (1, 1)");
@@ -82,14 +90,8 @@ class SinkTest {
           "SELECT state, last_error LIKE '%RecordTooLarge%' FROM dunlin.sinks WHERE name = 'stock'",
           "stalled|t");
       rig.sql("DELETE FROM stock WHERE id < 3; INSERT INTO stock VALUES (4, 4)");
-      // More changes than the shards keep.
-      for (int round = 0; round < 20; round++) {
-        rig.sql(
-            "INSERT INTO stock SELECT g, 0, repeat(g::text, 10000) FROM generate_series(100, 199) g");
-        rig.sql("DELETE FROM stock WHERE id BETWEEN 100 AND 199");
-      }
-      // Until now that row has failed every snapshot too. The limit stays, or one that is still
-      // being written would get through.
+      // That row fails every snapshot too, and the changes until they are no longer kept. The limit
+      // stays, or a snapshot that is still being written would get through.
       rig.sql("DELETE FROM stock WHERE id = 200");
       Rig.await(reader::rows, List.of("3|3|null", "4|4|null"));
       assertThat(reader.changes)
