@@ -53,7 +53,8 @@ public final class KeyTable {
   /** Those of the keys' cells. Null until one is NULL or an error. */
   private byte @Nullable [] marks;
 
-  /** Linear probing. A slot holds an id plus one, or 0. */
+  /** Linear probing. A slot is 0, or has an id plus one in the bits that choose a slot, and the rest
+   * of its key's hash above. So a search seldom reads the row of another key. */
   private int[] slots = new int[2];
 
   private int size;
@@ -116,14 +117,13 @@ public final class KeyTable {
       if (row % WARM_ROWS == 0) {
         warm(keyWords, ids, row, Math.min(ids.length, row + WARM_ROWS));
       }
-      int mask = slots.length - 1;
-      int slot = slotOf(ids[row]);
-      int id = slots[slot] - 1;
-      while (id >= 0 && !(hasWords(id, keyWords, row) && (isPlain || hasCells(id, rows, row)))) {
-        slot = (slot + 1) & mask;
-        id = slots[slot] - 1;
+      int hash = ids[row];
+      int slot = candidate(hash, hash);
+      while (slots[slot] != 0
+          && !(hasWords(idIn(slot), keyWords, row) && (isPlain || hasCells(idIn(slot), rows, row)))) {
+        slot = candidate(hash, slot + 1);
       }
-      ids[row] = id >= 0 ? id : add(slot, keyWords, rows, row);
+      ids[row] = slots[slot] != 0 ? idIn(slot) : add(slot, hash, keyWords, rows, row);
     }
     return ids;
   }
@@ -219,17 +219,17 @@ public final class KeyTable {
     if (size > 0) {
       long read = 0;
       for (int row = from; row < to; row++) {
-        read += slots[slotOf(hashes[row])];
+        read += slots[hashes[row] & (slots.length - 1)];
       }
       for (int row = from; row < to; row++) {
-        int id = Math.max(0, slots[slotOf(hashes[row])] - 1);
+        int id = Math.max(0, idIn(candidate(hashes[row], hashes[row])));
         read += page(id)[start(id)] + page(id)[start(id) + stride - 1];
       }
       warmed += read;
     }
   }
 
-  private int add(int slot, long[][] keyWords, Batch rows, int row) {
+  private int add(int slot, int hash,  long[][] keyWords, Batch rows, int row) {
     check(end == size, "a key was added to a table that holds copies");
     makeRoom();
     int id = size++;
@@ -245,8 +245,8 @@ public final class KeyTable {
         objectBytes += bytesOf(object);
       }
     }
-    slots[slot] = id + 1;
-    if (2 * size >= slots.length) {
+    slots[slot] = (hash & -slots.length) | (id + 1);
+ if (2 * size >= slots.length) {
       index();
     }
     return id;
@@ -282,11 +282,11 @@ public final class KeyTable {
       for (int cell = 0; cell < keyCount; cell++) {
         hash = mix(hash, page(id)[start(id) + cell]);
       }
-      int slot = slotOf(hash);
-      while (slots[slot] != 0) {
+      int slot = hash & (slots.length - 1);
+ while (slots[slot] != 0) {
         slot = (slot + 1) & (slots.length - 1);
       }
-      slots[slot] = id + 1;
+      slots[slot] = (hash & -slots.length) | (id + 1);
     }
   }
 
@@ -295,8 +295,18 @@ public final class KeyTable {
     return (int) (((product ^ (product >>> Integer.SIZE)) * SCATTER) >>> Integer.SIZE);
   }
 
-  private int slotOf(int hash) {
-    return hash & (slots.length - 1);
+  /** The first slot from some place on that is empty, or that may have a key with this hash. */
+  private int candidate(int hash, int from) {
+    int mask = slots.length - 1;
+    int slot = from & mask;
+    while (slots[slot] != 0 && ((slots[slot] ^ hash) & ~mask) != 0) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private int idIn(int slot) {
+    return (slots[slot] & (slots.length - 1)) - 1;
   }
 
   private long[] page(int id) {
