@@ -1,5 +1,6 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.operators.state.Steps;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -30,7 +31,7 @@ public final class CachedPartitions implements OperatorState {
   private static final int EVICTED_ROWS_MAX = 16_384;
 
   private final Rel.Partitioned step;
-  private final List<Integer> key;
+  
   private final KeyTable keys;
   private final KeyCache cache;
   private final boolean isCut;
@@ -40,11 +41,10 @@ public final class CachedPartitions implements OperatorState {
 
   /** The step's partition is its input's first columns. */
   public CachedPartitions(Rel.Partitioned step, int timeColumn, boolean mayCut) {
-    isCut = mayCut && RankCut.suits(step);
+    isCut = !needsWholePartitions(step, mayCut);
     this.step = step;
-    key = IntStream.range(0, step.partition().size()).boxed().toList();
-    keys = new KeyTable(step.input().types().subList(0, key.size()), RankCut.NUMBER_COUNT, 0);
-    cache = new KeyCache(keys, timeColumn);
+    keys = new KeyTable(step.input().types().subList(0, step.partition().size()), RankCut.NUMBER_COUNT, 0);
+cache = new KeyCache(keys, timeColumn);
   }
 
   @Override
@@ -60,7 +60,7 @@ public final class CachedPartitions implements OperatorState {
     }
     // A row that came and went costs a sorted set far more than finding that out.
     Batch rows = Batches.net(List.of(given));
-    PartitionedState partitions = sorted == null ? newSorted() : sorted;
+    PartitionedState partitions = sorted == null ? PartitionedState.of(step) : sorted;
     sorted = partitions;
     cache.begin(stores);
     int[] ids = keys.findOrAdd(rows);
@@ -83,22 +83,17 @@ public final class CachedPartitions implements OperatorState {
 
   @Override
   public void snapshot(Stores stores, Arc arc, Consumer<Batch> rows) {
-    // A partition may go on in the next batch of the scan, so each batch's last one is held back.
-    PartitionedState[] some = {newSorted()};
-    stores
-        .saved(0)
-        .scan(
-            arc,
-            stored -> {
-              int last = startOfLastPoint(stored);
-              if (last > 0) {
-                some[0].load(stored.slice(0, last));
-                some[0].snapshot(rows);
-                some[0] = newSorted();
-              }
-              some[0].load(stored.slice(last, stored.size()));
-            });
-    some[0].snapshot(rows);
+    new PartitionScan(step, stores.saved(0).cursor(arc)).finish(rows);
+  }
+
+  /** A snapshot of all partitions. */
+  public Steps snapshotInSteps(Stores stores) {
+    return new PartitionScan(step, stores.saved(0).cursor(Arc.WHOLE));
+  }
+
+  /** Whether a read or a change of such a step needs all rows of its partition. */
+  public static boolean needsWholePartitions(Rel.Partitioned step, boolean mayCut) {
+    return !(mayCut && RankCut.suits(step));
   }
 
   @Override
@@ -141,17 +136,7 @@ public final class CachedPartitions implements OperatorState {
     sorted = null;
   }
 
-  private PartitionedState newSorted() {
-    return PartitionedState.of(step);
-  }
 
-  /** Where the rows begin whose key has the same point on the circle as that of the last row. */
-  private int startOfLastPoint(Batch rows) {
-    long[] hashes = Hashing.hash(rows.columns(key), rows.size());
-    int start = hashes.length - 1;
-    while (start > 0 && (int) hashes[start - 1] == (int) hashes[start]) {
-      start--;
-    }
-    return start;
-  }
+
+
 }

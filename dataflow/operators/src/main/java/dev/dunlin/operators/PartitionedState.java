@@ -1,5 +1,6 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -36,8 +37,8 @@ public interface PartitionedState {
   /** Adds or takes away rows whose results nobody wants. */
   void load(Batch changes);
 
-  /** Gives all partitions, between epochs. */
-  void snapshot(Consumer<Batch> out);
+  /** The results of all partitions, between epochs. Nothing may change until they are given. */
+  Steps snapshot();
 
   RowIndex partitions();
 

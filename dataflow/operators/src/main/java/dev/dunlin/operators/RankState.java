@@ -1,5 +1,7 @@
 package dev.dunlin.operators;
 
+import java.util.Arrays;
+import dev.dunlin.operators.state.Steps;
 import static dev.dunlin.core.Invariants.check;
 import static dev.dunlin.store.RowStore.NONE;
 import static dev.dunlin.store.SortedRows.WEIGHT;
@@ -113,17 +115,14 @@ public final class RankState implements PartitionedState {
   }
 
   @Override
-  public void snapshot(Consumer<Batch> out) {
+  public Steps snapshot() {
     check(touchedRows.isEmpty(), "a snapshot of a ranking in the middle of an epoch");
-    Output output = new Output(out);
-    partitionIndex.scan(
-        Arc.WHOLE,
-        owners -> {
-          for (int owner : owners) {
-            walk(owner, true, output);
-          }
-        });
-    output.emit();
+    return out -> {
+      Output output = new Output(out);
+      partitions.scan(owners -> Arrays.stream(owners).forEach(owner -> walk(owner, true, output)));
+      output.emit();
+      return false;
+    };
   }
 
   @Override

@@ -106,6 +106,10 @@ final class StoredOperator {
     }
   }
 
+  Stores latest() {
+    return new Stores.Draft(parts, epoch);
+  }
+
   Rows stored(int part) {
     return Rows.from(out -> parts.apply(part).latest().scan(Arc.WHOLE, out));
   }

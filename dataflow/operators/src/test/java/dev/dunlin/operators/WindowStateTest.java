@@ -1,5 +1,7 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -115,6 +117,33 @@ class WindowStateTest {
 
     assertThat(result.weights).isEmpty();
     assertThat(state.bytes()).isLessThan(1000);
+  }
+
+  @Test
+  void aLargePartitionIsReadInManySteps() {
+    Rel rows = Plans.scan(0, List.of(Type.BIGINT));
+    Expr time = Plans.column(rows, 0);
+    WindowCall count =
+        new WindowCall(
+            WindowCall.Kind.COUNT, Ops.TRUE, new Frame(Frame.UNBOUNDED, Frame.PEERS), Type.BIGINT);
+    StoredOperator window =
+        StoredOperator.of(
+            new Rel.Window(rows, List.of(), List.of(new SortKey(time, false, false)), List.of(count)),
+            Layout.NO_TIME,
+            true,
+            SegmentSettings.DEFAULT);
+    long[] weights = LongStream.range(0, 70_000).map(row -> row == 500 ? 1L << 40 : 1 + row % 3).toArray();
+    Batch all = new Batch(List.of(new LongColumn(LongStream.range(0, 70_000).toArray())), weights);
+    window.apply(List.of(new InputPart(0, all)));
+
+    Steps steps = ((CachedPartitions) window.state()).snapshotInSteps(window.latest());
+    Rows read = new Rows();
+    for (boolean more = true; more; ) {
+      int before = read.weights.size();
+      more = steps.advance(read::add);
+      assertThat(read.weights.size() - before).isLessThan(20_000);
+    }
+    assertThat(read.weights).isEqualTo(window.result.weights);
   }
 
   /** Puts a copy of the partition in front of the rows, as the planner does. */

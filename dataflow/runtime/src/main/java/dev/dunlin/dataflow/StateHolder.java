@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import java.util.Optional;
+import dev.dunlin.operators.state.Steps;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
 import dev.dunlin.core.Arc;
@@ -108,6 +110,19 @@ class StateHolder implements Holder {
   /** Gives the rows of the keys on an arc, from the input that was stored up to a version. */
   void read(long version, Arc arc, Consumer<Batch> rows) {
     state.snapshot(new Stores.Draft(parts, version), arc, rows);
+  }
+
+  /** Whether one key may take many steps to read. Such an operator's input never waits. */
+  static boolean readsWholePartitions(Operator operator) {
+    return operator.step() instanceof Step.Partitioned step
+        && CachedPartitions.needsWholePartitions(step.rel(), operator.storesDerivedRows());
+  }
+
+  /** Reads all keys of such an operator. Empty for any other. */
+  Optional<Steps> readPartitions(long version) {
+    return state instanceof CachedPartitions partitions && readsWholePartitions(operator)
+        ? Optional.of(partitions.snapshotInSteps(new Stores.Draft(parts, version)))
+        : Optional.empty();
   }
 
   long scanCostRows(long version) {

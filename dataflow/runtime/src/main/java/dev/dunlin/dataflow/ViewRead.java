@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.operators.state.InputPart;
@@ -9,7 +10,9 @@ import java.util.function.Consumer;
 
 /** A shard's part of a view at one version: what its operator has stored, and what still waits. */
 final class ViewRead {
-  private final ViewPlan view;
+  private static final long STEP_ROWS = 8_192;
+
+ private final ViewPlan view;
   private final StateHolder holder;
   private final long version;
   private final List<Integer> key;
@@ -43,8 +46,19 @@ final class ViewRead {
     changes.forEach(rows -> view.derive(arc.select(rows, key), out));
   }
 
-  /** About how many stored rows a scan of all keys reads. A wide row counts as several. */
-  long scanCostRows() {
-    return holder.scanCostRows(version);
+  /** Gives what a scan of all keys would. All changes of a row come in one step. */
+  Steps inSteps() {
+    Steps partitions = holder.readPartitions(version).orElse(null);
+    if (partitions != null) {
+      return out -> partitions.advance(rows -> view.derive(rows, out));
+    }
+    long length = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(version) / STEP_ROWS);
+    long[] cursor = {0};
+    return out -> {
+      Arc arc = new Arc(cursor[0], Math.min(Arc.TURN, cursor[0] + length));
+      scan(arc, out);
+      cursor[0] = arc.to();
+      return arc.to() < Arc.TURN;
+    };
   }
 }

@@ -32,7 +32,9 @@ final class LongRead {
   /** Every shard of a node holds a slice at once, and rows may be wide. */
   private static final long SLICE_BYTES = 512 << 10;
 
-  private static final long BRIEF_NANOS = 2_000_000;
+  private static final int TURN_STEPS_MAX = 4;
+
+ private static final long BRIEF_NANOS = 2_000_000;
 
   /** A slice is longer than a few milliseconds only if it cannot be cut, as one partition. */
   private static final long SCAN_NANOS_MAX = 700_000_000;
@@ -106,7 +108,8 @@ final class LongRead {
 
   /** Takes the next slice of rows, on the worker. Throws an error for the client. */
   void scan() {
-    while (!isScanned() && pieceRows <= BRIEF_ROWS_MAX && pieceBytes <= SLICE_BYTES) {
+    // A step may read many rows and give none, as while it sorts a partition.
+    for (int step = 0; step < TURN_STEPS_MAX && !isScanned() && pieceRows <= BRIEF_ROWS_MAX && pieceBytes <= SLICE_BYTES; step++) {
       List<Batch> rows = new ArrayList<>();
       boolean more =
           meter
@@ -185,6 +188,11 @@ final class LongRead {
           public void runSlow(Batch input, Runnable work) {
             hold(input);
             slowWork.add(work);
+          }
+
+          @Override
+          public void charge(long bytes) {
+            meter.charge(bytes);
           }
         };
     return postponing.during(() ->

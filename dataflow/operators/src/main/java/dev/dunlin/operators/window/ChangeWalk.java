@@ -27,6 +27,8 @@ final class ChangeWalk {
   /** How far the rows after the last change have moved. */
   private long shift;
 
+ private long givenEnd;
+
   ChangeWalk(
       PartitionTrees trees, Version before, Version after, boolean countsRows, WindowOutput out) {
     this.trees = trees;
@@ -54,9 +56,26 @@ final class ChangeWalk {
     }
   }
 
-  void giveWhole(int partitionRoot, boolean mayHaveErrors) {
-    after.enter(partitionRoot, mayHaveErrors);
-    giveAll(after, true, partitionRoot, 0);
+  /** Gives the rows whose first copy is at a position from one up to another. Steps go in order.
+ * Returns the position after the last copy that it gave. */
+ long giveBetween(int partitionRoot, long from, long to, boolean mayHaveErrors) {
+    givenEnd = from;
+ if (from == 0) {
+      after.enter(partitionRoot, mayHaveErrors);
+    }
+    giveBetween(partitionRoot, 0, from, to);
+ return givenEnd;
+  }
+
+  private void giveBetween(int node, long first, long from, long to) {
+    if (node == NONE || first >= to || first + trees.size(node, true) <= from) {
+      return;
+    }
+    giveBetween(trees.lower(node), first, from, to);
+    long position = first + trees.size(trees.lower(node), true);
+    if (from <= position && position < to) {
+      after.giveRow(node, position, out);
+ givenEnd = position + trees.copies(node, true); } giveBetween(trees.higher(node), position + trees.copies(node, true), from, to);
   }
 
   /** Returns the position after the subtree, which starts at {@code first}. */

@@ -1,5 +1,6 @@
 package dev.dunlin.operators.window;
 
+import java.util.Arrays;
 import static dev.dunlin.core.Invariants.check;
 import static dev.dunlin.store.RowStore.NONE;
 import static dev.dunlin.store.SortedRows.HIGHER;
@@ -100,15 +101,11 @@ final class PartitionTrees {
     }
   }
 
-  void forEachRoot(Arc arc, IntConsumer roots) {
+  int[] roots() {
     check(drafts.isEmpty(), "a snapshot of a window in the middle of an epoch");
-    partitionIndex.scan(
-        arc,
-        owners -> {
-          for (int owner : owners) {
-            roots.accept(partitions.link(owner, ROOT));
-          }
-        });
+    IntArrayList roots = new IntArrayList();
+    partitions.scan(owners -> Arrays.stream(owners).forEach(owner -> roots.add(partitions.link(owner, ROOT))));
+    return roots.toArray();
   }
 
   /** Makes the new version the old one. */

@@ -1,5 +1,6 @@
 package dev.dunlin.operators.window;
 
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
@@ -24,7 +25,9 @@ import java.util.stream.IntStream;
  * results are computed again, beside its new ones, when a change reaches its frame.
  */
 public final class WindowState implements PartitionedState {
-  private final int width;
+  private static final int STEP_ROWS = 16_384;
+
+ private final int width;
   private final List<Integer> partition;
   private final List<Type> resultTypes;
   private final SortColumns sorting;
@@ -97,11 +100,28 @@ public final class WindowState implements PartitionedState {
   }
 
   @Override
-  public void snapshot(Consumer<Batch> out) {
-    WindowOutput output = new WindowOutput(trees.rows, width, resultTypes, callOrder, out);
-    ChangeWalk walk = new ChangeWalk(trees, before, after, countsRows, output);
-    trees.forEachRoot(Arc.WHOLE, root -> walk.giveWhole(root, hasSeenErrors));
-    output.emit();
+  public Steps snapshot() {
+    int[] roots = trees.roots();
+    return new Steps() {
+      private int done;
+      private long position;
+
+      @Override
+      public boolean advance(Consumer<Batch> out) {
+        WindowOutput output = new WindowOutput(trees.rows, width, resultTypes, callOrder, out);
+        ChangeWalk walk = new ChangeWalk(trees, before, after, countsRows, output);
+        for (long left = STEP_ROWS; left > 0 && done < roots.length; ) {
+          long size = trees.size(roots[done], true);
+          long end = Math.min(size, position + left);
+          left -= end - position;
+          end = Math.max(end, walk.giveBetween(roots[done], position, end, hasSeenErrors));
+          position = end < size ? end : 0;
+          done += end < size ? 0 : 1;
+        }
+        output.emit();
+        return done < roots.length;
+      }
+    };
   }
 
   @Override
