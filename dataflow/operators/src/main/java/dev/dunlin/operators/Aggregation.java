@@ -87,7 +87,7 @@ public final class Aggregation {
     return new AggregateState(layout, timeColumn, holdsEmptyKey && keyCount == 0, storesSummaries);
   }
 
-  public AggregateRun newRun() {
-    return new AggregateRun(layout);
+  public AggregateRun newRun(boolean mayHaveDeletes) {
+    return new AggregateRun(layout, mayHaveDeletes);
   }
 }

@@ -1,24 +1,22 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.operators.state.Steps;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Hashing;
 import dev.dunlin.operators.state.Ids;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.KeyCache;
 import dev.dunlin.operators.state.KeyTable;
 import dev.dunlin.operators.state.OperatorState;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.operators.state.Stores;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.store.RowStore;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +29,7 @@ public final class CachedPartitions implements OperatorState {
   private static final int EVICTED_ROWS_MAX = 16_384;
 
   private final Rel.Partitioned step;
-  
+
   private final KeyTable keys;
   private final KeyCache cache;
   private final boolean isCut;
@@ -43,8 +41,10 @@ public final class CachedPartitions implements OperatorState {
   public CachedPartitions(Rel.Partitioned step, int timeColumn, boolean mayCut) {
     isCut = !needsWholePartitions(step, mayCut);
     this.step = step;
-    keys = new KeyTable(step.input().types().subList(0, step.partition().size()), RankCut.NUMBER_COUNT, 0);
-cache = new KeyCache(keys, timeColumn);
+    keys =
+        new KeyTable(
+            step.input().types().subList(0, step.partition().size()), RankCut.NUMBER_COUNT, 0);
+    cache = new KeyCache(keys, timeColumn);
   }
 
   @Override
@@ -135,8 +135,4 @@ cache = new KeyCache(keys, timeColumn);
     cache.clear();
     sorted = null;
   }
-
-
-
-
 }

@@ -141,7 +141,7 @@ public final class OneOff {
   }
 
   private void aggregate(Rel.Aggregate aggregate, Consumer<Batch> out) {
-    Grouped groups = new Grouped(aggregate, quota);
+    Grouped groups = new Grouped(aggregate, true, quota);
     stream(groups.input, groups::add);
     groups.run.finish(out);
   }
@@ -199,7 +199,7 @@ public final class OneOff {
     final AggregateRun run;
     private final Runnable meter;
 
-    Grouped(Rel.Aggregate aggregate, Quota quota) {
+    Grouped(Rel.Aggregate aggregate, boolean mayHaveDeletes, Quota quota) {
       int keyCount = aggregate.keys().size();
       List<Expr> columns = new ArrayList<>(aggregate.keys());
       columns.addAll(Ops.identity(aggregate.input().types()));
@@ -211,7 +211,7 @@ public final class OneOff {
                   aggregate.calls().stream()
                       .map(call -> call.map(expr -> expr.shifted(keyCount)))
                       .toList())
-              .newRun();
+              .newRun(mayHaveDeletes);
       meter = quota.meter(run::bytes);
     }
 

@@ -1,17 +1,17 @@
 package dev.dunlin.operators;
 
 import dev.dunlin.core.Batch;
-import java.util.function.Consumer;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.meter.Meter;
-import org.jspecify.annotations.Nullable;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.RowCursor;
-import dev.dunlin.operators.state.Steps;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Computes a rank or window functions from a scan of their stored input. It sorts a few partitions at
- * a time, gives their results, and lets go of them. One large partition takes many steps.
+ * Computes a rank or window functions from a scan of their stored input. It sorts a few partitions
+ * at a time, gives their results, and lets go of them. One large partition takes many steps.
  */
 final class PartitionScan implements Steps {
   private final Rel.Partitioned step;

@@ -1,9 +1,9 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.operators.state.Steps;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.operators.window.WindowState;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.store.RowIndex;

@@ -23,13 +23,16 @@ public final class PiecewiseRun {
 
   public PiecewiseRun(Rel fragment) {
     this.fragment = fragment;
-    groups = fragment instanceof Rel.Aggregate whole ? new OneOff.Grouped(whole, quota) : null;
+    groups =
+        fragment instanceof Rel.Aggregate whole
+            ? new OneOff.Grouped(whole, hasJoin(whole), quota)
+            : null;
   }
 
   /** Gives what is sure to be in the result. */
   public void add(OneOff.Source piece, Consumer<Batch> out) {
     if (groups != null) {
-      new OneOff(piece, quota).stream(groups.input, groups::add);
+      new OneOff(withoutDeletes(piece), quota).stream(groups.input, groups::add);
     } else if (fragment instanceof Rel.Project(Rel.Rank rank, List<?> _)) {
       OneOff.run(fragment, piece).forEach(this::hold);
       if (rowCount > 2 * rankedCount) {
@@ -46,6 +49,24 @@ public final class PiecewiseRun {
       groups.run.finish(out);
     }
     result.forEach(out);
+  }
+
+  /** A piece has the row of each of its deletes, so they all cancel. */
+  private static OneOff.Source withoutDeletes(OneOff.Source piece) {
+    return (scan, out) -> {
+      List<Batch> rows = new ArrayList<>();
+      piece.scan(scan, rows::add);
+      if (rows.stream().anyMatch(Batch::hasDeletes)) {
+        out.accept(Batches.net(rows));
+      } else {
+        rows.forEach(out);
+      }
+    };
+  }
+
+  /** No other step takes back a row that it has given. */
+  private static boolean hasJoin(Rel rel) {
+    return rel instanceof Rel.Join || Rels.inputs(rel).stream().anyMatch(PiecewiseRun::hasJoin);
   }
 
   private void hold(Batch rows) {

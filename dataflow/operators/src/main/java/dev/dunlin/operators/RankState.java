@@ -1,25 +1,24 @@
 package dev.dunlin.operators;
 
-import java.util.Arrays;
-import dev.dunlin.operators.state.Steps;
 import static dev.dunlin.core.Invariants.check;
 import static dev.dunlin.store.RowStore.NONE;
 import static dev.dunlin.store.SortedRows.WEIGHT;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.order.SortColumns;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Rel.RankKind;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 

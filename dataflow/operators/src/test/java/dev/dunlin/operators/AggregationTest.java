@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Folding;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Rows.Failed;
+import dev.dunlin.operators.aggregate.AggregateRun;
 import dev.dunlin.operators.aggregate.SharedPartials;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.OperatorState;
@@ -105,6 +107,21 @@ class AggregationTest {
     assertThat(max.after(1, 7L)).isEqualTo(49_999L);
     assertThat(max.state.stored(max.aggregation.partCount()).weights).hasSize(1);
     assertThat(max.state.state().bytes()).isLessThan(1000);
+  }
+
+  @Test
+  void aMaxOfInsertsHoldsNoValues() {
+    Expr value = new Expr.Input(0, Type.BIGINT);
+    AggregateRun run =
+        new Aggregation(List.of(Type.BIGINT), 0, List.of(aggregate(Kind.MAX, value, Type.BIGINT)))
+            .newRun(false);
+    for (long from = 0; from < 100_000; from += 1000) {
+      run.add(
+          Batch.inserts(
+              List.of(new LongColumn(LongStream.range(from, from + 1000).toArray())), 1000));
+    }
+    assertThat(run.bytes()).isLessThan(1000);
+    assertThat(Rows.from(run::finish).weights).isEqualTo(Map.of(row(99_999L), 1L));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.operators.state.InputPart;
-import dev.dunlin.operators.state.Steps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -12,6 +10,8 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
@@ -128,11 +128,13 @@ class WindowStateTest {
             WindowCall.Kind.COUNT, Ops.TRUE, new Frame(Frame.UNBOUNDED, Frame.PEERS), Type.BIGINT);
     StoredOperator window =
         StoredOperator.of(
-            new Rel.Window(rows, List.of(), List.of(new SortKey(time, false, false)), List.of(count)),
+            new Rel.Window(
+                rows, List.of(), List.of(new SortKey(time, false, false)), List.of(count)),
             Layout.NO_TIME,
             true,
             SegmentSettings.DEFAULT);
-    long[] weights = LongStream.range(0, 70_000).map(row -> row == 500 ? 1L << 40 : 1 + row % 3).toArray();
+    long[] weights =
+        LongStream.range(0, 70_000).map(row -> row == 500 ? 1L << 40 : 1 + row % 3).toArray();
     Batch all = new Batch(List.of(new LongColumn(LongStream.range(0, 70_000).toArray())), weights);
     window.apply(List.of(new InputPart(0, all)));
 

@@ -64,7 +64,8 @@ final class Backlog {
     // What follows a join that multiplies is metered in each epoch.
     if (after != null
         && after.operator().step().canBeScanned()
-        && !after.hasFeeds() && !StateHolder.readsWholePartitions(after.operator())
+        && !after.hasFeeds()
+        && !StateHolder.readsWholePartitions(after.operator())
         && !Blame.isOpenEnded(after.operator().step())
         && !after.operator().lineage().amplified()) {
       candidatesOf(after.operator().stage()).set(after.operator().number());

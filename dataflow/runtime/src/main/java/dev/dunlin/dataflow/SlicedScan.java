@@ -1,8 +1,7 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.operators.state.Steps;
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.operators.state.Steps;
 import java.util.function.Consumer;
 
 /**

@@ -1,7 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.Optional;
-import dev.dunlin.operators.state.Steps;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
 import dev.dunlin.core.Arc;
@@ -18,6 +16,7 @@ import dev.dunlin.operators.RepeatState;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.KeptRows;
 import dev.dunlin.operators.state.OperatorState;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.operators.state.Stores;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.Layout;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

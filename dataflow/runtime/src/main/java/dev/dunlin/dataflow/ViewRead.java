@@ -1,9 +1,9 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.operators.state.Steps;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.Steps;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 final class ViewRead {
   private static final long STEP_ROWS = 8_192;
 
- private final ViewPlan view;
+  private final ViewPlan view;
   private final StateHolder holder;
   private final long version;
   private final List<Integer> key;

@@ -34,7 +34,7 @@ final class LongRead {
 
   private static final int TURN_STEPS_MAX = 4;
 
- private static final long BRIEF_NANOS = 2_000_000;
+  private static final long BRIEF_NANOS = 2_000_000;
 
   /** A slice is longer than a few milliseconds only if it cannot be cut, as one partition. */
   private static final long SCAN_NANOS_MAX = 700_000_000;
@@ -109,7 +109,12 @@ final class LongRead {
   /** Takes the next slice of rows, on the worker. Throws an error for the client. */
   void scan() {
     // A step may read many rows and give none, as while it sorts a partition.
-    for (int step = 0; step < TURN_STEPS_MAX && !isScanned() && pieceRows <= BRIEF_ROWS_MAX && pieceBytes <= SLICE_BYTES; step++) {
+    for (int step = 0;
+        step < TURN_STEPS_MAX
+            && !isScanned()
+            && pieceRows <= BRIEF_ROWS_MAX
+            && pieceBytes <= SLICE_BYTES;
+        step++) {
       List<Batch> rows = new ArrayList<>();
       boolean more =
           meter

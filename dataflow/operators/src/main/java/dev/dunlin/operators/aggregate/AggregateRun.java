@@ -1,5 +1,7 @@
 package dev.dunlin.operators.aggregate;
 
+import static dev.dunlin.core.Invariants.check;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.RowBytes;
@@ -10,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** An aggregate that is computed once, in memory. Its input may have deletes that cancel later. */
+/** An aggregate that is computed once, in memory. */
 public final class AggregateRun {
   private static final int FOLDED_ROWS_MIN = 4096;
 
@@ -42,10 +44,13 @@ public final class AggregateRun {
   }
 
   private final AggregateLayout layout;
+  private final boolean mayHaveDeletes;
   private final Groups groups;
   private final Map<Integer, Pile> piles = new TreeMap<>();
 
-  public AggregateRun(AggregateLayout layout) {
+  /** With no deletes to come, an extreme needs none of the other values. */
+  public AggregateRun(AggregateLayout layout, boolean mayHaveDeletes) {
+    this.mayHaveDeletes = mayHaveDeletes;
     this.layout = layout;
     groups = new Groups(layout);
     if (layout.keyCount == 0) {
@@ -55,11 +60,19 @@ public final class AggregateRun {
 
   /** Takes rows of the aggregate's input. */
   public void add(Batch rows) {
+    check(mayHaveDeletes || !rows.hasDeletes(), "an aggregate of inserts was given a delete");
     layout.partials(
         rows,
         (part, _, partials) -> {
-          if (part == 0) {
+          Bag bag = layout.bagOf(part);
+          if (bag == null) {
             groups.addTotals(part, partials, groups.table.findOrAdd(partials));
+          } else if (!mayHaveDeletes && bag.hasOnlyExtremes()) {
+            int[] ids = groups.table.findOrAdd(partials);
+            for (Picker picker : bag.pickers) {
+              picker.change(
+                  groups.table, ids, partials.column(layout.keyCount), partials.weights());
+            }
           } else {
             piles.computeIfAbsent(part, _ -> new Pile()).add(partials);
           }

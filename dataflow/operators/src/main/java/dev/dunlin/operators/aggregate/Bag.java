@@ -57,6 +57,10 @@ final class Bag {
     return 1 + index;
   }
 
+  boolean hasOnlyExtremes() {
+    return distinctTotals.isEmpty() && pickers.stream().allMatch(Extreme.class::isInstance);
+  }
+
   boolean isOnlyCounted() {
     return pickers.isEmpty()
         && distinctTotals.size() == 1

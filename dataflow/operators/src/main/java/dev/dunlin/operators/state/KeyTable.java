@@ -53,8 +53,10 @@ public final class KeyTable {
   /** Those of the keys' cells. Null until one is NULL or an error. */
   private byte @Nullable [] marks;
 
-  /** Linear probing. A slot is 0, or has an id plus one in the bits that choose a slot, and the rest
-   * of its key's hash above. So a search seldom reads the row of another key. */
+  /**
+   * Linear probing. A slot is 0, or has an id plus one in the bits that choose a slot, and the rest
+   * of its key's hash above. So a search seldom reads the row of another key.
+   */
   private int[] slots = new int[2];
 
   private int size;
@@ -120,7 +122,8 @@ public final class KeyTable {
       int hash = ids[row];
       int slot = candidate(hash, hash);
       while (slots[slot] != 0
-          && !(hasWords(idIn(slot), keyWords, row) && (isPlain || hasCells(idIn(slot), rows, row)))) {
+          && !(hasWords(idIn(slot), keyWords, row)
+              && (isPlain || hasCells(idIn(slot), rows, row)))) {
         slot = candidate(hash, slot + 1);
       }
       ids[row] = slots[slot] != 0 ? idIn(slot) : add(slot, hash, keyWords, rows, row);
@@ -229,7 +232,7 @@ public final class KeyTable {
     }
   }
 
-  private int add(int slot, int hash,  long[][] keyWords, Batch rows, int row) {
+  private int add(int slot, int hash, long[][] keyWords, Batch rows, int row) {
     check(end == size, "a key was added to a table that holds copies");
     makeRoom();
     int id = size++;
@@ -246,7 +249,7 @@ public final class KeyTable {
       }
     }
     slots[slot] = (hash & -slots.length) | (id + 1);
- if (2 * size >= slots.length) {
+    if (2 * size >= slots.length) {
       index();
     }
     return id;
@@ -283,7 +286,7 @@ public final class KeyTable {
         hash = mix(hash, page(id)[start(id) + cell]);
       }
       int slot = hash & (slots.length - 1);
- while (slots[slot] != 0) {
+      while (slots[slot] != 0) {
         slot = (slot + 1) & (slots.length - 1);
       }
       slots[slot] = (hash & -slots.length) | (id + 1);

@@ -27,7 +27,7 @@ final class ChangeWalk {
   /** How far the rows after the last change have moved. */
   private long shift;
 
- private long givenEnd;
+  private long givenEnd;
 
   ChangeWalk(
       PartitionTrees trees, Version before, Version after, boolean countsRows, WindowOutput out) {
@@ -56,15 +56,17 @@ final class ChangeWalk {
     }
   }
 
-  /** Gives the rows whose first copy is at a position from one up to another. Steps go in order.
- * Returns the position after the last copy that it gave. */
- long giveBetween(int partitionRoot, long from, long to, boolean mayHaveErrors) {
+  /**
+   * Gives the rows whose first copy is at a position from one up to another. Steps go in order.
+   * Returns the position after the last copy that it gave.
+   */
+  long giveBetween(int partitionRoot, long from, long to, boolean mayHaveErrors) {
     givenEnd = from;
- if (from == 0) {
+    if (from == 0) {
       after.enter(partitionRoot, mayHaveErrors);
     }
     giveBetween(partitionRoot, 0, from, to);
- return givenEnd;
+    return givenEnd;
   }
 
   private void giveBetween(int node, long first, long from, long to) {
@@ -75,7 +77,9 @@ final class ChangeWalk {
     long position = first + trees.size(trees.lower(node), true);
     if (from <= position && position < to) {
       after.giveRow(node, position, out);
- givenEnd = position + trees.copies(node, true); } giveBetween(trees.higher(node), position + trees.copies(node, true), from, to);
+      givenEnd = position + trees.copies(node, true);
+    }
+    giveBetween(trees.higher(node), position + trees.copies(node, true), from, to);
   }
 
   /** Returns the position after the subtree, which starts at {@code first}. */

@@ -1,6 +1,5 @@
 package dev.dunlin.operators.window;
 
-import java.util.Arrays;
 import static dev.dunlin.core.Invariants.check;
 import static dev.dunlin.store.RowStore.NONE;
 import static dev.dunlin.store.SortedRows.HIGHER;
@@ -9,7 +8,6 @@ import static dev.dunlin.store.SortedRows.WEIGHT;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Type;
@@ -17,6 +15,7 @@ import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.RowStore;
 import dev.dunlin.store.SortedRows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -104,7 +103,8 @@ final class PartitionTrees {
   int[] roots() {
     check(drafts.isEmpty(), "a snapshot of a window in the middle of an epoch");
     IntArrayList roots = new IntArrayList();
-    partitions.scan(owners -> Arrays.stream(owners).forEach(owner -> roots.add(partitions.link(owner, ROOT))));
+    partitions.scan(
+        owners -> Arrays.stream(owners).forEach(owner -> roots.add(partitions.link(owner, ROOT))));
     return roots.toArray();
   }
 

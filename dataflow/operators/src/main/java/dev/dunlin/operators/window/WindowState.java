@@ -1,12 +1,11 @@
 package dev.dunlin.operators.window;
 
-import dev.dunlin.operators.state.Steps;
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.PartitionedState;
 import dev.dunlin.operators.order.SortColumns;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
@@ -27,7 +26,7 @@ import java.util.stream.IntStream;
 public final class WindowState implements PartitionedState {
   private static final int STEP_ROWS = 16_384;
 
- private final int width;
+  private final int width;
   private final List<Integer> partition;
   private final List<Type> resultTypes;
   private final SortColumns sorting;
