@@ -32,7 +32,7 @@ public final class Pace {
   private static final long SLOW_PLAN_MILLIS_MAX = 80;
 
   /** Such an epoch stays open this many times as long as the last ones took to finish. */
-  private static final double LENGTH_OVER_WORK = 1.5;
+  private static final double LENGTH_OVER_WORK = 3;
 
   private record Closing(long epoch, long atMillis) {}
 

@@ -38,9 +38,6 @@ final class Links implements Environment.Network, OutLink.Listener {
    */
   private static final int FEW_LINKS = 32;
 
-  /** The gap between two rounds of frames is a millisecond for so many data links. */
-  private static final int LINKS_FOR_EACH_MILLI = 8;
-
   /** Gets what comes from the peers, on the hub. */
   interface Receiver {
     void receive(String from, byte[] message);
@@ -81,7 +78,6 @@ final class Links implements Environment.Network, OutLink.Listener {
   private final Map<String, Long> noticedAtMillis = new HashMap<>();
 
   private long sweeps;
-  private long flushedAtMillis;
   private long complainedAtMillis = -COMPLAINT_GAP_MILLIS;
 
   Links(
@@ -136,7 +132,7 @@ final class Links implements Environment.Network, OutLink.Listener {
     }
     if (link.add(message)) {
       if (unflushed.isEmpty()) {
-        flushSoon();
+        hub.atEndOfTurn(this::flush);
       }
       unflushed.add(link);
     }
@@ -247,22 +243,7 @@ final class Links implements Environment.Network, OutLink.Listener {
     }
   }
 
-  /**
-   * A frame costs its sender and its receiver far more than a small message does. A node with many
-   * links has no time for a frame on each in every turn, so it lets messages gather.
-   */
-  private void flushSoon() {
-    int gapMillis = outgoing.getOrDefault(Lane.DATA, Map.of()).size() / LINKS_FOR_EACH_MILLI;
-    long waitMillis = flushedAtMillis + gapMillis - hub.nowMillis();
-    if (waitMillis > 0) {
-      hub.schedule(waitMillis, this::flush);
-    } else {
-      hub.atEndOfTurn(this::flush);
-    }
-  }
-
   private void flush() {
-    flushedAtMillis = hub.nowMillis();
     unflushed.forEach(OutLink::flush);
     unflushed.clear();
   }
