@@ -100,6 +100,27 @@ class AggregationTest {
   }
 
   @Test
+  void aNewOwnerSoonHasTheCurrentWindowAndNoOther() {
+    List<Type> types = List.of(Type.BIGINT, Type.TIMESTAMP);
+    Aggregation aggregation = new Aggregation(types, 2, List.of(countRows()));
+    StoredOperator state = StoredOperator.of(aggregation, 2, 1, true, SegmentSettings.DEFAULT);
+    BatchBuilder rows = new BatchBuilder(types, 0);
+    LongStream.range(0, 10_000).forEach(row -> rows.add(1, row % 1000, row / 1000));
+    state.apply(input(aggregation.partials(rows.build())));
+    long allWindowsBytes = state.state().bytes();
+    state.reopen();
+    for (long key = 0; key < 100; key++) {
+      state.apply(input(aggregation.partials(Rows.batch(types, row(key, 9L), 1))));
+    }
+    long filledBytes = state.state().bytes();
+    for (long key = 100; key < 1000; key++) {
+      state.apply(input(aggregation.partials(Rows.batch(types, row(key, 9L), 1))));
+    }
+    assertThat(state.state().bytes()).isEqualTo(filledBytes).isLessThan(allWindowsBytes / 5);
+    assertThat(state.result.weights).hasSize(10_000).containsKeys(row(0L, 9L, 2L), row(999L, 9L, 2L));
+  }
+
+  @Test
   void aLargeGroupIsOpenedWithoutItsValues() {
     OneGroup max = new OneGroup(Kind.MAX, Type.BIGINT, Type.BIGINT);
     max.after(1, LongStream.range(0, 50_000).boxed().toArray());

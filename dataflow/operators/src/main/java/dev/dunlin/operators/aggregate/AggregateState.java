@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class AggregateState implements OperatorState {
   static final int BATCH_GROUPS_MAX = 2048;
 
-  private static final int NO_COPY = -1;
+  /** How many times more it costs to load a group that has bags. */
+ private static final int BAG_COST_FACTOR = 8;
+
+ private static final int NO_COPY = -1;
   private static final Batch EMPTY_KEY = Batch.inserts(List.of(), 1);
 
   private final AggregateLayout layout;
@@ -141,6 +144,8 @@ public final class AggregateState implements OperatorState {
   private void update(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
     List<Update> updates = new ArrayList<>(input.size() + 1);
     cache.begin(stores);
+ int known = table.size();
+ cache.fillIfWorthIt(stores, summaries == null ? 1 : BAG_COST_FACTOR, totals -> fill(totals, known, stores));
     for (InputPart part : input) {
       Bag bag = layout.bagOf(part.number());
       // A picker must not see a value that comes and goes within the call.
@@ -168,6 +173,15 @@ public final class AggregateState implements OperatorState {
     }
     table.dropCopies();
     cache.bound();
+  }
+
+  /** Loads the groups of some stored rows, but for those with an id below {@code known}. */
+  private void fill(Batch totals, int known, Stores stores) {
+    int first = table.size();
+    int[] ids = table.findOrAdd(totals);
+    Batch missing = totals.where(row -> ids[row] >= known);
+    groups.addTotals(0, missing, Ids.where(ids, id -> id >= known));
+    groups.loadBags(Ids.range(first, table.size()), summaries, stores);
   }
 
   /** One part of the input, and the group of each of its rows. */

@@ -1,5 +1,9 @@
 package dev.dunlin.operators.state;
 
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import java.util.function.Consumer;
+import dev.dunlin.segment.TimeRange;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Snapshot;
 import java.util.Arrays;
@@ -25,6 +29,12 @@ public final class KeyCache {
    */
   private static final int PRECIOUS_KEYS_MAX = 16;
 
+  /** A miss decodes a block of each run that has a partial of its key. */
+  private static final long MISS_COST_ROWS = 256;
+
+  /** Bounds the pause in which the cache is filled. */
+  private static final long FILL_ROWS_MAX = 250_000;
+
   private static final int IDLE_AGES_MAX = 2;
   private static final int SAMPLES = 16;
 
@@ -45,6 +55,11 @@ public final class KeyCache {
   private int idleAges;
   private int firstNewId;
 
+  /** What the misses in the windows in use have cost, counted in scanned rows. */
+  private long missCostRows;
+
+  private long nextCheckRows = MISS_COST_ROWS;
+
   /** {@code timeColumn} is a column of the key, or {@link Layout#NO_TIME}. */
   public KeyCache(KeyTable table, int timeColumn) {
     this.table = table;
@@ -57,6 +72,8 @@ public final class KeyCache {
     calls++;
     firstNewId = table.size();
     if (firstNewId == 0) {
+ missCostRows = 0;
+ nextCheckRows = MISS_COST_ROWS;
       Snapshot stored = stores.saved(0);
       completeAfter =
           stored.rowCount() == 0 ? Long.MIN_VALUE : Math.max(TIMELESS, stored.times().latest());
@@ -65,7 +82,38 @@ public final class KeyCache {
 
   /** The keys that this call has added to the table, and that the stores may have rows for. */
   public int[] misses() {
-    return Ids.where(Ids.range(firstNewId, table.size()), this::isMiss);
+    int[] misses = Ids.where(Ids.range(firstNewId, table.size()), this::isMiss);
+    if (misses.length > 0 && calls >= SAMPLES / 4) {
+      long current = currentTime();
+      missCostRows += MISS_COST_ROWS * Ids.where(misses, id -> timeOf(id) >= current).length;
+    }
+    return misses;
+  }
+
+  /**
+   * Reads all keys of the windows in use, once misses in them have cost as much as that will. A new
+   * owner then soon needs no more reads. To be called between {@link #begin} and any new key.
+   *
+   * @param costFactor how many times the work of scanning a row {@code load} may take
+   * @param load puts the keys of some rows of part 0 in the table, unless they are there
+   */
+  public void fillIfWorthIt(Stores stores, int costFactor, Consumer<Batch> load) {
+    if (missCostRows < nextCheckRows) {
+      return;
+    }
+    long current = currentTime();
+    Snapshot stored = stores.saved(0);
+    Snapshot inUse = current == TIMELESS ? stored : stored.within(TimeRange.since(current));
+    long costRows = costFactor * inUse.rowCount();
+    if (costRows > Math.min(missCostRows, FILL_ROWS_MAX)) {
+      nextCheckRows = 2 * missCostRows;
+      return;
+    }
+    inUse.scan(Arc.WHOLE, load);
+    completeAfter = Math.min(completeAfter, current - 1);
+    firstNewId = table.size();
+    missCostRows = 0;
+    nextCheckRows = MISS_COST_ROWS;
   }
 
   public boolean isMiss(int id) {
