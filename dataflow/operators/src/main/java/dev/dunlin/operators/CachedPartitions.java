@@ -83,12 +83,11 @@ public final class CachedPartitions implements OperatorState {
 
   @Override
   public void snapshot(Stores stores, Arc arc, Consumer<Batch> rows) {
-    new PartitionScan(step, stores.saved(0).cursor(arc)).finish(rows);
+    snapshotInSteps(stores, arc).finish(rows);
   }
 
-  /** A snapshot of all partitions. */
-  public Steps snapshotInSteps(Stores stores) {
-    return new PartitionScan(step, stores.saved(0).cursor(Arc.WHOLE));
+  public Steps snapshotInSteps(Stores stores, Arc arc) {
+    return new PartitionScan(step, stores.saved(0).cursor(arc));
   }
 
   /** Whether a read or a change of such a step needs all rows of its partition. */

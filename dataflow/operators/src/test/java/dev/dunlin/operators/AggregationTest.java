@@ -117,7 +117,9 @@ class AggregationTest {
       state.apply(input(aggregation.partials(Rows.batch(types, row(key, 9L), 1))));
     }
     assertThat(state.state().bytes()).isEqualTo(filledBytes).isLessThan(allWindowsBytes / 5);
-    assertThat(state.result.weights).hasSize(10_000).containsKeys(row(0L, 9L, 2L), row(999L, 9L, 2L));
+    assertThat(state.result.weights)
+        .hasSize(10_000)
+        .containsKeys(row(0L, 9L, 2L), row(999L, 9L, 2L));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.dunlin.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
@@ -138,7 +139,7 @@ class WindowStateTest {
     Batch all = new Batch(List.of(new LongColumn(LongStream.range(0, 70_000).toArray())), weights);
     window.apply(List.of(new InputPart(0, all)));
 
-    Steps steps = ((CachedPartitions) window.state()).snapshotInSteps(window.latest());
+    Steps steps = ((CachedPartitions) window.state()).snapshotInSteps(window.latest(), Arc.WHOLE);
     Rows read = new Rows();
     for (boolean more = true; more; ) {
       int before = read.weights.size();

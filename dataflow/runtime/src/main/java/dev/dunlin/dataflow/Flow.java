@@ -202,7 +202,19 @@ final class Flow implements ShardFlow {
     ViewPlan viewPlan = plan.views().get(view.number());
     // Otherwise rows that the scan takes for waiting could be stored under its version meanwhile.
     backlog.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
-    return new SlicedScan(read(viewPlan, version, (all, _) -> all));
+    return new SlicedScan(read(viewPlan, version, (all, _) -> all).inSteps());
+  }
+
+  @Override
+  public Optional<SlicedScan> lookUpInSlices(RelationId view, long version, Probe keys) {
+    ViewPlan viewPlan = plan.views().get(view.number());
+    if (!StateHolder.readsWholePartitions(plan.nodes().get(viewPlan.tail().source()).operator())) {
+      return Optional.empty();
+    }
+    List<Arc> arcs = new ArrayList<>();
+    keys.forEachArc(arcs::add);
+    return Optional.of(
+        new SlicedScan(read(viewPlan, version, keys::select).partitionsInSteps(arcs)));
   }
 
   @Override

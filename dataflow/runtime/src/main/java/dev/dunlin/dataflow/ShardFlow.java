@@ -99,6 +99,9 @@ public interface ShardFlow {
   /** Begins a {@link #scan} of a view that is there. */
   SlicedScan scanInSlices(RelationId view, long version);
 
+  /** The same for some keys. Empty if each has few rows, so that {@link #scan} will be brief. */
+  Optional<SlicedScan> lookUpInSlices(RelationId view, long version, Probe keys);
+
   boolean isSuspended(RelationId view);
 
   /** Whether it has this view, and still keeps it up to date. */

@@ -12,8 +12,8 @@ public final class SlicedScan {
   private final Steps steps;
   private boolean isDone;
 
-  SlicedScan(ViewRead read) {
-    steps = read.inSteps();
+  SlicedScan(Steps steps) {
+    this.steps = steps;
   }
 
   /** Gives a few milliseconds' worth of rows, as {@link ShardFlow#scan} would. */

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -118,11 +117,13 @@ class StateHolder implements Holder {
         && CachedPartitions.needsWholePartitions(step.rel(), operator.storesDerivedRows());
   }
 
-  /** Reads all keys of such an operator. Empty for any other. */
-  Optional<Steps> readPartitions(long version) {
-    return state instanceof CachedPartitions partitions && readsWholePartitions(operator)
-        ? Optional.of(partitions.snapshotInSteps(new Stores.Draft(parts, version)))
-        : Optional.empty();
+  boolean readsWholePartitions() {
+    return readsWholePartitions(operator);
+  }
+
+  /** As {@link #read}, for such an operator. */
+  Steps readPartitions(long version, Arc arc) {
+    return ((CachedPartitions) state).snapshotInSteps(new Stores.Draft(parts, version), arc);
   }
 
   long scanCostRows(long version) {

@@ -4,6 +4,8 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.Steps;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -11,6 +13,7 @@ import java.util.function.Consumer;
 /** A shard's part of a view at one version: what its operator has stored, and what still waits. */
 final class ViewRead {
   private static final long STEP_ROWS = 8_192;
+  private static final int STEP_ARCS = 16;
 
   private final ViewPlan view;
   private final StateHolder holder;
@@ -46,11 +49,29 @@ final class ViewRead {
     changes.forEach(rows -> view.derive(arc.select(rows, key), out));
   }
 
+  /** Gives what scans of some arcs would, if the operator reads whole partitions. */
+  Steps partitionsInSteps(List<Arc> arcs) {
+    Deque<Arc> left = new ArrayDeque<>(arcs);
+    Deque<Steps> begun = new ArrayDeque<>(1);
+    return out -> {
+      for (int count = 0; count < STEP_ARCS && !left.isEmpty(); count++) {
+        if (begun.isEmpty()) {
+          begun.add(holder.readPartitions(version, left.getFirst()));
+        }
+        if (begun.getFirst().advance(rows -> view.derive(rows, out))) {
+          return true;
+        }
+        begun.clear();
+        left.removeFirst();
+      }
+      return !left.isEmpty();
+    };
+  }
+
   /** Gives what a scan of all keys would. All changes of a row come in one step. */
   Steps inSteps() {
-    Steps partitions = holder.readPartitions(version).orElse(null);
-    if (partitions != null) {
-      return out -> partitions.advance(rows -> view.derive(rows, out));
+    if (holder.readsWholePartitions()) {
+      return partitionsInSteps(List.of(Arc.WHOLE));
     }
     long length = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(version) / STEP_ROWS);
     long[] cursor = {0};

@@ -90,6 +90,13 @@ final class Answers {
       return slices(scan, version, rules.catalog());
     }
     Optional<Probe> keys = Lookup.of(fragment, rules).map(lookup -> lookup.within(shard));
+    if (keys.isPresent() && flow.isLive(scan.relation())) {
+      requireKept(scan.relation(), version, rules.catalog());
+      Optional<SlicedScan> partitions = flow.lookUpInSlices(scan.relation(), version, keys.get());
+      if (partitions.isPresent()) {
+        return slicesOf(partitions.get());
+      }
+    }
     return rows -> {
       scan(scan, version, keys, rules.catalog(), rows);
       return false;
@@ -160,7 +167,10 @@ final class Answers {
     if (catalog.isTable(scan.relation())) {
       return tables.scanInSlices(scan, version);
     }
-    SlicedScan view = flow.scanInSlices(scan.relation(), version);
+    return slicesOf(flow.scanInSlices(scan.relation(), version));
+  }
+
+  private static LongRead.Slices slicesOf(SlicedScan view) {
     return rows -> {
       view.advance(rows);
       return !view.isDone();

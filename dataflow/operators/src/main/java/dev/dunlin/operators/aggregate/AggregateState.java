@@ -25,9 +25,9 @@ public final class AggregateState implements OperatorState {
   static final int BATCH_GROUPS_MAX = 2048;
 
   /** How many times more it costs to load a group that has bags. */
- private static final int BAG_COST_FACTOR = 8;
+  private static final int BAG_COST_FACTOR = 8;
 
- private static final int NO_COPY = -1;
+  private static final int NO_COPY = -1;
   private static final Batch EMPTY_KEY = Batch.inserts(List.of(), 1);
 
   private final AggregateLayout layout;
@@ -144,8 +144,9 @@ public final class AggregateState implements OperatorState {
   private void update(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
     List<Update> updates = new ArrayList<>(input.size() + 1);
     cache.begin(stores);
- int known = table.size();
- cache.fillIfWorthIt(stores, summaries == null ? 1 : BAG_COST_FACTOR, totals -> fill(totals, known, stores));
+    int known = table.size();
+    cache.fillIfWorthIt(
+        stores, summaries == null ? 1 : BAG_COST_FACTOR, totals -> fill(totals, known, stores));
     for (InputPart part : input) {
       Bag bag = layout.bagOf(part.number());
       // A picker must not see a value that comes and goes within the call.

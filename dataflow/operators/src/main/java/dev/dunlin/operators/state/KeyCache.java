@@ -2,11 +2,11 @@ package dev.dunlin.operators.state;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import java.util.function.Consumer;
-import dev.dunlin.segment.TimeRange;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.TimeRange;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -72,8 +72,8 @@ public final class KeyCache {
     calls++;
     firstNewId = table.size();
     if (firstNewId == 0) {
- missCostRows = 0;
- nextCheckRows = MISS_COST_ROWS;
+      missCostRows = 0;
+      nextCheckRows = MISS_COST_ROWS;
       Snapshot stored = stores.saved(0);
       completeAfter =
           stored.rowCount() == 0 ? Long.MIN_VALUE : Math.max(TIMELESS, stored.times().latest());
