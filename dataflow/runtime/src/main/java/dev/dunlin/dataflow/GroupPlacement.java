@@ -38,23 +38,22 @@ final class GroupPlacement {
         IntStream.range(0, key.size()).filter(place -> !isWindow(key.get(place))).boxed().toList();
     boolean hasIdentifier =
         places.stream().anyMatch(place -> IDENTIFIERS.contains(key.get(place).type().kind()));
-    // Sums fold on the way, so a key with few values burdens no root. Single values do not fold.
-    // They are risked only under a key that looks like an id, and if a ValueSplit can spread them.
+    // Sums fold on the way, so even a hot key burdens no root. Single values do not fold, and those
+    // of
+    // many aggregates would all meet on one shard. Only a count of distinct values under a key that
+    // looks like an id is
+    // worth that risk: it can then go behind a threshold, and a ValueSplit can still spread it.
     boolean isSafe =
-        aggregate.calls().stream().allMatch(call -> folds(call) || (hasIdentifier && splits(call)));
+        aggregate.calls().stream()
+            .allMatch(call ->
+                call.distinct()
+                    ? hasIdentifier && call.kind() == AggregateCall.Kind.COUNT
+                    : folds(call));
     return isSafe ? places : SCATTERED;
   }
 
   private static boolean folds(CallShape call) {
-    return !call.distinct()
-        && (call.kind() == AggregateCall.Kind.COUNT || call.kind() == AggregateCall.Kind.SUM);
-  }
-
-  private static boolean splits(CallShape call) {
-    return switch (call.kind()) {
-      case MIN, MAX, COUNT -> true;
-      case SUM, ORDERED -> false;
-    };
+    return call.kind() == AggregateCall.Kind.COUNT || call.kind() == AggregateCall.Kind.SUM;
   }
 
   /** Whether it is a time that was rounded down, or one that is computed from such times alone. */

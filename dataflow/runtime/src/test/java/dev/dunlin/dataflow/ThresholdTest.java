@@ -160,7 +160,7 @@ class ThresholdTest {
     void addRandomView() {
       String measure = pick(MEASURES);
       add(
-          "SELECT card, %s, %s AS m, max(s) FROM t WHERE %s GROUP BY 1, 2 HAVING %s %s %d"
+          "SELECT card, %s, %s AS m, count(DISTINCT s) AS kinds FROM t WHERE %s GROUP BY 1, 2 HAVING %s %s %d"
               .formatted(
                   WINDOWS.get(random.nextInt(random.nextInt(3) == 0 ? 4 : 3)),
                   measure,

@@ -25,7 +25,7 @@ class EventCostTest {
     FlowBenchmark.Cost cost =
         FlowBenchmark.measure(
             QuerySet.named("full"), CARDS, SHARDS, SHARD_ROWS, WARM_UP_PAYMENTS, PAYMENTS);
-    assertThat(cost.rowsSent()).as("%s", cost).isLessThan(11);
+    assertThat(cost.rowsSent()).as("%s", cost).isLessThan(14.5);
     assertThat(cost.garbageBytes()).as("%s", cost).isLessThan(20_000);
     assertThat(cost.savedBytes()).as("%s", cost).isLessThan(130);
   }

@@ -23,6 +23,8 @@ final class Cells {
   /** A deleted row stays in its chain, with its deletion. A longer chain is read anew. */
   private static final int CHAIN_ROWS_MAX = 4 * SMALL_ROWS_MAX;
 
+  private static final int WARM_CELLS = 64;
+
   // The numbers of a cell. Its totals come last, in the order of the lowest bounds.
   private static final int ROW_COUNT = 0;
   private static final int CHAIN = 1;
@@ -33,6 +35,7 @@ final class Cells {
   private final KeyTable table;
   private final RowPool pool;
   private final Releases releases;
+  private final int[] heads = new int[WARM_CELLS];
 
   /** {@code isComplete} says that the store has no rows for the cells that will be asked for. */
   Cells(Bounds bounds, boolean isComplete) {
@@ -77,6 +80,9 @@ final class Cells {
     }
     IntArrayList staleRows = new IntArrayList(0);
     for (int at = 0; at < firstRows.size(); at++) {
+      if (at % WARM_CELLS == 0) {
+        warm(cells, firstRows, at);
+      }
       int row = firstRows.get(at);
       int cell = cells[row];
       long window = windows.values()[row];
@@ -107,6 +113,18 @@ final class Cells {
       }
     }
     releases.flush(table, out);
+  }
+
+  /** Warms the chains that will be reviewed, of the next few cells. */
+  private void warm(int[] cells, IntArrayList firstRows, int from) {
+    int count = 0;
+    for (int at = from; at < Math.min(firstRows.size(), from + WARM_CELLS); at++) {
+      int cell = cells[firstRows.get(at)];
+      if (canReach(cell)) {
+        heads[count++] = head(cell);
+      }
+    }
+    pool.warm(heads, count);
   }
 
   /** Gives the row that follows them in the chain. */

@@ -7,11 +7,14 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.dataflow.normal.GroupBound;
 import dev.dunlin.operators.state.KeyTable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Works out which rows a change of a cell gives to which members, or takes back from them. */
 final class Releases {
+  private static final int KEPT_ROWS_MAX = 4_096;
+
   private final Bounds bounds;
   private final RowPool pool;
 
@@ -21,11 +24,16 @@ final class Releases {
   private final LongArrayList aggregates = new LongArrayList();
   private final LongArrayList weights = new LongArrayList();
 
-  /** The rows of the cell that is looked at, the newest first. */
-  private final IntArrayList chain = new IntArrayList();
+  // The rows of the cell that is looked at, the newest first, with their times and masks.
+  private int[] chain = new int[0];
+  private long[] times = new long[0];
+  private long[] masks = new long[0];
+  private int length;
 
   /** The places in that chain of one group's rows. */
-  private final IntArrayList group = new IntArrayList();
+  private int[] group = new int[0];
+
+  private int groupSize;
 
   /** How a cell has changed. A large cell releases all its rows. */
   enum Change {
@@ -54,16 +62,15 @@ final class Releases {
    * and the change itself goes to all members.
    */
   void review(int cell, long window, int head, int firstNew, Change change) {
-    chain.elementsCount = 0;
+    readChain(head);
     int newCount = 0;
-    for (int row = head; row != RowPool.NONE; row = pool.next(row)) {
-      chain.add(row);
-      newCount += change == Change.STAYS_SMALL && row >= firstNew ? 1 : 0;
+    while (change == Change.STAYS_SMALL && newCount < length && chain[newCount] >= firstNew) {
+      newCount++;
     }
-    int triggerCount = change == Change.STAYS_SMALL ? newCount : chain.size();
+    int triggerCount = change == Change.STAYS_SMALL ? newCount : length;
     for (int trigger = 0; trigger < triggerCount; trigger++) {
       for (int word = 0; word < bounds.maskWords; word++) {
-        for (long bits = pool.mask(chain.get(trigger), word); bits != 0; bits &= bits - 1) {
+        for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
           int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
           if (findGroup(member, window, trigger)) {
             reviewGroup(cell, member, newCount, change);
@@ -82,58 +89,79 @@ final class Releases {
     columns.addAll(pool.columns(rows.toArray()));
     columns.add(new LongColumn(aggregates.toArray()));
     Batch released = new Batch(columns, weights.toArray());
-    cells.release();
-    rows.release();
-    aggregates.release();
-    weights.release();
+    // An ordinary epoch's buffers serve the next, and those of a large correction go.
+    if (rows.size() > KEPT_ROWS_MAX) {
+      cells.release();
+      rows.release();
+      aggregates.release();
+      weights.release();
+    } else {
+      cells.clear();
+      rows.clear();
+      aggregates.clear();
+      weights.clear();
+    }
     out.accept(released);
+  }
+
+  private void readChain(int head) {
+    length = 0;
+    for (int row = head; row != RowPool.NONE; row = pool.next(row)) {
+      if (length == chain.length) {
+        chain = Arrays.copyOf(chain, 2 * length + 1);
+        times = Arrays.copyOf(times, chain.length);
+        masks = Arrays.copyOf(masks, chain.length * bounds.maskWords);
+        group = new int[chain.length];
+      }
+      chain[length] = row;
+      times[length] = pool.value(row, bounds.timeColumn());
+      for (int word = 0; word < bounds.maskWords; word++) {
+        masks[length * bounds.maskWords + word] = pool.mask(row, word);
+      }
+      length++;
+    }
   }
 
   /** Finds a member's group that has the row at a place. False if an earlier place has it too. */
   private boolean findGroup(int member, long window, int trigger) {
     long stride = bounds.members.get(member).strideMicros();
-    long time = pool.value(chain.get(trigger), bounds.timeColumn());
-    long start = time - (time - window) % stride;
-    group.elementsCount = 0;
-    for (int place = 0; place < chain.elementsCount; place++) {
-      int row = chain.buffer[place];
-      if ((pool.mask(row, member / Long.SIZE) & (1L << member)) != 0
-          && Long.compareUnsigned(pool.value(row, bounds.timeColumn()) - start, stride) < 0) {
-        if (place < trigger) {
-          return false;
-        }
-        group.add(place);
-      }
+    long start = times[trigger] - (times[trigger] - window) % stride;
+    int word = member / Long.SIZE;
+    int size = 0;
+    for (int place = 0; place < length; place++) {
+      // There is no branch, since no processor could predict it.
+      long offset = times[place] - start;
+      long isInWindow = (~offset & (offset - stride)) >>> (Long.SIZE - 1);
+      group[size] = place;
+      size += (int) ((masks[place * bounds.maskWords + word] >>> member) & isInWindow);
     }
-    return true;
+    groupSize = size;
+    return group[0] == trigger;
   }
 
   private void reviewGroup(int cell, int member, int newCount, Change change) {
-    boolean before = change == Change.BECOMES_SMALL || reaches(member, newCount);
-    boolean after = change == Change.BECOMES_LARGE || reaches(member, 0);
-    for (int at = 0; (before || after) && at < group.size(); at++) {
-      int place = group.get(at);
-      int sign = (after ? 1 : 0) - (before && place >= newCount ? 1 : 0);
-      if (sign != 0) {
-        release(cell, chain.get(place), member, sign);
-      }
-    }
-  }
-
-  /** Whether the group's rows, from a place of the chain on, reach a bound of its member. */
-  private boolean reaches(int member, int firstPlace) {
+    boolean before = change == Change.BECOMES_SMALL;
+    boolean after = change == Change.BECOMES_LARGE;
     for (GroupBound.Total total : bounds.members.get(member).totals()) {
-      long sum = 0;
-      for (int at = 0; at < group.elementsCount; at++) {
-        if (group.buffer[at] >= firstPlace) {
-          sum += addition(chain.buffer[group.buffer[at]], total.column());
+      long old = 0;
+      long added = 0;
+      for (int at = 0; at < groupSize; at++) {
+        long addition = addition(chain[group[at]], total.column());
+        if (group[at] < newCount) {
+          added += addition;
+        } else {
+          old += addition;
         }
       }
-      if (sum >= total.least()) {
-        return true;
+      before |= old >= total.least();
+      after |= old + added >= total.least();
+    }
+    for (int at = 0; (before || after) && at < groupSize; at++) {
+      int sign = (after ? 1 : 0) - (before && group[at] >= newCount ? 1 : 0);
+      if (sign != 0) {
+        release(cell, chain[group[at]], member, sign);
       }
     }
-    return false;
   }
 
   /** What a row adds to a total. Sums may wrap, since they come right when the cell is small. */

@@ -86,6 +86,22 @@ final class RowPool {
     return (int) (get(row, 0) >> Integer.SIZE);
   }
 
+  /**
+   * Reads some chains side by side, which brings them into the processor's cache with misses that
+   * do not wait for each other. It uses up the array.
+   */
+  void warm(int[] heads, int count) {
+    for (int left = count; left > 0; ) {
+      int kept = 0;
+      for (int at = 0; at < left; at++) {
+        int row = next(heads[at]);
+        heads[kept] = row;
+        kept += row == NONE ? 0 : 1;
+      }
+      left = kept;
+    }
+  }
+
   long value(int row, int column) {
     return get(row, places[column]);
   }
