@@ -57,6 +57,8 @@ class LocalFailureTest {
                 .distinct())
         .hasSizeGreaterThan(10);
     assertThat(meanwhile).anyMatch(write -> !write.isDone());
+    // This question reaches the new owners before their state is open.
+    assertThat(console.read(database, "SELECT * FROM c", true).rows().size()).isEqualTo(7);
     requireAllSaved();
   }
 
