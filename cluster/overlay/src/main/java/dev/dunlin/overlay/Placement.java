@@ -1,4 +1,6 @@
 package dev.dunlin.overlay;
+import java.util.stream.Collectors;
+import java.util.Comparator;
 
 import dev.dunlin.core.NodeId;
 import java.util.HashSet;
@@ -16,6 +18,9 @@ public final class Placement {
    * The lost members may have gone on for a while. Their rosters must not outrank the salvaged one.
    */
   private static final long SALVAGE_JUMP = 1_000_000;
+
+  /** The others must take a slow member's shards, so only one in this many is marked, or one. */
+  private static final int MEMBERS_FOR_EACH_SLOW = 8;
 
   private Placement() {}
 
@@ -76,6 +81,7 @@ public final class Placement {
   /** Returns the members whose process has ended, whether or not another has taken its place. */
   private static Set<NodeId> updateMembers(Draft draft, Facts facts) {
     Set<NodeId> interrupted = new HashSet<>(facts.down());
+    Set<NodeId> slow = slowMembers(draft, facts);
     draft.members.replaceAll((id, member) ->
         new Member(
             id,
@@ -85,7 +91,7 @@ public final class Placement {
             facts.down().contains(id) ? Member.DOWN : member.process(),
             member.draining() || facts.drain().contains(id),
             !facts.down().contains(id) && (member.stopping() || facts.stop().contains(id)),
-            !facts.down().contains(id) && facts.slow().getOrDefault(id, member.slow())));
+            slow.contains(id)));
     for (Facts.Started started : facts.started()) {
       Optional<Member> known =
           draft.members.values().stream()
@@ -125,5 +131,16 @@ public final class Placement {
       }
     }
     return interrupted;
+  }
+
+  /** Those that are marked already come first. */
+  private static Set<NodeId> slowMembers(Draft draft, Facts facts) {
+    return draft.members.values().stream()
+        .filter(member -> !facts.down().contains(member.id()))
+        .filter(member -> facts.slow().getOrDefault(member.id(), member.slow()))
+        .sorted(Comparator.comparing(member -> !member.slow()))
+        .limit(Math.max(1, draft.members.size() / MEMBERS_FOR_EACH_SLOW))
+        .map(Member::id)
+        .collect(Collectors.toSet());
   }
 }

@@ -217,6 +217,12 @@ class PlacementTest {
     }
   }
 
+  @Test
+  void aSmallClusterMarksOnlyOneNodeAsSlow() {
+    Roster roster = marked(founded(5, 4, 5, false), new NodeId(3), true);
+    assertThat(marked(roster, new NodeId(1), true).members().stream().filter(Member::slow).map(Member::id)).containsExactly(new NodeId(3));
+  }
+
   private static Roster marked(Roster roster, NodeId node, boolean slow) {
     Facts facts =
         new Facts(
@@ -230,7 +236,7 @@ class PlacementTest {
             Set.of(),
             OptionalLong.empty(),
             false);
-    return settle(Placement.next(roster, facts).orElseThrow());
+    return settle(Placement.next(roster, facts).orElse(roster));
   }
 
   /** In rings. */

@@ -21,20 +21,29 @@ public final class Straggling {
   /**
    * Costs are in steps of a logarithm, so that the trees fold those of many nodes to a few rows.
    */
-  private static final double STEPS_PER_DOUBLING = 4;
+  private static final double STEPS_PER_DOUBLING = 8;
 
-  /** Twice the usual cost. */
-  private static final long SLOW_STEPS_MIN = 4;
+  /** About 2.4 times the usual cost. Sound machines of one type differ by up to 1.8 times. */
+  private static final long SLOW_STEPS_MIN = 10;
 
-  /** About 1.7 times the usual cost. */
-  private static final long QUICK_STEPS_MAX = 3;
+  /** About 1.4 times the usual cost. */
+  private static final long QUICK_STEPS_MAX = 4;
 
   private static final double BUSY_PART_MIN = 0.7;
-  private static final int WINDOWS_TO_SLOW = 3;
+  private static final int WINDOWS_TO_SLOW = 5;
   private static final int WINDOWS_TO_QUICK = 10;
 
   /** Workers that do less than this do too little to compare. */
   private static final double IDLE_PART_MAX = 0.02;
+
+  /** A shard costs more until its caches are full, so a node that has gained one is not judged yet. */
+  private static final long SETTLING_MILLIS = 60_000;
+
+  /** One shard has the machine to itself and may seem quick. So each mark lasts longer than the last. */
+  private static final long FIRST_MARK_MILLIS = 60_000;
+
+  private static final int MARK_GROWTH = 4;
+  private static final long MARK_MILLIS_MAX = 3_600_000;
 
   /** What a worker did in a window. {@code share} is its shards' part of the ring. */
   public record Work(long millis, double share) {}
@@ -44,6 +53,11 @@ public final class Straggling {
   private OptionalLong usualCost = OptionalLong.empty();
   private boolean isSlow;
   private int contraryWindows;
+  private double lastShare;
+  private long markMillis = FIRST_MARK_MILLIS;
+
+  /** How long it will stay as it is, whatever is measured. */
+  private long restMillis;
 
   public Straggling(Consumer<Boolean> setSlow) {
     this.setSlow = setSlow;
@@ -60,6 +74,14 @@ public final class Straggling {
         costs.length == 0
             ? OptionalLong.empty()
             : OptionalLong.of(steps(costs[(costs.length - 1) / 2] / (double) windowMillis));
+    double share = workers.stream().mapToDouble(Work::share).sum();
+    boolean hasGained = share > lastShare * (1 + 1e-6);
+    lastShare = share;
+    restMillis = Math.max(hasGained ? SETTLING_MILLIS : 0, restMillis - windowMillis);
+    if (restMillis > 0) {
+      contraryWindows = 0;
+      return;
+    }
     long excess =
         cost.isPresent() && usualCost.isPresent() ? cost.getAsLong() - usualCost.getAsLong() : 0;
     double busyPart =
@@ -73,6 +95,10 @@ public final class Straggling {
     if (contraryWindows >= (isSlow ? WINDOWS_TO_QUICK : WINDOWS_TO_SLOW)) {
       contraryWindows = 0;
       isSlow = !isSlow;
+ if (isSlow) {
+ restMillis = markMillis;
+ markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
+ }
       setSlow.accept(isSlow);
     }
   }

@@ -1,4 +1,5 @@
 package dev.dunlin.engine.epoch;
+import org.junit.jupiter.api.BeforeEach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,30 +15,48 @@ class StragglingTest {
   private final List<Boolean> marks = new ArrayList<>();
   private final Straggling node = new Straggling(marks::add);
 
+  @BeforeEach
+  void settle() {
+    run(61, 300, 300, 300, 300, 300);
+  }
+
   @Test
   void aBusyNodeThatTakesThreeTimesAsLongIsSlowUntilItsLastShardCostsTheUsual() {
-    run(3, 300, 900, 900, 900, 900);
+    run(5, 300, 900, 900, 900, 900);
     assertThat(marks).containsExactly(true);
-    run(30, 300, 900);
+    run(90, 300, 900);
     assertThat(marks).containsExactly(true);
     run(10, 300, 330);
     assertThat(marks).containsExactly(true, false);
   }
 
   @Test
-  void overloadHotShardsAShortStallAndSlownessWithRoomToSpareAreLeftAlone() {
+  void overloadHotShardsAShortStallAndAMachineThatIsOnlySlowerAreLeftAlone() {
     run(30, 900, 999, 999, 999, 999);
     run(30, 450, 999, 999, 450, 450);
-    run(2, 300, 900, 900, 900, 900);
+    run(4, 300, 900, 900, 900, 900);
     run(30, 50, 200, 200, 200, 200);
+    run(30, 480, 960, 960, 960, 960);
     assertThat(marks).isEmpty();
   }
 
   @Test
-  void aSlowNodeThatHasLostAllItsShardsIsGivenAnotherTry() {
-    run(3, 300, 900, 900, 900, 900);
-    run(10, 160);
-    assertThat(marks).containsExactly(true, false);
+  void aNodeThatHasJustInheritedAShardIsNotJudged() {
+    run(60, 300, 900, 900, 900, 900, 900);
+    assertThat(marks).isEmpty();
+    run(5, 300, 900, 900, 900, 900, 900);
+    assertThat(marks).containsExactly(true);
+  }
+
+  @Test
+  void aNodeThatIsSlowOnlyWithItsFullShareStaysMarkedLongerEachTime() {
+    run(5, 300, 900, 900, 900, 900);
+    run(70, 300, 300);
+    run(65, 300, 900, 900, 900, 900);
+    run(240, 300, 300);
+    assertThat(marks).containsExactly(true, false, true);
+    run(10, 300);
+    assertThat(marks).containsExactly(true, false, true, false);
   }
 
   /** Some seconds in which the others' shards take {@code usualMillis} each. */

@@ -78,12 +78,14 @@ class LocalFailureTest {
   @Test
   void aSlowNodeShedsItsShardsAndGetsThemBackWhenItIsQuick() {
     NodeProcess process = troubled.process().orElseThrow();
+    console.scheduler.runFor(60 * SECOND);
     process.setWorkerTaskMicros(10_000);
     writeFor(20);
     assertThat(member().slow()).isTrue();
     assertThat(ownedCount()).isOne();
     process.setWorkerTaskMicros(0);
-    writeFor(25);
+    console.scheduler.runFor(60 * SECOND);
+    writeFor(10);
     assertThat(member().slow()).isFalse();
     assertThat(ownedCount()).isEqualTo(2);
     requireAllSaved();
