@@ -1,13 +1,13 @@
 package dev.dunlin.overlay;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 
 import dev.dunlin.core.NodeId;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Makes each roster from the one before. It edits, and never starts afresh, so a change moves only

@@ -220,7 +220,11 @@ class PlacementTest {
   @Test
   void aSmallClusterMarksOnlyOneNodeAsSlow() {
     Roster roster = marked(founded(5, 4, 5, false), new NodeId(3), true);
-    assertThat(marked(roster, new NodeId(1), true).members().stream().filter(Member::slow).map(Member::id)).containsExactly(new NodeId(3));
+    assertThat(
+            marked(roster, new NodeId(1), true).members().stream()
+                .filter(Member::slow)
+                .map(Member::id))
+        .containsExactly(new NodeId(3));
   }
 
   private static Roster marked(Roster roster, NodeId node, boolean slow) {

@@ -36,10 +36,15 @@ public final class Straggling {
   /** Workers that do less than this do too little to compare. */
   private static final double IDLE_PART_MAX = 0.02;
 
-  /** A shard costs more until its caches are full, so a node that has gained one is not judged yet. */
+  /**
+   * A shard costs more until its caches are full, so a node that has gained one is not judged yet.
+   */
   private static final long SETTLING_MILLIS = 60_000;
 
-  /** One shard has the machine to itself and may seem quick. So each mark lasts longer than the last. */
+  /**
+   * One shard has the machine to itself and may seem quick. So each mark lasts longer than the
+   * last.
+   */
   private static final long FIRST_MARK_MILLIS = 60_000;
 
   private static final int MARK_GROWTH = 4;
@@ -95,10 +100,10 @@ public final class Straggling {
     if (contraryWindows >= (isSlow ? WINDOWS_TO_QUICK : WINDOWS_TO_SLOW)) {
       contraryWindows = 0;
       isSlow = !isSlow;
- if (isSlow) {
- restMillis = markMillis;
- markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
- }
+      if (isSlow) {
+        restMillis = markMillis;
+        markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
+      }
       setSlow.accept(isSlow);
     }
   }
