@@ -1,4 +1,5 @@
 package dev.dunlin.overlay;
+import java.util.HashMap;
 
 import dev.dunlin.core.NodeId;
 import java.util.ArrayList;
@@ -19,6 +20,13 @@ final class Repair {
   private final Facts facts;
   private final Set<NodeId> interrupted;
   private final Map<NodeId, Integer> owned;
+
+  /**
+   * The weight that each node inherits. A replay is several times the work of running a shard, so
+   * these are kept even first, and balancing evens out the rest later.
+   */
+  private final Map<NodeId, Integer> gained = new HashMap<>();
+
   private final List<NodeId> takers;
   private final List<NodeId> up;
 
@@ -49,15 +57,15 @@ final class Repair {
     }
     for (Draft.Group group : inherited) {
       NodeId heir = group.owner();
-      var _ = passOn(heir, group.weight, owned.getOrDefault(heir, 0), new HashSet<>());
+      var _ = passOn(heir, group.weight, gained.getOrDefault(heir, 0), new HashSet<>());
     }
   }
 
   /**
    * Looks for a chain of inherited shards that, each going to its other replica, takes one from a
-   * node and leaves all under this load. The busiest heir decides how long a failover takes.
+   * node and leaves all with less than this gain. The busiest heir decides how long a failover takes.
    */
-  private boolean passOn(NodeId from, int weight, int load, Set<NodeId> tried) {
+  private boolean passOn(NodeId from, int weight, int gain, Set<NodeId> tried) {
     tried.add(from);
     for (Draft.Group group : inherited) {
       if (group.weight != weight || !group.owner().equals(from)) {
@@ -68,10 +76,10 @@ final class Repair {
             && !draft.isLeaving(to)
             && !draft.isSlow(to)
             && !tried.contains(to)
-            && (owned.getOrDefault(to, 0) + weight < load || passOn(to, weight, load, tried))) {
+            && (gained.getOrDefault(to, 0) + weight < gain || passOn(to, weight, gain, tried))) {
           group.makeOwner(to);
-          owned.merge(from, -weight, Integer::sum);
-          owned.merge(to, weight, Integer::sum);
+          gained.merge(from, -weight, Integer::sum);
+          gained.merge(to, weight, Integer::sum);
           return true;
         }
       }
@@ -121,13 +129,13 @@ final class Repair {
                 .thenComparing(node -> !node.equals(group.successor))
                 .thenComparing(draft::isLeaving)
                 .thenComparing(draft::isSlow)
-                .thenComparingInt(node -> owned.getOrDefault(node, 0)))
+                .thenComparingInt(node -> gained.getOrDefault(node, 0)).thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {
           if (!heir.equals(group.successor)) {
             inherited.add(group);
           }
           group.makeOwner(heir);
-          owned.merge(heir, group.weight, Integer::sum);
+          gained.merge(heir, group.weight, Integer::sum);
         });
   }
 

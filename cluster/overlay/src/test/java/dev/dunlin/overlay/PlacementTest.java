@@ -190,6 +190,20 @@ class PlacementTest {
   }
 
   @Test
+  void aNodeThatHasJustReturnedDoesNotInheritAllThatAnotherLeaves() {
+    NodeId returned = new NodeId(2);
+    Roster roster = settle(next(founded(5, 4, 5, false), Set.of(returned), List.of()));
+    roster = next(roster, Set.of(), List.of(start(2, 5)));
+    while (new Ring(roster).ownedBy(returned).isEmpty()) {
+      roster = Placement.next(roster, reports(roster)).orElseThrow();
+    }
+    for (int failed : List.of(0, 1, 3, 4)) {
+      Ring ring = new Ring(next(roster, Set.of(new NodeId(failed)), List.of()));
+      assertThat(ring.ownedBy(returned)).hasSizeLessThanOrEqualTo(3);
+    }
+  }
+
+  @Test
   void aNodeThatReturnsGetsItsShardsOneAtATime() {
     NodeId returned = new NodeId(2);
     Roster roster = settle(next(founded(5, 8, 5, false), Set.of(returned), List.of()));
