@@ -51,6 +51,7 @@ Every version waits for a new owner's replay, so the cure is to make each replay
   one in which the others had no input. Its rounds took 2,850 ms at first and 450 ms in the end, and the two moves that followed held results up for 1.4 and 1.0 s. These runs had 6,000 events/s and two shards a node.
   In a large cluster a shard sends itself next to nothing, so the roots' code stays cold.
 - **Even heirs.** With five nodes of four shards, choosing the least loaded replica for one shard after another gave one heir two shards, whichever node died. It then had 1.5 times its load just as it had to replay. A search for chains gives each heir one.
+  It evens out what the heirs inherit. Our first version evened out what they own, and gave all four shards to a node that had just returned: it used 3.6 cores for 12 s while the others used 1.3.
 
 ## Slow nodes
 
@@ -83,4 +84,4 @@ A restarted node refuses a term that began before it did, and asks for a new one
 ## What is left
 
 On five machines at 100,000 events/s (`78991474`, with the first thresholds for slowness), the worst kill was acknowledged in 5.5 s and fresh in 11.6, against goals of 1.5 and 3. The profile of a shard that had moved shows 37% of its time
-in reads that fill its caches, for about a minute. It replays and catches up on one thread meanwhile, and admission holds writes back while results are late. A rehearsal fills no operator's cache, since it is thrown away.
+in reads that fill its caches, for about a minute. It replays and catches up on one thread meanwhile. Admission also held writes back while results were late, so it now lets a backlog in after a change of owners. A rehearsal fills no operator's cache, since it is thrown away.

@@ -1,9 +1,9 @@
 package dev.dunlin.overlay;
-import java.util.HashMap;
 
 import dev.dunlin.core.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,8 @@ final class Repair {
 
   /**
    * Looks for a chain of inherited shards that, each going to its other replica, takes one from a
-   * node and leaves all with less than this gain. The busiest heir decides how long a failover takes.
+   * node and leaves all with less than this gain. The busiest heir decides how long a failover
+   * takes.
    */
   private boolean passOn(NodeId from, int weight, int gain, Set<NodeId> tried) {
     tried.add(from);
@@ -129,7 +130,8 @@ final class Repair {
                 .thenComparing(node -> !node.equals(group.successor))
                 .thenComparing(draft::isLeaving)
                 .thenComparing(draft::isSlow)
-                .thenComparingInt(node -> gained.getOrDefault(node, 0)).thenComparingInt(node -> owned.getOrDefault(node, 0)))
+                .thenComparingInt(node -> gained.getOrDefault(node, 0))
+                .thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {
           if (!heir.equals(group.successor)) {
             inherited.add(group);

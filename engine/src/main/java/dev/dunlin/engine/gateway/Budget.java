@@ -9,8 +9,9 @@ import java.util.TreeMap;
 /**
  * Bounds the rows and bytes that this node has let in and whose results are not out yet. What a row
  * costs depends on the queries, so the bound on rows is learned: it grows while results come
- * promptly, and halves when they are late twice in a row. Late once says nothing, as that may be a fault. That takes a second or more, in which rows that views
- * multiply could fill the heap. So the changes that they will cause are bounded too.
+ * promptly, and halves when they are late twice in a row. Late once says nothing, as that may be a
+ * fault. That takes a second or more, in which rows that views multiply could fill the heap. So the
+ * changes that they will cause are bounded too.
  */
 final class Budget {
   private static final long ROWS_MIN = 2_000;
@@ -31,6 +32,12 @@ final class Budget {
 
   private static final long WARY_STEP_DIVISOR = 4;
 
+  /** While new owners catch up, it lets in this many times the learned bound on top of it. */
+  private static final long BACKLOG_FACTOR = 8;
+
+  /** A backlog that lasts longer than this is an overload. */
+  private static final long BACKLOG_MILLIS_MAX = 30_000;
+
   private record Saved(long rows, long bytes, long admittedAtMillis) {}
 
   private final long bytesMax;
@@ -40,6 +47,9 @@ final class Budget {
   private final Map<PendingWrite, Long> onTrial = new HashMap<>();
   private long rowsMax = ROWS_AT_START;
   private long rows;
+  private boolean hasSeenResults;
+  private long backlogRowsMax;
+  private long backlogEndsAtMillis;
   private long cutAtMillis = Long.MIN_VALUE;
 
   /** When results were first seen to be late, unless they have been in time since. */
@@ -57,9 +67,33 @@ final class Budget {
   }
 
   boolean hasRoom(double bytesCausedByRow) {
-    return rows < rowsMax
+    return rows < rowsMax + backlogRowsMax
         && bytes < bytesMax
         && (rows < ROWS_MIN || (double) rows * bytesCausedByRow < (double) causedBytesMax);
+  }
+
+  /**
+   * Shards acknowledge writes long before their results come again. So writes are let in meanwhile,
+   * as far as memory allows, and until that backlog has drained.
+   */
+  void allowBacklog(long nowMillis) {
+    if (backlogRowsMax == 0) {
+      backlogEndsAtMillis = nowMillis + BACKLOG_MILLIS_MAX;
+    }
+    // A process that has seen no result yet does not know how much memory a row takes.
+    backlogRowsMax = hasSeenResults ? BACKLOG_FACTOR * rowsMax : 0;
+  }
+
+  /**
+   * Call after {@link #finished}, once the cluster has finished a version since its last outage.
+   */
+  void reviewBacklog(long nowMillis) {
+    if (backlogRowsMax > 0) {
+      disregardUntil(nowMillis);
+      if (rows < rowsMax / 2 || nowMillis > backlogEndsAtMillis) {
+        backlogRowsMax = 0;
+      }
+    }
   }
 
   boolean isIdle() {
@@ -119,6 +153,7 @@ final class Budget {
       if (done.admittedAtMillis() > disregardedUntilMillis) {
         learn(done, nowMillis - done.admittedAtMillis() - graceMillis, nowMillis);
       }
+      hasSeenResults = true;
       rows -= done.rows();
       bytes -= done.bytes();
     }

@@ -3,7 +3,8 @@ package dev.dunlin.engine.gateway;
 /**
  * Tells a fault from an overload, for the writes that wait. In a fault no version is finished at
  * all, and afterwards a backlog drains. Refusing those writes would gain nothing, so they may wait
- * the longer the longer the stall was. In an overload versions keep coming, and writes wait briefly.
+ * the longer the longer the stall was. In an overload versions keep coming, and writes wait
+ * briefly.
  */
 final class Stalls {
   /** How long a write waits for room in a cluster that is merely busy. */
@@ -27,12 +28,18 @@ final class Stalls {
     recoveredAt = firstVersion;
   }
 
+  boolean isRecovering() {
+    return recoveredAt > 0;
+  }
+
   /** Nothing has been waiting up to now. */
   void idle(long nowMillis) {
     movedAtMillis = nowMillis;
   }
 
-  /** Says whether this version ends a stall, so that the waits until now say nothing of the load. */
+  /**
+   * Says whether this version ends a stall, so that the waits until now say nothing of the load.
+   */
   boolean finished(long version, long nowMillis, long graceMillis) {
     if (version < recoveredAt) {
       return true;
@@ -43,7 +50,9 @@ final class Stalls {
     movedAtMillis = nowMillis;
     if (wasOutage || millis > STALL_MILLIS_MIN + graceMillis) {
       lastMillis = Math.max(millis, nowMillis < drainedByMillis ? lastMillis : 0);
-      drainedByMillis = Math.max(drainedByMillis, nowMillis + DRAIN_FACTOR * Math.min(millis, Desk.OUTAGE_MILLIS_MAX));
+      drainedByMillis =
+          Math.max(
+              drainedByMillis, nowMillis + DRAIN_FACTOR * Math.min(millis, Desk.OUTAGE_MILLIS_MAX));
     }
     return wasOutage;
   }
@@ -62,6 +71,9 @@ final class Stalls {
     return recoveredAt > 0 || nowMillis - movedAtMillis > STALL_MILLIS_MIN;
   }
 
-  private long stallMillis(long nowMillis) { return Math.max(isOn(nowMillis) ? nowMillis - movedAtMillis : 0, nowMillis < drainedByMillis ? lastMillis : 0);
+  private long stallMillis(long nowMillis) {
+    return Math.max(
+        isOn(nowMillis) ? nowMillis - movedAtMillis : 0,
+        nowMillis < drainedByMillis ? lastMillis : 0);
   }
 }

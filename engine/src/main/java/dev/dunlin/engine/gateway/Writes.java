@@ -125,6 +125,7 @@ final class Writes {
   /** Pieces keep their names, so one that was logged before is not applied again. */
   void resend() {
     stalls.resumed(requireNonNull(desk.cluster()).versionWithAllSaved());
+    budget.allowBacklog(desk.nowMillis());
     registrations.resend();
     paused.clear();
     for (PendingWrite write : List.copyOf(pending)) {
@@ -159,6 +160,9 @@ final class Writes {
       budget.disregardUntil(now);
     }
     budget.finished(version, now, graceMillis());
+    if (!stalls.isRecovering()) {
+      budget.reviewBacklog(now);
+    }
     admit();
   }
 

@@ -29,6 +29,28 @@ class BudgetTest {
     }
   }
 
+  @Test
+  void aFailoverLetsABacklogInUntilItHasDrained() {
+    int usual = round(LATE_MILLIS, true);
+    budget.allowBacklog(nowMillis);
+    assertThat(round(LATE_MILLIS, true)).isEqualTo(9 * usual);
+    budget.reviewBacklog(nowMillis);
+    assertThat(round(LATE_MILLIS, true)).isEqualTo(usual);
+  }
+
+  @Test
+  void aBacklogThatDoesNotDrainIsAnOverload() {
+    int usual = round(LATE_MILLIS, true);
+    budget.allowBacklog(nowMillis);
+    for (int piece = 0; piece < 2 * usual; piece++) {
+      budget.take(PIECE);
+    }
+    budget.reviewBacklog(nowMillis + 10_000);
+    assertThat(budget.hasRoom(0)).isTrue();
+    budget.reviewBacklog(nowMillis + 31_000);
+    assertThat(budget.hasRoom(0)).isFalse();
+  }
+
   /** Lets in all that there is room for, and says how many pieces that was. */
   private int round(long waitMillis, boolean hasOutage) {
     int count = 0;
