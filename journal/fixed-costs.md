@@ -16,7 +16,7 @@ touch of its memory. So differences under 5% in CPU mean little, and p99s only s
 | of that, the hub | 8.4 | 4.2, and 1.5 in packers and 1.8 in the thread for checkpoint files |
 | core set, 400,000/s | 18.5, 354 | 14.1, 108 |
 | one aggregate, 600,000/s | 7.6, 122 | **9.4**, 120 |
-| full set, 10,000/s | 3.7 cores, 71 ms of CPU an epoch | **3.7 cores, 72 ms** |
+| full set, 10,000/s | 3.7 cores, and 71 ms of CPU an epoch without compiling | **3.7 cores, 72 ms** |
 | full set, 360,000/s on three nodes of 9 cores | not run | 47.7, 441, with each hub a fifth busy |
 
 `452370e5` also has the state tree and the new planning rules, so the workers' gain is not from anything on this page. Two goals were missed:
@@ -41,6 +41,7 @@ Full set at 150,000/s, at `765bde06`:
 Near full load, longer epochs are better for latency too, since they leave slack. But a fixed 100 ms would make a light plan several times slower to show a result. So an epoch
 stays open for a multiple of the time that the last ones took to finish, from 20 to 100 ms. A lone write does not wait for that: its sender may be waiting for the result.
 We first took 1.5 for the multiple. At 10,000/s that left epochs at 22 ms, since twelve cores finish one in 15, so it is now 3.
+With three nodes in one JVM on four busy cores, and checked answers, 10,000/s then took 1.6 cores (p50 63, p99 140 ms), and 3.0 with epochs of 20 ms (37, 151).
 
 With one shard for each core, a failover leaves some node with five shards on four cores. Two on one thread would halve that node's pace, so a node has up to
 two worker threads for each core, and the system spreads them.
@@ -73,7 +74,7 @@ We expected wake-ups to be the worst cost of a new process, and it was the compi
 | less inlining and unrolling | 16 s | 25.6 and 25.8 at `452370e5` |
 | that, and no traps for branches not yet taken (`763f77d1`) | 14 to 16 s | 39.5 and 41.4 at `765bde06` |
 
-The compile times are from `FlowBenchmark` on a busy machine, with limits near today's. We shipped the third row first, on a noisy run that showed no loss, and took it back. The second row costs the workers about 8%. We keep it, since a minute after the start
+The compile times are from `FlowBenchmark` on a busy machine, with limits near today's. We shipped the third row first, on a noisy run that showed no loss, and took it back. The second row costs the workers about 8%. We keep it, since within a minute of the start
 the compiler took 2.5 µs an event with it and 7.5 without, and every epoch waits for the coldest node. A cluster that never restarts would be better off without.
 
 The JDK's ahead-of-time cache gives the compiler its profiles at once. Three nodes in one JVM, on four busy cores, took 40,000 events/s under 300 queries from a cold start, with checked answers:
