@@ -102,16 +102,21 @@ final class Writes {
   }
 
   /**
-   * Only while some view lags. A write never passes one to its own table, whose order it might
-   * change.
+   * Only while some view lags, or just after. A write never passes one to its own table, whose
+   * order it might change.
    */
   private boolean passesBacklog(PendingWrite write, Cluster cluster) {
     RelationId table = write.split.request().table().id();
     return trickle.fits(write, cluster.finished(), desk.nowMillis())
         && (!hasRoom(cluster) || cluster.isBehindWithCheckpoints())
-        && cluster.finishedFor(List.of(table)) > cluster.finished()
+        && (cluster.finishedFor(List.of(table)) > cluster.finished() || awaitsCheckpoint(cluster))
         && !write.isOrphan(false)
         && pending.stream().noneMatch(other -> other.split.request().table().id().equals(table));
+  }
+
+  /** A large correction stays in memory after its version, until the next checkpoint has it. */
+  private boolean awaitsCheckpoint(Cluster cluster) {
+    return budget.hasRoom(cluster.bytesCausedByRow()) && !cluster.isBehindWithCheckpoints();
   }
 
   private boolean hasRoom(Cluster cluster) {
