@@ -85,7 +85,8 @@ record Total(int operand, Term term, int place) {
     for (int row = 0; row < ids.length; row++) {
       BigDecimal change = (BigDecimal) requireNonNull(changes.cell(row));
       if (change.signum() != 0) {
-        BigDecimal total = asDecimal(groups, ids[row], 0).add(change);
+        // The copies of a row in sliding windows then share one object.
+        BigDecimal total = groups.object(ids[row], place) instanceof BigDecimal old ? old.add(change) : change;
         groups.setObject(ids[row], place, total.signum() == 0 ? null : total);
       }
     }

@@ -21,8 +21,8 @@ public final class KeyCache {
   /** The first number that is the operator's own. */
   public static final int FIRST_NUMBER = 1;
 
-  /** Past this, half of the keys go. It bounds the pause in which a table grows or is sifted. */
-  private static final int KEYS_MAX = 4_000_000;
+  /** The memory budget usually comes first. This bounds the pause in which a table grows or is sifted. */
+  private static final int KEYS_MAX = 16_000_000;
 
   /**
    * A cache of so few keys may hold much for each, and would have to read all that again at once.
