@@ -86,7 +86,8 @@ record Total(int operand, Term term, int place) {
       BigDecimal change = (BigDecimal) requireNonNull(changes.cell(row));
       if (change.signum() != 0) {
         // The copies of a row in sliding windows then share one object.
-        BigDecimal total = groups.object(ids[row], place) instanceof BigDecimal old ? old.add(change) : change;
+        BigDecimal total =
+            groups.object(ids[row], place) instanceof BigDecimal old ? old.add(change) : change;
         groups.setObject(ids[row], place, total.signum() == 0 ? null : total);
       }
     }

@@ -21,7 +21,10 @@ public final class KeyCache {
   /** The first number that is the operator's own. */
   public static final int FIRST_NUMBER = 1;
 
-  /** The memory budget usually comes first. This bounds the pause in which a table grows or is sifted. */
+  /**
+   * The memory budget usually comes first. This bounds the pause in which a table grows or is
+   * sifted.
+   */
   private static final int KEYS_MAX = 16_000_000;
 
   /**
