@@ -1,18 +1,19 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.message.ChangeRange;
-import java.util.function.Consumer;
+import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.plan.Violations;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.dunlin.engine.message.Question;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import dev.dunlin.engine.message.Tagged;
-import dev.dunlin.plan.Violations;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Fetches the changes that this node's subscribers have missed. After a fault they all want some at
@@ -61,9 +62,12 @@ final class HistoryReads {
   }
 
   private void answered(List<ChangeRange> ranges, List<Tagged> rows) {
-    List<List<Tagged>> byPlace = Stream.<List<Tagged>>generate(ArrayList::new).limit(ranges.size()).toList();
+    List<List<Tagged>> byPlace =
+        Stream.<List<Tagged>>generate(ArrayList::new).limit(ranges.size()).toList();
     for (Tagged part : rows) {
-      byPlace.get(ChangeRange.placeIn(part.tag())).add(part.withTag(ChangeRange.versionIn(part.tag())));
+      byPlace
+          .get(ChangeRange.placeIn(part.tag()))
+          .add(part.withTag(ChangeRange.versionIn(part.tag())));
     }
     for (int place = 0; place < ranges.size(); place++) {
       ChangeRange range = ranges.get(place);
@@ -86,7 +90,8 @@ final class HistoryReads {
   }
 
   static boolean isTooLarge(SqlException error) {
-    return error.state().equals(SqlState.LIMIT_EXCEEDED) || error.state().equals(SqlState.OUT_OF_MEMORY);
+    return error.state().equals(SqlState.LIMIT_EXCEEDED)
+        || error.state().equals(SqlState.OUT_OF_MEMORY);
   }
 
   private List<Reader> takeReaders(ChangeRange range) {

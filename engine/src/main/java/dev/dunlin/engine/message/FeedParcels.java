@@ -1,19 +1,20 @@
 package dev.dunlin.engine.message;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
-import java.util.HashMap;
-import java.util.List;
 import dev.dunlin.core.LongColumn;
-import java.util.Map;
 import dev.dunlin.core.NodeId;
-import java.util.Optional;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
-import java.util.TreeMap;
 import dev.dunlin.core.Type;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * How watched relations' changes travel to their subscribers' nodes. A shard encodes each
@@ -33,7 +34,8 @@ public final class FeedParcels {
 
   public List<Section> sections() {
     List<Section> sections = new ArrayList<>(byNode.size());
-    byNode.forEach((node, rows) -> sections.add(new Section(0, new Section.ToNode(node), Section.NO_FOLD, rows.build())));
+    byNode.forEach((node, rows) ->
+        sections.add(new Section(0, new Section.ToNode(node), Section.NO_FOLD, rows.build())));
     return sections;
   }
 

@@ -54,10 +54,10 @@ public record Tagged(long tag, Bytes encodedRows, Optional<ShardId> maker) {
   }
 
   public Tagged withTag(long other) {
-return new Tagged(other, encodedRows, maker);
-}
+    return new Tagged(other, encodedRows, maker);
+  }
 
-public Tagged madeBy(ShardId shard) {
+  public Tagged madeBy(ShardId shard) {
     return new Tagged(tag, encodedRows, Optional.of(shard));
   }
 

@@ -37,9 +37,9 @@ public final class Rulebook {
     void rejected(long ticket, SqlException error);
 
     /** These are the rules from now on. {@link #applied} follows. */
-default void published(Rules rules) {}
+    default void published(Rules rules) {}
 
-/** The rules now hold all of these notices. */
+    /** The rules now hold all of these notices. */
     void applied(List<Command.Notice> notices, long version);
   }
 
@@ -155,7 +155,7 @@ default void published(Rules rules) {}
     rules =
         new Rules(catalog, plan, interests.watches(catalog, plan), viewChanges.waiting(), recapped);
     listener.published(rules);
-listener.applied(notices, version);
+    listener.applied(notices, version);
   }
 
   private boolean isNew(long ticket, long version) {
