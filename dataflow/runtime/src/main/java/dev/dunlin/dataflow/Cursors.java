@@ -25,6 +25,7 @@ final class Cursors {
 
   private final SortedSet<Integer> tapped = new TreeSet<>();
   private int firstUnplanned;
+  private boolean tapsNothing;
 
   void write(WireWriter out) {
     out.writeList(new TreeSet<>(largeTables), RelationId::write)
@@ -61,7 +62,7 @@ final class Cursors {
    * empty, but its readers may do better to wait until it is full.
    */
   boolean needsTap(Operator source, Operator target) {
-    if (source.isArrangement()) {
+    if (tapsNothing || source.isArrangement()) {
       return false;
     }
     boolean isLarge = isLarge(source);
@@ -77,6 +78,13 @@ final class Cursors {
         || (source instanceof Step.Aggregate
             && target instanceof Step.Partitioned copies
             && copies.rel() instanceof Rel.Repeat);
+  }
+
+  /** Makes a change whose rows all move in one epoch, however large its tables count. */
+  void withoutTaps(Runnable change) {
+    tapsNothing = true;
+    change.run();
+    tapsNothing = false;
   }
 
   Tap newTap(Feed feed, boolean retiring) {

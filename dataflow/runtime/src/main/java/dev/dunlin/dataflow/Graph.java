@@ -395,7 +395,7 @@ final class Graph implements Normaliser.Operators {
   }
 
   /** Starts to move the aggregates of a shuffle behind a threshold, if they can have one. */
-  void addThreshold(int aggregate) {
+  void addThreshold(int aggregate, ThresholdMove.Phase phase) {
     ThresholdDesign.around(aggregate, nodes, views, thresholds.excluded())
         .ifPresent(step -> {
           Operator threshold =
@@ -410,11 +410,7 @@ final class Graph implements Normaliser.Operators {
                       .withPlanVersion(nodes.get(aggregate).operator().planVersion()));
           thresholds = thresholds.with(threshold.number());
           step.bounds()
-              .forEach(bound ->
-                  refeed(
-                      nodes.get(bound.aggregate()).operator(),
-                      threshold,
-                      ThresholdMove.Phase.ALL_ROWS));
+              .forEach(bound -> refeed(nodes.get(bound.aggregate()).operator(), threshold, phase));
         });
   }
 

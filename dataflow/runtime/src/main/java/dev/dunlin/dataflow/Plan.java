@@ -38,6 +38,9 @@ public interface Plan {
 
   boolean readsLargeTable(RelationId view);
 
+  /** The tables that an aggregate's rows come from. There are none for any other operator. */
+  Set<RelationId> tablesOfAggregate(int operator);
+
   /** The scans that builds wait for, but for those of operators that are still being built. */
   List<Scan> scans();
 

@@ -81,6 +81,14 @@ record SharedPlan(
   }
 
   @Override
+  public Set<RelationId> tablesOfAggregate(int operator) {
+    Node node = nodes.find(operator);
+    return node != null && node.operator().step() instanceof Step.Aggregate
+        ? node.operator().lineage().tables()
+        : Set.of();
+  }
+
+  @Override
   public List<Scan> scans() {
     List<Scan> scans = new ArrayList<>();
     fills

@@ -161,7 +161,11 @@ public final class SharedPlanner implements Planner {
   public void moveThreshold(int operator, ThresholdOrder order) {
     ThresholdMove.of(operator, graph.nodes()).ifPresent(move -> graph.move(move, order));
     if (order == ThresholdOrder.IN) {
-      graph.addThreshold(operator);
+      graph.addThreshold(operator, ThresholdMove.Phase.ALL_ROWS);
+    } else if (order == ThresholdOrder.IN_AT_ONCE) {
+      graph
+          .cursors()
+          .withoutTaps(() -> graph.addThreshold(operator, ThresholdMove.Phase.BOUNDED_GROUPS));
     }
     plan = null;
   }

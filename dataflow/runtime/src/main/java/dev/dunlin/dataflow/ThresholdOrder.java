@@ -4,6 +4,8 @@ package dev.dunlin.dataflow;
 public enum ThresholdOrder {
   /** Gives an aggregate's shuffle a threshold, or takes a threshold's members further behind it. */
   IN,
+  /** Gives an aggregate's shuffle a threshold in one epoch, since its source has few rows yet. */
+  IN_AT_ONCE,
   /** Takes a threshold's members a step out. From the first such step on, they never turn back. */
   OUT,
   /**

@@ -128,7 +128,9 @@ class ThresholdTest {
       }
       // Orders may come late, twice, and several in one epoch.
       for (int orders = random.nextInt(3); orders > 0; orders--) {
-        run.moveThreshold(pick(run.operators(Step.Aggregate.class)), ThresholdOrder.IN);
+        run.moveThreshold(
+            pick(run.operators(Step.Aggregate.class)),
+            random.nextInt(3) == 0 ? ThresholdOrder.IN_AT_ONCE : ThresholdOrder.IN);
         run.operators(Step.Threshold.class)
             .forEach(threshold ->
                 run.moveThreshold(

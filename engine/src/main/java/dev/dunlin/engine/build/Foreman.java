@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
+import dev.dunlin.dataflow.ThresholdOrder;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.BuildOrder;
@@ -29,6 +30,12 @@ import java.util.function.Consumer;
 public final class Foreman {
   /** Any shard may have a hot key, so all are surveyed once in this many epochs. */
   private static final int ROUND_EPOCHS = 16;
+
+  /**
+   * Aggregates go behind a threshold in one epoch while their tables have fewer first slices than
+   * this.
+   */
+  private static final int SLICES_AT_ONCE = 4;
 
   private final Residents residents;
   private final BuildSettings settings;
@@ -124,6 +131,21 @@ public final class Foreman {
         .toList();
   }
 
+  /** A paced move would fall behind a first load, and then have all of its rows to move twice. */
+  private BuildOrder hastened(BuildOrder order, Map<RelationId, Long> sizes, Plan plan) {
+    if (order instanceof BuildOrder.MoveThreshold(int operator, ThresholdOrder step)
+        && step == ThresholdOrder.IN) {
+      Set<RelationId> tables = plan.tablesOfAggregate(operator);
+      if (!tables.isEmpty()
+          && tables.stream()
+              .allMatch(
+                  table -> sizes.getOrDefault(table, 0L) < SLICES_AT_ONCE * settings.sliceRows())) {
+        return new BuildOrder.MoveThreshold(operator, ThresholdOrder.IN_AT_ONCE);
+      }
+    }
+    return order;
+  }
+
   private void survey(int shardCount) {
     surveysOut = shardCount;
     surveys.clear();
@@ -143,7 +165,7 @@ public final class Foreman {
         new ArrayList<>(
             Runaways.find(surveys, plan, memory.swollenBytesMax(), !headroom.hasRoomForBuilds()));
     // An operator's next step has the same order as its last, so these are not held back.
-    hotRoots.orders(surveys).forEach(log);
+    hotRoots.orders(surveys).stream().map(order -> hastened(order, sizes, plan)).forEach(log);
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));

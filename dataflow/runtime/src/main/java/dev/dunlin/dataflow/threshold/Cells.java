@@ -1,13 +1,17 @@
 package dev.dunlin.dataflow.threshold;
 
 import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.dataflow.normal.GroupBound;
 import dev.dunlin.operators.state.KeyTable;
 import dev.dunlin.operators.state.Stores;
+import dev.dunlin.segment.Snapshot;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -31,16 +35,20 @@ final class Cells {
   private static final int TOTALS = 2;
 
   private final Bounds bounds;
-  private final boolean isComplete;
+
   private final KeyTable table;
   private final RowPool pool;
   private final Releases releases;
+
+  /** The cache has every stored cell whose key hashes onto this arc, which starts at 0. */
+  private Arc complete;
+
   private final int[] heads = new int[WARM_CELLS];
 
   /** {@code isComplete} says that the store has no rows for the cells that will be asked for. */
   Cells(Bounds bounds, boolean isComplete) {
     this.bounds = bounds;
-    this.isComplete = isComplete;
+    complete = isComplete ? Arc.WHOLE : Arc.EMPTY;
     table =
         new KeyTable(bounds.types.subList(0, bounds.keyCount), TOTALS + bounds.lowest.size(), 0);
     pool = new RowPool(bounds);
@@ -55,10 +63,35 @@ final class Cells {
   int[] find(Batch masked, Stores stores) {
     int firstNew = table.size();
     int[] cells = table.findOrAdd(masked);
-    if (!isComplete) {
-      load(IntStream.range(firstNew, table.size()).toArray(), stores);
+    if (!complete.isWhole()) {
+      int[] added = IntStream.range(firstNew, table.size()).toArray();
+      long[] hashes = Hashing.hash(table.keys(added), added.length);
+      load(
+          IntStream.of(added).filter(cell -> !complete.holds(hashes[cell - firstNew])).toArray(),
+          stores);
     }
     return cells;
+  }
+
+  /**
+   * Takes about so many more of the rows of the one window that it is for. A scan costs far less
+   * for a row than a lookup, and once it has been round, new cells need no lookup.
+   */
+  void fill(long rowCount, Supplier<Snapshot> window) {
+    if (complete.isWhole()) {
+      return;
+    }
+    Snapshot stored = window.get();
+    long length = Math.ceilDiv(Arc.TURN * rowCount, Math.max(rowCount, stored.rowCount()));
+    Arc next = new Arc(complete.to(), Math.min(Arc.TURN, complete.to() + length));
+    int firstNew = table.size();
+    stored.scan(
+        next,
+        rows -> {
+          int[] cells = table.findOrAdd(rows);
+          pushAll(rows.where(row -> cells[row] >= firstNew));
+        });
+    complete = new Arc(0, next.to());
   }
 
   /** Adds rows that have been stored to their cells, and gives what that releases or takes back. */
@@ -146,17 +179,15 @@ final class Cells {
         table.setNumber(cell, number, 0);
       }
     }
-    stores.get(
-        0,
-        table.keys(cells),
-        cells.length,
-        stored -> {
-          Batch masked = bounds.mask(stored);
-          int row = pool.addAll(masked);
-          for (int cell : table.findOrAdd(masked)) {
-            push(cell, row++);
-          }
-        });
+    stores.get(0, table.keys(cells), cells.length, this::pushAll);
+  }
+
+  private void pushAll(Batch stored) {
+    Batch masked = bounds.mask(stored);
+    int row = pool.addAll(masked);
+    for (int cell : table.findOrAdd(masked)) {
+      push(cell, row++);
+    }
   }
 
   private void push(int cell, int row) {

@@ -12,12 +12,15 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.operators.state.Stores;
+import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * of those alone, so it keeps no record of what it has released.
  *
  * <p>A window that begins while the state is in memory gets a cache of its own, which has all its
- * cells and so never reads. All other windows share one cache, which reads each cell when it is
- * new.
+ * cells and so never reads. So does a busy window that began earlier, whose cache fills as its rows
+ * come. All other windows share one cache, which reads each cell when it is new.
  */
 public final class ThresholdState implements OperatorState {
   private static final int WINDOWS_MAX = 64;
@@ -40,11 +43,20 @@ public final class ThresholdState implements OperatorState {
   private static final int QUIET_ONE_IN = 256;
 
   private static final int COMING_WINDOWS = 2;
+  private static final int BUSY_ROWS_MIN = 8;
+
+  /** Scanning this many rows costs about as much as one lookup. */
+  private static final int FILLED_PER_ROW = 16;
+
   private static final int IDLE_AGES_MAX = 8;
   private static final long LEAD_MAX = 1 << 20;
 
   private final Bounds bounds;
   private final Map<Long, Cache> byWindow = new TreeMap<>();
+
+  /** The windows whose caches did not fit in this age. Filling them again would be in vain. */
+  private final Set<Long> overgrown = new TreeSet<>();
+
   private Cache others;
   private long rowsInAge;
   private int idleAges;
@@ -76,7 +88,7 @@ public final class ThresholdState implements OperatorState {
       Batch rows = part.rows();
       add(bounds.mask(rows.hasDeletes() ? Folding.consolidate(rows) : rows), stores, out);
     }
-    drop(cache -> cache.cells.bytes() > CACHE_BYTES_MAX);
+    evict(cache -> cache.cells.bytes() > CACHE_BYTES_MAX);
   }
 
   @Override
@@ -102,13 +114,14 @@ public final class ThresholdState implements OperatorState {
         idleAges >= IDLE_AGES_MAX
             || (cache.rowsInAge < rowsInAge / QUIET_ONE_IN && !coming.contains(cache)));
     byWindow.values().forEach(cache -> cache.rowsInAge = 0);
+    overgrown.clear();
     others.rowsInAge = 0;
     rowsInAge = 0;
   }
 
   @Override
   public void shrink() {
-    drop(_ -> true);
+    evict(_ -> true);
   }
 
   @Override
@@ -121,6 +134,7 @@ public final class ThresholdState implements OperatorState {
     if (masked.isEmpty()) {
       return;
     }
+    fillBusyWindow(masked, stores);
     List<Cache> caches = new ArrayList<>();
     Buckets buckets = new Buckets(cacheOfEach(masked, stores, caches), caches.size());
     List<Batch> parts = new ArrayList<>(caches.size());
@@ -143,13 +157,41 @@ public final class ThresholdState implements OperatorState {
     }
   }
 
+  /** After a move or a restart, the window that takes most of the rows is not in memory. */
+  private void fillBusyWindow(Batch masked, Stores stores) {
+    LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
+    long window = windowAt(windows, masked.size() / 2);
+    int rowCount = 0;
+    for (int row = 0; row < masked.size(); row++) {
+      rowCount += windowAt(windows, row) == window ? 1 : 0;
+    }
+    if (rowCount < BUSY_ROWS_MIN || 2 * rowCount < masked.size()) {
+      return;
+    }
+    if (byWindow.size() < WINDOWS_MAX) {
+      byWindow.computeIfAbsent(window, _ -> new Cache(false));
+    }
+    Cache cache = byWindow.get(window);
+    if (cache != null && !overgrown.contains(window)) {
+      cache.cells.fill((long) FILLED_PER_ROW * rowCount, () -> storedIn(window, stores));
+    }
+  }
+
+  private static long windowAt(LongColumn windows, int row) {
+    return windows.mark(row) == Marks.VALUE ? windows.values()[row] : Long.MIN_VALUE;
+  }
+
+  private static Snapshot storedIn(long window, Stores stores) {
+    return stores.saved(0).within(new TimeRange(window, window));
+  }
+
   /** For each row, the place of its cache in a list that this fills. */
   private int[] cacheOfEach(Batch masked, Stores stores, List<Cache> caches) {
     LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
     LongIntHashMap placeOfWindow = new LongIntHashMap();
     int[] places = new int[masked.size()];
     for (int row = 0; row < places.length; row++) {
-      long window = windows.mark(row) == Marks.VALUE ? windows.values()[row] : Long.MIN_VALUE;
+      long window = windowAt(windows, row);
       places[row] = placeOfWindow.getOrDefault(window, -1);
       if (places[row] < 0) {
         Cache cache = cacheOf(window, stores);
@@ -167,7 +209,7 @@ public final class ThresholdState implements OperatorState {
     Cache cache = byWindow.get(window);
     if (cache == null
         && byWindow.size() < WINDOWS_MAX
-        && stores.saved(0).within(new TimeRange(window, window)).rowCount() == 0) {
+        && storedIn(window, stores).rowCount() == 0) {
       cache = new Cache(true);
       byWindow.put(window, cache);
     }
@@ -182,6 +224,15 @@ public final class ThresholdState implements OperatorState {
         .dropWhile(cache -> cache.rowsInAge < mostRows)
         .limit(1 + COMING_WINDOWS)
         .toList();
+  }
+
+  private void evict(Predicate<Cache> leaves) {
+    byWindow.forEach((window, cache) -> {
+      if (leaves.test(cache)) {
+        overgrown.add(window);
+      }
+    });
+    drop(leaves);
   }
 
   private void drop(Predicate<Cache> leaves) {
