@@ -41,6 +41,9 @@ but each reaches about ten followed operators, and a miss costs a hundred hits. 
 **A new owner read its groups one by one.** On five machines, an owner spent 37% of its time in lookups for a minute after a move, 15% for aggregates. An hourly group has a partial in every recent run. Nor does the latest stored time prove a new
 key absent, since revisions move some rows ten minutes into the future. So a cache now scans the windows in use once its misses have cost as much. That is tested by counts, and was not measured on a cluster.
 
+**Expiry made both read again and again.** On five machines, reading values again took 5.7% of all CPU once rows expired, and refilling top-Ns 4.8%. Small groups now keep 8 runners-up too, and each refill takes 16 times the spare rows of the last, where it took twice.
+We did not measure that again.
+
 **A read of a running total over 2 million rows** held its worker for 10 s, since the partition was now sorted for each read. It is sorted and given in steps, and others waited 1.1 s at most.
 
 ## Numbers

@@ -50,13 +50,17 @@ final class RankCut {
   /** How many cached rows it has gained since it was last trimmed. */
   private static final int GAINED = LAST_CACHED + 1;
 
-  /** How often its rest has been read. Each time doubles the spare rows that it keeps. */
+  /** How often its rest has been read. Each time multiplies the spare rows that it keeps. */
   private static final int REFILLS = LAST_CACHED + 2;
 
   static final int NUMBER_COUNT = REFILLS + 1;
 
   private static final long PLACES_MAX = 100_000;
   private static final int SPARES_MIN = 2;
+
+  /** When a window expires, all its rows sink together, and each refill reads all of them. */
+  private static final int DOUBLINGS_PER_REFILL = 4;
+
   private static final int DOUBLINGS_MAX = 15;
 
   private final RankState rank;
@@ -264,7 +268,7 @@ final class RankCut {
   }
 
   private long spares(int id) {
-    long doublings = Math.min(partitions.number(id, REFILLS), DOUBLINGS_MAX);
+    long doublings = Math.min(DOUBLINGS_PER_REFILL * partitions.number(id, REFILLS), DOUBLINGS_MAX);
     return rank.placeMax / 2 + ((long) SPARES_MIN << doublings);
   }
 

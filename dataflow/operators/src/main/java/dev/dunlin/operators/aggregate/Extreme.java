@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The highest or lowest value of a bag. A group holds only that value and its number of copies,
- * which is the pick's state. When the last copy is deleted, the stored bag is read again. A large
- * group then keeps a share of its best values, so that deleting them one by one costs few reads.
+ * which is the pick's state. When the last copy is deleted, the stored bag is read again. The group
+ * then keeps some of its best values, so that deleting them one by one, as an expiry does, costs
+ * few reads.
  */
 final class Extreme implements Picker {
   /** In place of an object's place, for bags that never have many values. */
@@ -23,6 +24,7 @@ final class Extreme implements Picker {
   private static final long LOST = -1;
 
   private static final int ROWS_PER_RUNNER_UP = 16;
+  private static final int RUNNERS_UP_MIN = 8;
   private static final int RUNNERS_UP_MAX = 1 << 16;
 
   final Pick pick;
@@ -70,7 +72,7 @@ final class Extreme implements Picker {
   public void beginReading(KeyTable groups, int id, boolean isLasting) {
     pick.set(groups, id, null, 0);
     if (runnersUp != NO_RUNNERS_UP) {
-      boolean isWorthIt = isLasting && Summaries.isLarge(groups, id);
+      boolean isWorthIt = isLasting && groups.number(id, ROW_COUNT) > 1;
       groups.setObject(id, runnersUp, isWorthIt ? new SortedValues(bestFirst) : null);
     }
   }
@@ -100,7 +102,9 @@ final class Extreme implements Picker {
 
   private void offer(
       KeyTable groups, int id, SortedValues best, Object value, long weight, boolean isReading) {
-    int sizeMax = Math.clamp(groups.number(id, ROW_COUNT) / ROWS_PER_RUNNER_UP, 1, RUNNERS_UP_MAX);
+    int sizeMax =
+        Math.clamp(
+            groups.number(id, ROW_COUNT) / ROWS_PER_RUNNER_UP, RUNNERS_UP_MIN, RUNNERS_UP_MAX);
     // After a reading, a value past the last may lie behind others that only the store has.
     if ((isReading && best.size() < sizeMax)
         || (best.size() > 0 && bestFirst.compare(value, best.last()) <= 0)) {
