@@ -18,6 +18,7 @@ final class Run {
   private final @Nullable LongPredicate shardHolds;
   private final PageCache cache;
   private @Nullable Footer footer;
+  private @Nullable PageFinder finder;
   private @Nullable Page[] pages = new Page[0];
 
   /** Those of the pages, where they are quickest to reach, and last one that rules nothing out. */
@@ -49,18 +50,16 @@ final class Run {
 
   /** Lists the targets that the filters do not rule out, in order, and says how many those are. */
   int filter(Targets targets, int[] passed) {
-    long[] firsts = footer().firsts();
+    PageFinder finder = finder();
     long[] starts = targets.starts();
     BloomFilter.Probes probes = targets.probes(info.layout());
     long span = targets.span();
-    // Finding the pages takes branches that cannot be foreseen. So that comes first, for all
-    // targets,
-    // and leaves a loop in which nothing waits for the cache miss before it.
-    int page = 0;
+    // Finding the pages comes first, for all targets. That leaves a loop in which nothing waits for
+    // the
+    // cache miss before it.
     for (int rank = 0; rank < starts.length; rank++) {
-      page = lastBelow(firsts, page, starts[rank]);
-      boolean reachesNext = page + 1 < firsts.length && firsts[page + 1] < starts[rank] + span;
-      passed[rank] = reachesNext ? firsts.length : page;
+      int page = finder.pageOf(starts[rank]);
+      passed[rank] = finder.endOf(page) < starts[rank] + span ? pages.length : page;
     }
     int count = 0;
     for (int rank = 0; rank < starts.length; rank++) {
@@ -79,8 +78,10 @@ final class Run {
 
   /** The first block that may have a row at or after a position. */
   int firstBlock(long position) {
-    int page = lastBelow(footer().firsts(), 0, position);
-    return blockCount() == 1 ? 0 : page * Page.BLOCKS + lastBelow(page(page).firsts(), 0, position);
+    int page = finder().pageOf(position);
+    return blockCount() == 1
+        ? 0
+        : page * Page.BLOCKS + PageFinder.lastBelow(page(page).firsts(), 0, position);
   }
 
   /** The block after the last that may have a row before a position. */
@@ -164,6 +165,14 @@ final class Run {
     return footer;
   }
 
+  private PageFinder finder() {
+    if (finder == null) {
+      finder =
+          footer().firsts().length == 1 ? PageFinder.ONE_PAGE : new PageFinder(footer().firsts());
+    }
+    return finder;
+  }
+
   private Page page(int number) {
     Page page = pages[number];
     return page == null ? load(number) : page;
@@ -197,20 +206,5 @@ final class Run {
     LongArrayList probes = new LongArrayList(rows.size());
     RunWriter.addProbes(rows, 0, rows.size(), info.layout(), probes);
     return new Page(new long[0], new long[0], BloomFilter.of(probes.buffer, probes.size()));
-  }
-
-  /**
-   * The last place whose value is below a position, or else {@code from}. Near ones are quickest.
-   */
-  private static int lastBelow(long[] values, int from, long position) {
-    int at = from;
-    int step = 1;
-    for (; at + step < values.length && values[at + step] < position; step *= 2) {
-      at += step;
-    }
-    for (step /= 2; step > 0; step /= 2) {
-      at += at + step < values.length && values[at + step] < position ? step : 0;
-    }
-    return at;
   }
 }
