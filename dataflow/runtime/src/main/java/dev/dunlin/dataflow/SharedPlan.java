@@ -3,7 +3,9 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.Layout;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -83,9 +85,24 @@ record SharedPlan(
   @Override
   public Set<RelationId> tablesOfAggregate(int operator) {
     Node node = nodes.find(operator);
-    return node != null && node.operator().step() instanceof Step.Aggregate
-        ? node.operator().lineage().tables()
+    return node != null && node.operator().step() instanceof Step.Aggregate step
+        ? scannedTables(step.input())
         : Set.of();
+  }
+
+  /** A join that does not multiply is scanned by its many side. */
+  private Set<RelationId> scannedTables(List<Arm> input) {
+    Set<RelationId> tables = new TreeSet<>();
+    for (Arm arm : input) {
+      Operator source = nodes.get(arm.source()).operator();
+      tables.addAll(
+          source.step() instanceof Step.Join join
+                  && !source.lineage().amplified()
+                  && join.kind() == Rel.JoinKind.INNER
+              ? scannedTables(source.lineage().arcsByLeft(join) ? join.left() : join.right())
+              : source.lineage().tables());
+    }
+    return tables;
   }
 
   @Override

@@ -9,9 +9,11 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -105,14 +107,18 @@ class ThresholdTest {
         sql.table(
                 "CREATE TABLE t (id BIGINT PRIMARY KEY, card BIGINT, price BIGINT, s TEXT, at TIMESTAMP)")
             .id();
+    final RelationId prices = sql.table("CREATE TABLE u (price BIGINT PRIMARY KEY)").id();
     final Random random;
     final CheckedRun run;
     private final List<@Nullable Object[]> stored = new ArrayList<>();
+    private final String from;
+    private final Set<Long> listedPrices = new HashSet<>();
     private long nextId;
 
     Shop(long seed, int shardCount) {
       random = new Random(seed);
       run = new CheckedRun(seed, shardCount);
+      from = seed % 4 < 2 ? "t" : "t JOIN u USING (price)";
     }
 
     /** One card's cells grow past the size of a small cell, and shrink again. */
@@ -156,16 +162,23 @@ class ThresholdTest {
         rows.add(1, stored.getLast());
       }
       run.change(table, rows.build());
+      long price = random.nextLong(-4, 10);
+      long weight = listedPrices.add(price) ? 1 : -1;
+      if (weight < 0) {
+        listedPrices.remove(price);
+      }
+      run.change(prices, new BatchBuilder(List.of(Type.BIGINT), 1).add(weight, price).build());
       run.epoch();
     }
 
     void addRandomView() {
       String measure = pick(MEASURES);
       add(
-          "SELECT card, %s, %s AS m, count(DISTINCT s) AS kinds FROM t WHERE %s GROUP BY 1, 2 HAVING %s %s %d"
+          "SELECT card, %s, %s AS m, count(DISTINCT s) AS kinds FROM %s WHERE %s GROUP BY 1, 2 HAVING %s %s %d"
               .formatted(
                   WINDOWS.get(random.nextInt(random.nextInt(3) == 0 ? 4 : 3)),
                   measure,
+                  from,
                   pick(FILTERS),
                   measure,
                   random.nextInt(12) == 0 ? "<" : pick(List.of(">", ">=")),

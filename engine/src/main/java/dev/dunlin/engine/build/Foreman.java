@@ -35,7 +35,7 @@ public final class Foreman {
    * Aggregates go behind a threshold in one epoch while their tables have fewer first slices than
    * this.
    */
-  private static final int SLICES_AT_ONCE = 4;
+  private static final int SLICES_AT_ONCE = 8;
 
   private final Residents residents;
   private final BuildSettings settings;
