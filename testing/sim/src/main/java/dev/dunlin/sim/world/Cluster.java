@@ -70,7 +70,7 @@ public final class Cluster {
   }
 
   Memory memoryOf(Machine machine) {
-    return new Memory(machine.heapBytes(), () -> false).cachingAtMost(cacheBytesMax);
+    return new Memory(machine.heapBytes(), machine::isHeapNearlyFull).cachingAtMost(cacheBytesMax);
   }
 
   public Scheduler scheduler() {

@@ -26,7 +26,7 @@ public final class Machine {
   private @Nullable NodeProcess process;
 
   private long heapBytes = 2L << 30;
-  private boolean isNearlyFull;
+  private boolean isNearlyFull; private boolean isHeapNearlyFull;
   private boolean wasEverNearlyFull;
   private boolean isSilent;
   private boolean isRetired;
@@ -71,7 +71,12 @@ public final class Machine {
     heapBytes = bytes;
   }
 
-  long heapBytes() {
+  /** As if a full collection had left too little room. */
+public void setHeapNearlyFull(boolean nearlyFull) { isHeapNearlyFull = nearlyFull; }
+
+boolean isHeapNearlyFull() { return isHeapNearlyFull; }
+
+long heapBytes() {
     return heapBytes;
   }
 
