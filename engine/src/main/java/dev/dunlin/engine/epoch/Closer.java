@@ -103,12 +103,14 @@ public final class Closer {
     if (unfinished > TRICKLING_MAX) {
       return Long.MAX_VALUE;
     }
-    if (expiry.isForExpiry(current)) {
+    boolean isForExpiry = expiry.isForExpiry(current);
+if (isForExpiry) {
       pace.wantAtOnce(current);
     } else if (expiry.isDue()) {
       pace.want(current);
     }
-    boolean isBehind = unfinished > UNFINISHED_MAX;
+    // Writes wait while an epoch for expiry is open, and a longer one would gather nothing.
+boolean isBehind = unfinished > UNFINISHED_MAX && !isForExpiry;
     long dueAtMillis = pace.dueAtMillis(current, isBehind);
     if (isBehind) {
       long trickleAtMillis =
