@@ -58,7 +58,7 @@ our expiry needs the earliest time of each block, and there it had to read every
 
 ## Ten times the heap: a miss
 
-The [figures](../docs/memory.md#figures) miss the goal. The first run there, with 115 million payments, held only 47,000 events/s. A profile put half of the workers' time in reading
+The figures of that design missed the goal: at ten times heaps of 512 MB, no rate down to 32,800 events/s held for a minute. The first run there, with 115 million payments, held only 47,000 events/s. A profile put half of the workers' time in reading
 back the joins' small sides, which every round of eviction had written out. With that fixed, 100,000 held for most of a minute, and then the rate collapsed. We did not profile that.
 The likely cause is the same: filters, block indexes and remembered outcomes had left the cards no room. If so, the filters must leave the heap.
 

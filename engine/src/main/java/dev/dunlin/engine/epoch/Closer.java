@@ -104,13 +104,13 @@ public final class Closer {
       return Long.MAX_VALUE;
     }
     boolean isForExpiry = expiry.isForExpiry(current);
-if (isForExpiry) {
+    if (isForExpiry) {
       pace.wantAtOnce(current);
     } else if (expiry.isDue()) {
       pace.want(current);
     }
     // Writes wait while an epoch for expiry is open, and a longer one would gather nothing.
-boolean isBehind = unfinished > UNFINISHED_MAX && !isForExpiry;
+    boolean isBehind = unfinished > UNFINISHED_MAX && !isForExpiry;
     long dueAtMillis = pace.dueAtMillis(current, isBehind);
     if (isBehind) {
       long trickleAtMillis =

@@ -16,7 +16,11 @@ import java.util.Arrays;
 
 /** Brings a client's write into the form in which its table is stored. */
 final class StoredWrites {
-  /** A row this near the end of its retention may have passed it by the time of its trial, which a write waits for in a fault. */ private static final long NEAR_EXPIRY_MICROS = 15 * Timestamps.SECOND;
+  /**
+   * A row this near the end of its retention may have passed it by the time of its trial, which a
+   * write waits for in a fault.
+   */
+  private static final long NEAR_EXPIRY_MICROS = 15 * Timestamps.SECOND;
 
   private StoredWrites() {}
 

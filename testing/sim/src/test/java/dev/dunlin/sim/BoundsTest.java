@@ -114,38 +114,48 @@ class BoundsTest {
   }
 
   @Test
-void whileOneHeapIsNearlyFullOnlyGrowthIsRefused() {
-start(4, Settings.DEFAULT);
-console.define(database, "CREATE MATERIALIZED VIEW c AS SELECT k % 2, count(*) FROM t GROUP BY 1");
-Machine full = console.cluster.machines().get(1);
-CompletableFuture<?> large = insert("t", 0, 2_000);
-console.awaitUntil(() -> console.countRows(database, "SELECT k FROM t") > 0);
-full.setHeapNearlyFull(true);
-assertThat(console.outcome(large)).isEqualTo(SqlState.OUTCOME_UNKNOWN);
-int saved = console.countRows(database, "SELECT k FROM t");
-assertThat(saved).isBetween(1, 1_999);
-assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(SqlState.OUT_OF_MEMORY);
-assertThat(console.outcome(console.startDefine(database, "CREATE MATERIALIZED VIEW d AS SELECT k FROM t"))).isEqualTo(SqlState.OUT_OF_MEMORY);
+  void whileOneHeapIsNearlyFullOnlyGrowthIsRefused() {
+    start(4, Settings.DEFAULT);
+    console.define(
+        database, "CREATE MATERIALIZED VIEW c AS SELECT k % 2, count(*) FROM t GROUP BY 1");
+    Machine full = console.cluster.machines().get(1);
+    CompletableFuture<?> large = insert("t", 0, 2_000);
+    console.awaitUntil(() -> console.countRows(database, "SELECT k FROM t") > 0);
+    full.setHeapNearlyFull(true);
+    assertThat(console.outcome(large)).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+    int saved = console.countRows(database, "SELECT k FROM t");
+    assertThat(saved).isBetween(1, 1_999);
+    assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(SqlState.OUT_OF_MEMORY);
+    assertThat(
+            console.outcome(
+                console.startDefine(database, "CREATE MATERIALIZED VIEW d AS SELECT k FROM t")))
+        .isEqualTo(SqlState.OUT_OF_MEMORY);
 
-console.cluster.stop(console.cluster.machines().getLast(), Cluster.Ending.KILL);
-console.scheduler.runFor(10 * SECOND);
-assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(SqlState.OUT_OF_MEMORY);
-Subscription counts = subscribe("c");
-String keys = IntStream.range(0, 100).mapToObj(Integer::toString).collect(Collectors.joining(", "));
-long deleted = console.await(console.startWrite(database, ++sequence, "DELETE FROM t WHERE k IN (" + keys + ")")).rowCount();
-assertThat(deleted).isPositive();
-assertThat(console.countRows(database, "SELECT k FROM t")).isEqualTo(saved - deleted);
-while (console.await(counts.next()).rows().isEmpty()) {
-// Only progress so far.
-}
-console.define(database, "DROP MATERIALIZED VIEW c");
+    console.cluster.stop(console.cluster.machines().getLast(), Cluster.Ending.KILL);
+    console.scheduler.runFor(10 * SECOND);
+    assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(SqlState.OUT_OF_MEMORY);
+    Subscription counts = subscribe("c");
+    String keys =
+        IntStream.range(0, 100).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+    long deleted =
+        console
+            .await(
+                console.startWrite(database, ++sequence, "DELETE FROM t WHERE k IN (" + keys + ")"))
+            .rowCount();
+    assertThat(deleted).isPositive();
+    assertThat(console.countRows(database, "SELECT k FROM t")).isEqualTo(saved - deleted);
+    while (console.await(counts.next()).rows().isEmpty()) {
+      // Only progress so far.
+    }
+    console.define(database, "DROP MATERIALIZED VIEW c");
 
-full.setHeapNearlyFull(false);
-console.scheduler.runFor(5 * SECOND);
-assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(Console.DONE);
-}
+    full.setHeapNearlyFull(false);
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(console.outcome(insert("t", 9, 1))).isEqualTo(Console.DONE);
+  }
 
-@Test void manySmallReadsWaitTheirTurnAndLargeOnesShareTheMemory() {
+  @Test
+  void manySmallReadsWaitTheirTurnAndLargeOnesShareTheMemory() {
     start(3, Settings.DEFAULT);
     console.outcome(insert("t", 0, 200));
     assertThat(readAtOnce(2_000, "SELECT k FROM t WHERE k < 5")).containsOnly(Console.DONE);

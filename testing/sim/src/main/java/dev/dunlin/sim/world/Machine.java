@@ -26,7 +26,8 @@ public final class Machine {
   private @Nullable NodeProcess process;
 
   private long heapBytes = 2L << 30;
-  private boolean isNearlyFull; private boolean isHeapNearlyFull;
+  private boolean isNearlyFull;
+  private boolean isHeapNearlyFull;
   private boolean wasEverNearlyFull;
   private boolean isSilent;
   private boolean isRetired;
@@ -72,11 +73,15 @@ public final class Machine {
   }
 
   /** As if a full collection had left too little room. */
-public void setHeapNearlyFull(boolean nearlyFull) { isHeapNearlyFull = nearlyFull; }
+  public void setHeapNearlyFull(boolean nearlyFull) {
+    isHeapNearlyFull = nearlyFull;
+  }
 
-boolean isHeapNearlyFull() { return isHeapNearlyFull; }
+  boolean isHeapNearlyFull() {
+    return isHeapNearlyFull;
+  }
 
-long heapBytes() {
+  long heapBytes() {
     return heapBytes;
   }
 
