@@ -65,6 +65,9 @@ Our first thresholds did harm. They were twice the usual cost for 4.5 s, and bac
 20 s, since its last shard had the machine to itself. Heirs were marked too, since a shard that has moved has empty caches for a minute. Three of five were marked in one run, and a load that had held fell 20 s behind.
 Now it takes 2.4 times for 7.5 s, a node that has gained a shard is not judged for a minute, each mark lasts four times as long as the last, and one member in eight may have one.
 
+With those, on the crowded four cores at 12,000 events/s, a node that was stopped for 40 ms of each 60 was marked after 8.9 s and had one shard after 11.7 s. Results were 4.3 s late for a moment, and then under 1.4 s for 20 s. After that
+the whole cluster fell 5 to 9 s behind, and stayed so for 10 s after the node was quick again. We did not find out whether the machine's other load was the cause.
+
 A slow node keeps one shard and is not voted out. It then still serves its clients, and can measure when it is quick again. An idle node could not, and would return again and again.
 A disk with too little bandwidth had just that fault, since an idle disk syncs a byte quickly. It is now tried with three times what its log last wrote.
 
@@ -85,3 +88,6 @@ A restarted node refuses a term that began before it did, and asks for a new one
 
 On five machines at 100,000 events/s (`78991474`, with the first thresholds for slowness), the worst kill was acknowledged in 5.5 s and fresh in 11.6, against goals of 1.5 and 3. The profile of a shard that had moved shows 37% of its time
 in reads that fill its caches, for about a minute. It replays and catches up on one thread meanwhile. Admission also held writes back while results were late, so it now lets a backlog in after a change of owners. A rehearsal fills no operator's cache, since it is thrown away.
+
+The replay's length is the lever that we know of. At 120,000 events/s (`5923ff56`, one run each on two sets of machines), a kill was acknowledged in 1.7 s and fresh in 12.2 s with a cut every 2 s, and in 0.5 and 6.1 s with one every 500 ms,
+for about 5% more CPU. A pause 70 s later took 17 and 22 s, or 9 and 15 s. Those runs came before the changes to the choice of heirs and to admission. A follower that keeps the last seconds of state in memory was not built.
