@@ -152,6 +152,7 @@ public final class Checkpoints {
     check(0 <= after && after < through, "a delta of the epochs (%d, %d]", after, through);
     long bytes = runs.stream().mapToLong(run -> run.info().length()).sum();
     host.spread.noteCut(through, host.loop.nowMillis());
+    host.spread.noteSaved(bytes);
     replica(shard).save(after, through, runs, host.saves.waitMillis());
     host.saves.spend(bytes, bytes);
   }

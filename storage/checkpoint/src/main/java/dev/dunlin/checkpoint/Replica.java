@@ -208,11 +208,16 @@ final class Replica {
       recent.advance(
           peers, isAwaited ? host.fullSpeed : host.recentCopies, () -> peers.recent(own, safeCut));
       history.advance(
-          peers,
-          isAwaited ? host.fullSpeed : host.historyCopies,
-          () -> peers.history(own, safeCut));
+          peers, isAwaited ? host.fullSpeed : historyPacer(own), () -> peers.history(own, safeCut));
       current.reportIfLost(own, Math.max(safeCut, awaitedCut));
     }
+  }
+
+  /** A replica that lacks nothing copies only to free space, and is in no hurry. */
+  private Pacer historyPacer(Inventory own) {
+    boolean isBehind =
+        own.reach(0) < safeCut || own.lengths().size() > host.settings.merges().crowd();
+    return isBehind ? host.historyCopies : host.mergeCopies;
   }
 
   private void writeSaved() {
