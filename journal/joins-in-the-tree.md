@@ -7,6 +7,18 @@ count again. Under the bespoke set each outer or semi join also stored every pay
 nobody else had. Loading 200,000 payments took five nodes of 16 GiB down. And the merchants' join was found to be hot only after 8.5 million events, which then
 all moved during the run.
 
+## What it came to
+
+`FlowBenchmark` in one thread, with four shards, 500 rows each in an epoch and 2 million cards. One run of each, side by side on a busy machine, of commit `a1996dc9` and its parent.
+It has no hot-key orders, so the merchants' join stays by its key in both.
+
+| for each payment | CPU | checkpoints, one copy | heap |
+|---|---|---|---|
+| core set | 4.1 to 2.0 µs | 49 to 36 B | 101 to 2 B |
+| the full set's 570 views with joins | 5.9 to 4.4 µs | 87 to 60 B | 248 to 98 B |
+
+Garbage rose by 5 and 15%. On real nodes the bespoke set's profile is flat: joins take 15 to 23% of it, and the rest is spread over many small lanes and stores.
+
 ## Match counts
 
 | option | verdict |
@@ -81,3 +93,5 @@ Five exchange rates change 4 million kept rows, on three heaps of 512 MB. A parc
 | Place kept rows by the plain hash of their key, and store those that need not travel at once. **Chosen** | It covers a spread join under a view that nobody watches, and nothing else |
 
 The read that followed then failed after 2 s, while the correction was still at work. A read now waits longer if the tables have reached its version.
+Another table's writer still waited 2 to 5 s. We suspected a long turn of a worker or a pause, and a watchdog found neither. The wait began when the correction had
+finished: its rows kept memory short until the next checkpoint, and small writes could pass a backlog only while some view lagged.
