@@ -7,6 +7,8 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Step;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Stores the rows of a storm that are on their shard already. A parcel is held whole by its sender
@@ -14,7 +16,8 @@ import dev.dunlin.dataflow.normal.Step;
  * only add up, so if nothing takes their changes, those that need not travel can go straight to the
  * state tree, a slice at a time.
  *
- * <p>No other shard can tell which way such a row went, so a replay may choose otherwise.
+ * <p>No other shard can tell which way such a row went, so no answer rests on the choice. It does
+ * not depend on the order of the rows, so a replay sends the same parcels.
  */
 final class InPlaceWrites {
   /** An ordinary epoch's rows go by their route, which gathers them into fewer writes. */
@@ -23,7 +26,10 @@ final class InPlaceWrites {
   private final Epoch epoch;
   private final IntObjectHashMap<Running> operators;
   private final ShardFlow.Shard shard;
+  private final List<Waiting> waiting = new ArrayList<>(0);
   private long rowCount;
+
+  private record Waiting(Inlet.Rows inlet, Batch tagged) {}
 
   InPlaceWrites(Epoch epoch, IntObjectHashMap<Running> operators, ShardFlow.Shard shard) {
     this.epoch = epoch;
@@ -31,12 +37,26 @@ final class InPlaceWrites {
     this.shard = shard;
   }
 
-  /** Stores what it can of some rows that one stage sends, and gives those that must travel. */
-  Batch take(Inlet.Rows inlet, Batch tagged) {
+  /** Takes some rows that the stage sends. They wait until it is clear whether this is a storm. */
+  void add(Inlet.Rows inlet, Batch tagged) {
+    waiting.add(new Waiting(inlet, tagged));
     rowCount += tagged.size();
-    if (rowCount <= ROUTED_ROWS_MAX) {
-      return tagged;
+    if (rowCount > ROUTED_ROWS_MAX) {
+      flush();
     }
+  }
+
+  /** To be called before the stage's parcels leave. */
+  void flush() {
+    for (Waiting some : waiting) {
+      Batch rows = rowCount > ROUTED_ROWS_MAX ? store(some.inlet(), some.tagged()) : some.tagged();
+      epoch.outbox(some.inlet().stage()).add(some.inlet(), rows);
+    }
+    waiting.clear();
+  }
+
+  /** Stores what it can of some rows, and gives those that must travel. */
+  private Batch store(Inlet.Rows inlet, Batch tagged) {
     long[] targets = ((LongColumn) tagged.column(0)).values();
     long[] hashes =
         Hashing.hash(tagged.columns(((Section.ByKey) inlet.target()).columns()), tagged.size());

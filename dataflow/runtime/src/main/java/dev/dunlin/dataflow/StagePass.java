@@ -198,6 +198,9 @@ final class StagePass {
     if (afterThresholds != null && queue.isEmpty()) {
       beginOthers(afterThresholds);
     }
+    if (isFinished()) {
+      inPlace.flush();
+    }
     return done;
   }
 
@@ -395,10 +398,10 @@ final class StagePass {
       if (!halts.has(side.join())) {
         add(operators.get(side.join()), side.part(), rows);
       }
+    } else if (fuse == null && inlet instanceof Inlet.Rows kept) {
+      inPlace.add(kept, rows);
     } else if (fuse == null) {
-      epoch
-          .outbox(inlet.stage())
-          .add(inlet, inlet instanceof Inlet.Rows kept ? inPlace.take(kept, rows) : rows);
+      epoch.outbox(inlet.stage()).add(inlet, rows);
     } else {
       fuse.hold(inlet, rows);
     }
