@@ -127,6 +127,11 @@ public final class Engine {
     headroom = new Headroom(environment, residents);
   }
 
+  /** How a node's log line starts when a running shard has met a damaged block. */
+  public static String reopens(ShardId shard) {
+    return "shard %d is opened again from a repaired copy, because ".formatted(shard.number());
+  }
+
   public Database database() {
     return gateway;
   }

@@ -134,11 +134,7 @@ final class Keeper implements Archive {
 
   @Override
   public void damaged(ShardId shard, String why) {
-    environment
-        .observer()
-        .log(
-            "shard %d is opened again from a repaired copy, because %s"
-                .formatted(shard.number(), why));
+    environment.observer().log(Engine.reopens(shard) + why);
     listener.damaged();
   }
 

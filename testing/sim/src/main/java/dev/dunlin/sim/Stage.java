@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -124,7 +125,8 @@ final class Stage {
           () -> "no service without %s under %s".formatted(victim, newest()));
       for (NodeProcess process : cluster.processes()) {
         Map<ShardId, Long> now = process.progress();
-        Map<ShardId, Long> before = progress.getOrDefault(process, now);
+        Map<ShardId, Long> before = new TreeMap<>(progress.getOrDefault(process, now));
+        before.keySet().removeAll(process.takeDamagedShards());
         Invariant.ONLY_LOST_SHARDS_REPLAY.require(
             now.entrySet().stream()
                 .allMatch(shard -> shard.getValue() >= before.getOrDefault(shard.getKey(), 0L)),

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -94,6 +95,7 @@ public final class NodeProcess {
   private final Lane sentry;
   private final MemoryScratch cold;
   private final Engine engine;
+  private Set<ShardId> damagedShards = new TreeSet<>();
   private final List<Lane> background = new ArrayList<>();
   private final Gate threads = new Gate();
   private final Gate membershipMail = new Gate();
@@ -172,6 +174,13 @@ public final class NodeProcess {
   /** The last epoch that each of its shards has finished. */
   public Map<ShardId, Long> progress() {
     return engine.progress();
+  }
+
+  /** The shards that have met a flipped bit since the last call, and so were lost. */
+  public Set<ShardId> takeDamagedShards() {
+    Set<ShardId> taken = damagedShards;
+    damagedShards = new TreeSet<>();
+    return taken;
   }
 
   public Underway underway() {
@@ -368,6 +377,10 @@ public final class NodeProcess {
       scheduler.note(() -> "  " + machine + ": " + line);
       if (line.equals(Engine.DROPS_ITS_WORK)) {
         noteLoss(machine);
+      } else if (line.startsWith("shard ") && machine.checkpoints().hadFlip()) {
+        progress().keySet().stream()
+            .filter(shard -> line.startsWith(Engine.reopens(shard)))
+            .forEach(damagedShards::add);
       }
     }
 
