@@ -117,7 +117,7 @@ Sliding windows do [use slices](time-as-plan-rewrites.md). [Generated code](kern
 
 - **Routes by grouping key: sending a cold key's row once, and matching at the root.** It would cut 24 rows an event to perhaps 8. Folding,
   encoding, the hub and checkpoints are about a quarter of a node, so it could gain a sixth, less a second matching. But all groups of a merchant would have to live on one shard,
-  where now a hot key's groups spread by their operator and window. Checkpoints of raw rows would never fold, either. It remains the largest gain on the links, above all with two hops.
+  where now a hot key's groups spread by their operator and window. Checkpoints of raw rows would never fold, either. It remains the largest gain on the links, above all with two hops. It was [built later](rows-or-partials.md).
 - **Recomputing a card's groups from an index of its payments.** It would save the largest part of the state after the joins. But a read of a rule would scan all payments,
   and at the target rate a card has 15 payments in ten minutes, so each event would read 15 rows in place of about five groups.
 - **One state for a whole family.** It has less fixed cost, but a scan of one small view would read the whole family, and
