@@ -35,6 +35,11 @@ final class Merges {
   /** A merge is behind once the shard has grown by this part of its input since it began. */
   private static final int LATE_PART = 4;
 
+  /**
+   * The same for a large one. The other shards wait for it, and their garbage piles up meanwhile.
+   */
+  private static final int LARGE_LATE_PART = 64;
+
   private final Host host;
   private final Function<ShardId, @Nullable Replica> replicas;
   private final List<Running> running = new ArrayList<>();
@@ -154,7 +159,7 @@ final class Merges {
               .sum();
       boolean isBehind =
           lengths.size() > host.settings.merges().crowd()
-              || grownBytes > bytesOf(inputs) / LATE_PART;
+              || grownBytes > bytesOf(inputs) / (isLarge(inputs) ? LARGE_LATE_PART : LATE_PART);
       return isBehind ? 0 : ((LEISURELY_REST + 1L) * running.size() - 1) * workMillis;
     }
 
