@@ -198,12 +198,17 @@ final class Stage {
 
   private void audit(Invariant invariant) {
     long roster = cluster.rosters().newest().number();
+    cluster.processes().forEach(NodeProcess::takeDamagedShards);
     workload.audit(invariant);
     awaitAnswers();
     long version = checker.versionSeen();
     await(() -> workload.behind(version).isEmpty(), () -> workload.behind(version).toString());
+    // These reads may be the first to meet a bit that was flipped long ago.
+    boolean metDamage =
+        cluster.processes().stream().anyMatch(process -> !process.takeDamagedShards().isEmpty());
     Invariant.ROSTER_COMES_TO_REST.require(
-        cluster.rosters().newest().number() == roster, () -> "for no reason there is " + newest());
+        metDamage || cluster.rosters().newest().number() == roster,
+        () -> "for no reason there is " + newest());
     workload.verifyExpiry();
     checker.compareResults();
   }
