@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Contact {
   static final long IN_TOUCH_MILLIS = 2_500;
+
+  /** In less time than this, no node is voted out for its silence. */
+  private static final long PROMPT_MILLIS = 900;
+
   private static final long AGE_UNIT_MILLIS = 25;
 
   private final View view;
@@ -50,6 +54,10 @@ final class Contact {
 
   /** Ages count from when the ping left, so news never gets fresher by going round. */
   void merge(Message.Pong pong) {
+    // It may have waited through a pause of this process, in which the node was voted out.
+    if (view.self.now() - pong.pingSentMillis() > PROMPT_MILLIS && !isInTouch()) {
+      return;
+    }
     byte[] ages = pong.ages();
     for (int place = 0; place < Math.min(ages.length, heardMillis.length); place++) {
       if (ages[place] < Byte.MAX_VALUE) {

@@ -46,7 +46,8 @@ class WideRowsTest {
               .collect(Collectors.joining(", ", "SELECT ", " FROM t"));
       assertThatThrownBy(() -> sql.execute(manyTimes))
           .isInstanceOfSatisfying(
-              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+              SQLException.class,
+              error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000"));
 
       sql.execute(
           "CREATE TABLE many (k INT); INSERT INTO many SELECT * FROM generate_series(1, 9000)");
