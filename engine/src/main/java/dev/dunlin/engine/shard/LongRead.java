@@ -224,13 +224,24 @@ final class LongRead {
     List<Tagged> result = new ArrayList<>();
     for (Piece piece : pieces) {
       PiecewiseRun run = runs.get(piece.fragment());
-      Consumer<Batch> out = rows -> result.add(Tagged.of(piece.fragment(), rows));
+      Consumer<Batch> out = rows -> encode(piece.fragment(), rows, result);
       run.add((_, rows) -> piece.rows().forEach(rows), out);
       if (piece.isLast()) {
         run.finish(out);
       }
     }
     return result;
+  }
+
+  /** Rows that share their texts may be far longer once encoded, so they are charged as they go. */
+  private void encode(int fragment, Batch rows, List<Tagged> into) {
+    int from = 0;
+    do {
+      int to = RowBytes.endOfRun(rows, from, SLICE_BYTES);
+      into.add(Tagged.of(fragment, rows.slice(from, to)));
+      meter.charge(into.getLast().heapBytes());
+      from = to;
+    } while (from < rows.size());
   }
 
   private void give(List<Tagged> result) {
@@ -240,7 +251,6 @@ final class LongRead {
     pieceBytes = 0;
     for (Tagged rows : result) {
       allowance.take(rows);
-      meter.charge(rows.heapBytes());
       answer.add(rows);
     }
   }

@@ -43,7 +43,7 @@ class WideRowsTest {
       String manyTimes =
           IntStream.range(0, 20)
               .mapToObj(column -> "v AS v" + column)
-              .collect(Collectors.joining(", ", "SELECT ", " FROM t"));
+              .collect(Collectors.joining(", ", "SELECT ", " FROM t ORDER BY k"));
       assertThatThrownBy(() -> sql.execute(manyTimes))
           .isInstanceOfSatisfying(
               SQLException.class,
