@@ -10,6 +10,11 @@
   <artifactId>dunlin-cli</artifactId>
   <description>The dunlin command</description>
 
+  <properties>
+    <!-- Its tests mostly wait for nodes, so a machine of 32 cores runs two classes at once. -->
+    <test.forks>0.07C</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.dunlin</groupId>

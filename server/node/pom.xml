@@ -10,6 +10,11 @@
   <artifactId>dunlin-node</artifactId>
   <description>Threads, sockets and disks around the engine</description>
 
+  <properties>
+    <!-- Its tests mostly wait for nodes, so a machine of 32 cores runs two classes at once. -->
+    <test.forks>0.07C</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.dunlin</groupId>
