@@ -53,6 +53,37 @@ One thread, 10 million rows of 11 columns like a payment's, in epochs of 400 and
 - Sorting then copied each row three times: joined, gathered in order, and cut into blocks. Gathering each block straight from the order took the garbage of an encode from 588 to 328 B
   for each row, and of a merge from 761 to 505 B.
 
+On five virtual machines the check for a new key cost far more than here: 9.5% of all CPU at 300,000 events/s and 50 million payments, or about 4 us a payment. Nearly half of that showed as
+the search for a key's page, which is now a table lookup by the top bits. That changed nothing on one thread here, and was not profiled again there.
+
+## Who merges
+
+Both ways were built. The loser is commit `176a26ab`, in which each replica merges for itself. Five machines of 4 cores, 3,000 queries, full scale, answers checked, one run each.
+
+| events/s | way | p99 | CPU an event | links an event |
+|---|---|---|---|---|
+| 200,000 | copy the owner's merges, at 150 MB/s | 841 ms, and 727 again | 49.6 us | 890 B |
+| | each replica merges | 362 ms | 57.0 us | 551 B |
+| | copy, at three times the input's rate | 669 ms | 57 us | |
+| 250,000, on other machines | copy, at 150 MB/s | 893 ms | 46.8 us | 836 B |
+| | each replica merges | 681 ms | 51.0 us | 542 B |
+
+I expected copying to win, since merging costs three times the CPU and bytes seemed cheap. It lost on p99, which matters most: copies of large merges came in bursts of 2 kB an event for 30 s.
+
+Paced copying is still what ships, for two reasons that the runs could not show. Replicas that merge by their own timing end with different boundaries, so one that returns after a short absence
+may share none with the others but epoch 0, and would then copy the whole shard. And a node that owns no shard has no catalog to tell it which stores are dropped. The next step is to choose merges by
+a rule that gives every replica the same boundaries, such as the cuts' ordinal numbers, and then to let each merge for itself.
+
+Under a retention of 5 minutes at 100,000 events/s, the disks grew to 54 GB in 18 minutes and did not level off. A large merge rested until its shard had grown by a quarter of its input, and a node runs one at a time,
+so with four shards the garbage of all grew faster than it went. A large merge now hurries after a 64th. That cause is from reading the code.
+
+## The last seconds of state
+
+A new owner replays the log since the safe cut. Cuts every 500 ms in place of 2 s at first seemed to halve the time until results were fresh after a kill: 6.1 s against 12.2. With the machines swapped it was 9.4 against 8.9,
+so the gain had been the machines'. The default stays at 2 s. The profiles point elsewhere: a new owner's caches are cold, and it spends up to a third of its CPU on reads of single keys.
+
+The other side, a follower that keeps the last seconds in memory, was not built. It would need every parcel delivered twice, and would not warm those caches either unless it ran the operators too.
+
 ## Format 4
 
 The old chunks are unsorted, so they cannot be read in place. Converting them on the worker, by adding them to the tree as new rows, would have needed a checkpoint from epoch 0 and all the
