@@ -11,14 +11,12 @@ HERE = Path(__file__).resolve().parent
 DOCS = HERE.parents[1] / "docs"
 WIDTH, HEIGHT = 760, 420
 LEFT, RIGHT, TOP, BOTTOM = 70, 730, 50, 365
-BLUE, ORANGE, GREEN, PINK, GRAY = "#0072b2", "#d55e00", "#009e73", "#cc79a7", "#555"
-MAIN_COMMIT, LATER_COMMIT = "1a378cd4", "dcf8218f"
+BLUE, ORANGE, GREEN, GRAY = "#0072b2", "#d55e00", "#009e73", "#555"
 
 
 @dataclass(frozen=True)
 class Run:
     setup: str
-    commit: str
     queries: int
     rate: int
     sustained: bool
@@ -57,7 +55,6 @@ def read_runs() -> list[Run]:
         return [
             Run(
                 row["setup"],
-                row["commit"],
                 int(row["queries"]),
                 int(row["rate"]),
                 row["sustained"] == "yes",
@@ -112,15 +109,15 @@ def draw(name: str, title: str, across: Axis, up: Axis, all_series: list[Series]
     (DOCS / name).write_text("\n".join([opening, *parts, "</svg>\n"]), encoding="utf-8")
 
 
-def latency(runs: list[Run], setup: str, commit: str, color: str) -> Series:
-    chosen = [r for r in runs if (r.setup, r.commit, r.queries) == (setup, commit, 3000)]
+def latency(runs: list[Run], setup: str, label: str, color: str) -> Series:
+    chosen = [r for r in runs if (r.setup, r.queries) == (setup, 3000)]
     chosen.sort(key=lambda r: (r.rate, r.p99_ms))
-    return Series(f"{setup}, at {commit}", color, [Point(r.rate, r.p99_ms, r.sustained) for r in chosen])
+    return Series(label, color, [Point(r.rate, r.p99_ms, r.sustained) for r in chosen])
 
 
 def cost(runs: list[Run], setup: str, label: str, color: str) -> Series:
     """For each number of queries, takes the run with the highest sustained rate."""
-    chosen = [r for r in runs if (r.setup, r.commit) == (setup, MAIN_COMMIT) and r.sustained]
+    chosen = [r for r in runs if r.setup == setup and r.sustained]
     fastest = {r.queries: r for r in sorted(chosen, key=lambda r: r.rate)}
     return Series(label, color, [Point(n, 1e6 / fastest[n].events_per_cpu_second) for n in sorted(fastest)])
 
@@ -130,13 +127,11 @@ def main() -> None:
     draw(
         "latency-by-load.svg",
         "p99 from a revision to its result, under 3,000 queries on 20 cores",
-        Axis("events/s (a hollow point was not sustained)", list(range(50_000, 400_001, 50_000)), logarithmic=False),
+        Axis("events/s (a hollow point was not sustained)", list(range(100_000, 350_001, 50_000)), logarithmic=False),
         Axis("ms", [100, 300, 1000, 3000, 10_000]),
         [
-            latency(runs, "defaults", MAIN_COMMIT, BLUE),
-            latency(runs, "tuned", MAIN_COMMIT, ORANGE),
-            latency(runs, "defaults", LATER_COMMIT, GREEN),
-            latency(runs, "tuned", LATER_COMMIT, PINK),
+            latency(runs, "defaults", "this version", BLUE),
+            latency(runs, "earlier", "the earlier release", ORANGE),
         ],
     )
     draw(
@@ -146,8 +141,8 @@ def main() -> None:
         Axis("µs of CPU for each event", [3, 10, 30, 100, 300]),
         [
             cost(runs, "peers-flink", "Flink with Kafka, one machine", GRAY),
-            cost(runs, "peers-dunlin", "Dunlin, the same machine", GREEN),
-            cost(runs, "defaults", "Dunlin, five machines", BLUE),
+            cost(runs, "peers-dunlin", "the earlier release, the same machine", GREEN),
+            cost(runs, "defaults", "this version, five machines", BLUE),
         ],
     )
 
