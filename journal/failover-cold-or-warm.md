@@ -13,7 +13,7 @@ We expected the standby to win clearly, since a cold load runs at only 3 to 5 mi
 
 ## Measured
 
-Nine two-core machines and the core set, as in [the figures](../docs/failover-figures.md), which define the two times. Each cell has
+Nine two-core machines and the core set, as in [the figures](figures-before-the-state-tree.md#failover-figures), which define the two times. Each cell has
 three faults of one run, in order, in seconds. The state grows through a run, so the third fault meets the most. No run of this
 comparison is left out, and all their answers were right.
 
