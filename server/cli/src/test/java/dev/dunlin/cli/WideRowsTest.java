@@ -43,11 +43,13 @@ class WideRowsTest {
       String manyTimes =
           IntStream.range(0, 20)
               .mapToObj(column -> "v AS v" + column)
-              .collect(Collectors.joining(", ", "SELECT ", " FROM t ORDER BY k"));
-      assertThatThrownBy(() -> sql.execute(manyTimes))
-          .isInstanceOfSatisfying(
-              SQLException.class,
-              error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000"));
+              .collect(Collectors.joining(", ", "SELECT ", " FROM t"));
+      for (String query : List.of(manyTimes, manyTimes + " ORDER BY k")) {
+        assertThatThrownBy(() -> sql.execute(query))
+            .isInstanceOfSatisfying(
+                SQLException.class,
+                error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000"));
+      }
 
       sql.execute(
           "CREATE TABLE many (k INT); INSERT INTO many SELECT * FROM generate_series(1, 9000)");
