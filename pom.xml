@@ -42,6 +42,11 @@
     <antlr.version>4.13.2</antlr.version>
     <kafka.version>4.4.0</kafka.version>
     <test.forks>1</test.forks>
+    <!-- `./dunlin test` runs three suites side by side. A module of another suite overrides this. -->
+    <skipTests>${skip.parts}</skipTests>
+    <skip.parts>false</skip.parts>
+    <skip.nodes>false</skip.nodes>
+    <skip.simulator>false</skip.simulator>
     <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.flags>
   </properties>
 
@@ -336,6 +341,27 @@
       <modules>
         <module>bench/peers</module>
       </modules>
+    </profile>
+    <!-- Leaves the classes of an earlier build alone, so that several Mavens can test them at once. -->
+    <profile>
+      <id>built</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <!-- Formatting, Error Prone on all code, and NullAway on the source. Warnings fail the build. -->
     <profile>

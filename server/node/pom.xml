@@ -13,6 +13,7 @@
   <properties>
     <!-- Its tests mostly wait for nodes, so a machine of 32 cores runs two classes at once. -->
     <test.forks>0.07C</test.forks>
+    <skipTests>${skip.nodes}</skipTests>
   </properties>
 
   <dependencies>

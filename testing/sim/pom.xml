@@ -10,6 +10,10 @@
   <artifactId>dunlin-sim</artifactId>
   <description>The seeded simulator</description>
 
+  <properties>
+    <skipTests>${skip.simulator}</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.dunlin</groupId>
