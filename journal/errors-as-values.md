@@ -93,7 +93,8 @@ subscribers went on seeing the other keys as values. One of the two had to chang
 |---|---|
 | Make every key an error for subscribers too. Argued, not built | One malformed input would revise a whole view twice, and other keys must go on |
 | Let every read pass over a failed key. Argued, not built | Places that are errors are often part of a key, so a lookup of one would find nothing, in silence |
-| A lookup returns its key's row if there is one, and fails otherwise. **Chosen** | Reads and subscribers agree for every key. A key's value is that of the inputs which have this key |
+| A lookup returns its key's row if there is one, and fails otherwise. Built, and released | Reads and subscribers agreed for every key. But `n = 7` gave a count where `n + 0 = 7` failed, and correcting the bad input to 7 showed that the count had been wrong. The random histories had to excuse every answer that read such a view |
+| A lookup fails whenever its scan would. **Chosen** | A subscriber already holds the `error` that tells it the same. It is still a lookup: a failed cell hashes as 0, so it also asks the one shard that would hold such a row. The excuse is gone from the test |
 
 ## Errors that PostgreSQL does not give
 

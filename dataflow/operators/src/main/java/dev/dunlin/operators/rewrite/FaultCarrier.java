@@ -105,11 +105,11 @@ public final class FaultCarrier {
 
   private Carried candidates(Rel.Filter filter) {
     Carried input = carry(filter.input());
-    return filter.input() instanceof Rel.Scan scan
+    return planVersion == Relation.View.FIRST_PLAN_VERSION
+            && filter.input() instanceof Rel.Scan scan
             && relations.apply(scan.relation()) instanceof Relation.View view
         ? input.withRel(
-            KeyedErrors.candidates(
-                scan, view.key().orElse(List.of()), filter.condition(), planVersion))
+            KeyedErrors.candidates(scan, view.key().orElse(List.of()), filter.condition()))
         : input;
   }
 

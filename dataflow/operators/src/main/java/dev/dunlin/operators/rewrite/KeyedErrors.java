@@ -1,12 +1,8 @@
 package dev.dunlin.operators.rewrite;
 
-import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.value.Conversions;
-import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,14 +33,15 @@ final class KeyedErrors {
   }
 
   /**
-   * The rows of a view that a condition must be tried on. If it gives the whole key, and the view
-   * has a row with that key, the rows whose key failed are not among them.
+   * The rows of a view that the first plan version tries a condition on. If it gives the whole key,
+   * and the view has a row with that key, the rows whose key failed are not among them. That can
+   * hide an error, but such a view's saved state belongs to this plan.
    */
-  static Rel candidates(Rel.Scan view, List<Integer> key, Expr condition, int planVersion) {
+  static Rel candidates(Rel.Scan view, List<Integer> key, Expr condition) {
     List<Expr> pins = new ArrayList<>();
     BitSet pinned = new BitSet();
     for (Expr conjunct : Ops.conjuncts(condition)) {
-      if (pinsColumn(conjunct, planVersion) && key.contains(conjunct.inputs().nextSetBit(0))) {
+      if (pinsColumn(conjunct) && key.contains(conjunct.inputs().nextSetBit(0))) {
         pins.add(conjunct);
         pinned.or(conjunct.inputs());
       }
@@ -60,28 +57,17 @@ final class KeyedErrors {
         new SortKey(ErrorExprs.isError(matches), false, false));
   }
 
-  private static boolean pinsColumn(Expr conjunct, int planVersion) {
+  private static boolean pinsColumn(Expr conjunct) {
     return conjunct instanceof Expr.Call call
         && PINNING.contains(call.function())
         && call.arguments().stream().filter(side -> !side.inputs().isEmpty()).count() == 1
-        && call.arguments().stream()
-            .allMatch(side -> side.inputs().isEmpty() || isColumn(side, planVersion));
+        && call.arguments().stream().allMatch(side -> side.inputs().isEmpty() || isColumn(side));
   }
 
-  /** A cast that makes one value of several, as from a time to its date, names no single key. */
-  private static boolean isColumn(Expr expr, int planVersion) {
+  private static boolean isColumn(Expr expr) {
     return expr instanceof Expr.Call call
-        ? call.function().equals(Ops.CAST)
-            && (planVersion == Relation.View.FIRST_PLAN_VERSION
-                || keepsApart(call.arguments().getFirst().type(), call.type()))
-            && isColumn(call.arguments().getFirst(), planVersion)
+        ? call.function().equals(Ops.CAST) && isColumn(call.arguments().getFirst())
         : expr instanceof Expr.Input;
-  }
-
-  private static boolean keepsApart(Type from, Type to) {
-    return Conversions.keepsCells(from, to)
-        || Conversions.widensNumber(from, to)
-        || (from.equals(Type.DATE) && Types.isTimestamp(to));
   }
 
   private static Rel best(Rel rows, Rel.RankKind kind, List<Expr> partition, SortKey order) {

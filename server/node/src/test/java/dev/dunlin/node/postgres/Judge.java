@@ -67,7 +67,17 @@ final class Judge {
     if (key.isPresent() && !snapshot.rows().isEmpty()) {
       List<String> row = pick(snapshot.rows());
       String query = lookUp(view, key.get(), row);
-      assertThat(dunlin.read(query).rows()).as(query).containsExactly(row);
+      Answer found = dunlin.read(query);
+      String scan = query.replace(" WHERE ", " WHERE CASE WHEN ") + " THEN true END";
+      if (!key.get().isEmpty()) {
+        assertThat(found.failed()).as("%s fails", query).isEqualTo(dunlin.read(scan).failed());
+      }
+      if (found.failed()) {
+        assertThat(snapshot.hasLoneErrors()).as("%s meets a failed key", query).isTrue();
+        coverage.add("lookups that meet a failed key", 1);
+      } else {
+        assertThat(found.rows()).as(query).containsExactly(row);
+      }
     }
     if (key.isPresent() && !snapshot.hasLoneErrors()) {
       String query = lookUp(view, key.get(), pick(snapshot.errors()));
@@ -75,11 +85,9 @@ final class Judge {
       for (Answer repaired : repairsOf("TABLE " + view)) {
         List<List<String>> rows =
             new Answer(repaired.types(), snapshot.rows(), "").byValue().rows();
-        if (!repaired.byValue().rows().containsAll(rows) && !readsFailedKey(view)) {
-          assertThat(repaired.byValue().rows())
-              .as("%s with values for its errors", view)
-              .containsAll(rows);
-        }
+        assertThat(repaired.byValue().rows())
+            .as("%s with values for its errors", view)
+            .containsAll(rows);
         coverage.add("rows beside an error", snapshot.rows().size());
       }
     }
@@ -110,11 +118,9 @@ final class Judge {
           1);
     } else if (expected.failed()) {
       for (Answer repaired : repairsOf(query.sql())) {
-        if (!actual.byValue().rows().equals(repaired.byValue().rows()) && !readsFailedKey(sql)) {
-          assertThat(actual.byValue().rows())
-              .as("%s with values for its errors", sql)
-              .isEqualTo(repaired.byValue().rows());
-        }
+        assertThat(actual.byValue().rows())
+            .as("%s with values for its errors", sql)
+            .isEqualTo(repaired.byValue().rows());
       }
       coverage.add("errors in PostgreSQL alone", 1);
     } else {
@@ -132,20 +138,6 @@ final class Judge {
     // PostgreSQL's planner may compute a constant behind a CASE, to estimate with it.
     coverage.add("repairs that PostgreSQL fails", repairs.stream().filter(Answer::failed).count());
     return repairs.stream().filter(answer -> !answer.failed()).toList();
-  }
-
-  /** A lookup passes over a row whose key failed, whatever that key might have been. */
-  private boolean readsFailedKey(String query) throws SQLException, InterruptedException {
-    for (String view : oracle.viewsRead(query)) {
-      if (withErrors.contains(view)) {
-        Optional<List<Integer>> key = dunlin.relation(view).key();
-        if (key.isPresent() && Watch.snapshot(dunlin.connect(), view, key).hasLoneErrors()) {
-          coverage.add("answers that pass over a failed key", 1);
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private static String lookUp(String relation, List<Integer> columns, List<String> row) {

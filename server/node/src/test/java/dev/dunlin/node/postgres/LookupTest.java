@@ -30,10 +30,59 @@ class LookupTest {
       assertThat(rows(connection, "SELECT * FROM numbers WHERE n IN (7, 9)"))
           .containsExactly("7|1");
       run(connection, "INSERT INTO codes VALUES (3, 'nine')");
-      assertThat(rows(connection, "SELECT * FROM numbers WHERE n = 7")).containsExactly("7|1");
-      for (int absent = 9; absent < 30; absent++) {
-        assertThat(stateOf(connection, "SELECT * FROM numbers WHERE n = " + absent))
+      for (int key = 7; key < 30; key++) {
+        assertThat(stateOf(connection, "SELECT * FROM numbers WHERE n = " + key))
             .isEqualTo("22P02");
+      }
+      run(connection, "UPDATE codes SET code = '7' WHERE id = 3");
+      assertThat(rows(connection, "SELECT * FROM numbers WHERE n = 7")).containsExactly("7|2");
+    }
+  }
+
+  /** In each view the key {@code a} fails for one input, and the key 3 has a row. */
+  @Test
+  void aLookupFailsAsItsScanDoesWhereverTheKeyFailed() throws Exception {
+    List<String> queries =
+        List.of(
+            "SELECT a, n FROM ratios",
+            "SELECT a, n FROM ratios WHERE a = 3",
+            "SELECT a, sum(n) FROM ratios GROUP BY a",
+            "SELECT a, max(n) FROM ratios GROUP BY a",
+            "SELECT DISTINCT ON (a) a, n FROM ratios ORDER BY a, n",
+            "SELECT r.a, u.x FROM ratios r LEFT JOIN others u ON u.id = r.a",
+            "SELECT u.id AS a, r.n FROM others u LEFT JOIN ratios r ON r.a = u.id",
+            "SELECT u.id AS a, t.id FROM parts t LEFT JOIN others u ON u.id = 6 / t.x",
+            "SELECT u.id AS a, t.id FROM others u LEFT JOIN parts t ON u.id = 6 / t.x",
+            "SELECT u.id AS a, t.id FROM others u FULL JOIN parts t ON u.id = 6 / t.x",
+            "SELECT u.id AS a, count(*) FROM parts t LEFT JOIN others u ON u.id = 6 / t.x GROUP BY 1",
+            "SELECT u.id AS a, count(*) FROM parts t LEFT JOIN others u ON u.id = t.id + 2 AND 6 / t.x > 0 GROUP BY 1",
+            "SELECT u.name::int AS a, count(*) FROM parts t LEFT JOIN others u ON u.id = 6 / t.x GROUP BY 1");
+    try (Connection connection = CLUSTER.connect(0)) {
+      run(
+          connection,
+          """
+          CREATE TABLE parts (id INT PRIMARY KEY, x INT); INSERT INTO parts VALUES (1, 2), (2, 3);
+          CREATE TABLE others (id INT PRIMARY KEY, x INT, name TEXT);
+          INSERT INTO others VALUES (2, 0, '2'), (3, 0, '3'), (4, 0, '4')\
+          """);
+      run(
+          connection,
+          "CREATE MATERIALIZED VIEW ratios AS SELECT 6 / x AS a, count(*) AS n FROM parts GROUP BY 1");
+      for (int at = 0; at < queries.size(); at++) {
+        run(connection, "CREATE MATERIALIZED VIEW v" + at + " AS " + queries.get(at));
+      }
+      run(connection, "UPDATE parts SET x = 0 WHERE id = 2");
+      for (int at = 0; at < queries.size(); at++) {
+        String rest = queries.get(at).contains("a, t.id") ? " AND id IN (1, 2)" : "";
+        for (String condition : List.of("a = 3" + rest, "CASE WHEN a = 3 THEN true END" + rest)) {
+          assertThat(stateOf(connection, "SELECT * FROM v" + at + " WHERE " + condition))
+              .as("%s in %s", condition, queries.get(at))
+              .isEqualTo("22012");
+        }
+      }
+      run(connection, "UPDATE parts SET x = 3 WHERE id = 2");
+      for (int at = 0; at < queries.size(); at++) {
+        assertThat(rows(connection, "SELECT a FROM v" + at + " WHERE a = 3")).containsExactly("3");
       }
     }
   }
@@ -55,8 +104,6 @@ class LookupTest {
 
       assertThat(stateOf(connection, total)).isEqualTo("22007");
       assertThat(stateOf(connection, "TABLE day")).isEqualTo("22007");
-      assertThat(rows(connection, "SELECT n FROM hours WHERE hour = '2027-01-04 10:00'"))
-          .containsExactly("1");
     }
   }
 

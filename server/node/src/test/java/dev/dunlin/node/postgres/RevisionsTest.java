@@ -194,7 +194,7 @@ class RevisionsTest {
     view("SELECT id, rank() OVER (PARTITION BY 6 / x ORDER BY id) FROM t", "2|1");
     run(writer, "INSERT INTO t VALUES (1, 1, 0)");
     assertThat(changes()).isEqualTo("error null|null");
-    assertThat(rows(reader, "SELECT rank FROM v WHERE id = 2")).containsExactly("1");
+    assertThat(stateOf(reader, "SELECT rank FROM v WHERE id = 2")).isEqualTo("22012");
     assertThat(stateOf(reader, "SELECT rank FROM v WHERE id = 1")).isEqualTo("22012");
     assertThat(stateOf(reader, "SELECT id FROM v WHERE rank = 1")).isEqualTo("22012");
     step("UPDATE t SET x = 2 WHERE id = 1", "clear null|null, insert 1|1, replace 2|2", "1|1, 2|2");
@@ -206,7 +206,7 @@ class RevisionsTest {
     view("SELECT 6 / x AS ratio, max(k) FROM t GROUP BY 1", "3|1, null|null");
     run(writer, "INSERT INTO t VALUES (3, 1, 0)");
     assertThat(changes()).isEqualTo("error null|null");
-    assertThat(rows(reader, "SELECT max FROM v WHERE ratio = 3")).containsExactly("1");
+    assertThat(stateOf(reader, "SELECT max FROM v WHERE ratio = 3")).isEqualTo("22012");
     assertThat(stateOf(reader, "SELECT max FROM v WHERE ratio = 2")).isEqualTo("22012");
     step("DELETE FROM t WHERE id = 3", "clear null|null", "3|1, null|null");
     step("DELETE FROM t WHERE id = 2", "delete null|null", "3|1");
