@@ -103,7 +103,7 @@ public final class Engine {
             environment.control().loop(),
             environment.random(),
             new FromMembership());
-    gateway = new Gateway(environment, settings.lifetimes(), membership);
+    gateway = new Gateway(environment, settings.lifetimes(), membership, process);
     health = new Health(environment, membership::setHealthy);
     straggling = new Straggling(membership::setSlow);
     workerTimes = new WorkerTimes(environment.workers(), environment.hub(), straggling);

@@ -123,6 +123,10 @@ public interface Database {
 
   CompletableFuture<Workings> workings();
 
+  default StagedNames stagedNames() {
+    return new StagedNames(0);
+  }
+
   default LocalSessions localSessions() {
     return new LocalSessions();
   }

@@ -145,6 +145,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public StagedNames stagedNames() {
+    return inner.stagedNames();
+  }
+
+  @Override
   public LocalSessions localSessions() {
     return inner.localSessions();
   }

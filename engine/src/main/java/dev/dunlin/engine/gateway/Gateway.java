@@ -16,6 +16,7 @@ import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.LocalSessions;
 import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.engine.api.StagedNames;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
@@ -62,6 +63,8 @@ public final class Gateway implements Database {
   private final Reads reads;
   private final Lookout lookout;
   private final Definitions definitions;
+  private final StagedNames stagedNames;
+  private final AbandonedTables abandonedTables;
   private final Feeds feeds;
   private final HistoryReads history;
   private final String producer;
@@ -77,7 +80,7 @@ public final class Gateway implements Database {
   /** The tenure in which the pending writes and definitions were taken. For the hub. */
   private Tenure pendingIn = Tenure.FIRST;
 
-  public Gateway(Environment environment, Lifetimes lifetimes, Sentry membership) {
+  public Gateway(Environment environment, Lifetimes lifetimes, Sentry membership, long process) {
     this.membership = membership;
     desk = new Desk(environment);
     gathers = new Gathers(desk);
@@ -85,6 +88,8 @@ public final class Gateway implements Database {
     reads = new Reads(desk, gathers);
     lookout = new Lookout(desk, gathers);
     definitions = new Definitions(desk, gathers);
+    stagedNames = new StagedNames(process);
+    abandonedTables = new AbandonedTables(desk, definitions, stagedNames);
     feeds = new Feeds(lifetimes.changes(), desk);
     history = new HistoryReads(desk, gathers);
     producer = "node-" + Long.toString(desk.newTicket(), Character.MAX_RADIX);
@@ -256,6 +261,11 @@ public final class Gateway implements Database {
       Rules current = rules();
       desk.hub.execute(() -> lookout.workings(current, result));
     });
+  }
+
+  @Override
+  public StagedNames stagedNames() {
+    return stagedNames;
   }
 
   @Override
@@ -448,6 +458,7 @@ public final class Gateway implements Database {
       gathers.tick();
       lookout.tick();
       definitions.tick();
+      abandonedTables.tick();
       feeds.tick();
     }
 

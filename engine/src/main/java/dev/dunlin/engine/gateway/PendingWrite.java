@@ -133,6 +133,15 @@ final class PendingWrite {
     return presence == Caller.Presence.GONE || (hasWaited && presence == Caller.Presence.LEAVING);
   }
 
+  /** Whether its rows could take the place of ones that were saved after it began. */
+  boolean mayOverwrite() {
+    return switch (split.request().mutation()) {
+      case Mutation.Update _, Mutation.Delete _, Mutation.Upsert _ -> true;
+      case Mutation.Put _ -> split.request().table().key().isPresent();
+      case Mutation.Insert _, Mutation.CompareAndSet _, Mutation.Sourced _ -> false;
+    };
+  }
+
   /** Whether it is on trial, or has passed or failed and has heard nothing since. */
   boolean restsOnTrial() {
     return phase == Phase.TRYING

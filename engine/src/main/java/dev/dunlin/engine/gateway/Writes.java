@@ -229,6 +229,8 @@ final class Writes {
         Paused next = paused.removeFirst();
         if (outgrowsMemory(next.write(), cluster)) {
           fail(next.write(), Violations.unknownOutcome("the cluster ran out of memory for it"));
+        } else if (next.write().mayOverwrite() && next.write().isOrphan(false)) {
+          dropOrphan(next.write());
         } else {
           send(next.write(), next.strand());
         }

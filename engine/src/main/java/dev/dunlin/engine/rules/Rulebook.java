@@ -13,6 +13,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.AccessChanges;
 import dev.dunlin.plan.access.Permissions;
@@ -220,7 +221,7 @@ public final class Rulebook {
         listener.defined(ticket, version, false);
         return;
       }
-      throw exists(relation);
+      throw Violations.exists(relation.name());
     }
     if (create.relation() instanceof Relation.View view) {
       catalog = viewChanges.begin(ticket, List.of(view), catalog);
@@ -233,11 +234,6 @@ public final class Rulebook {
     }
     catalog = catalog.with(relation, version);
     listener.defined(ticket, version, true);
-  }
-
-  private static SqlException exists(Relation relation) {
-    return new SqlException(
-        SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
   }
 
   private void checkNoInputIsChanging(Relation.PlainView view) {
@@ -267,7 +263,7 @@ public final class Rulebook {
     Relation.Table table = Alteration.applyAll(alter, relation);
     if (!table.name().equals(alter.table())) {
       if (catalog.find(table.name()).isPresent()) {
-        throw exists(table);
+        throw Violations.exists(table.name());
       }
       viewChanges.checkNameIsFree(table.name());
     }

@@ -78,12 +78,12 @@ final class Doorway implements AutoCloseable {
             .channelFactory(Transport::newServerChannel)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.RECVBUF_ALLOCATOR, AcceptQueue.acceptingAll())
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (channel.remoteAddress() instanceof InetSocketAddress caller) {
+                      Transport.endIfUnreachable(channel);
                       lobby.enter(channel, caller.getAddress());
                       channel.pipeline().addLast(new Sorter(Standing.PLAIN, acceptQueue.tenure()));
                     } else {

@@ -3,15 +3,19 @@ package dev.dunlin.node;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
@@ -20,6 +24,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import jdk.net.ExtendedSocketOptions;
 
 /** Netty's epoll transport where it loads, and NIO elsewhere. */
 final class Transport {
@@ -33,6 +38,10 @@ final class Transport {
   private static final RawUnixChannelOption TCP_CONGESTION =
       new RawUnixChannelOption(
           "TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 16);
+
+  private static final int KEEPALIVE_IDLE_SECONDS = 10;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+  private static final int KEEPALIVE_PROBES = 4;
 
   private Transport() {}
 
@@ -63,6 +72,31 @@ final class Transport {
   /** The connections that it accepts inherit its congestion control. */
   static ServerChannel newServerChannel() {
     return EPOLL ? avoidBbr(new EpollServerSocketChannel()) : new NioServerSocketChannel();
+  }
+
+  /**
+   * Has the kernel end a connection whose other machine has not answered for 30 s. A client that
+   * was cut off may have given up and written elsewhere, while its kernel goes on sending the old
+   * request for minutes. Linux's own default is over two hours.
+   */
+  static void endIfUnreachable(Channel channel) {
+    ChannelConfig config = channel.config();
+    config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    config.setOption(
+        EPOLL
+            ? EpollChannelOption.TCP_KEEPIDLE
+            : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+        KEEPALIVE_IDLE_SECONDS);
+    config.setOption(
+        EPOLL
+            ? EpollChannelOption.TCP_KEEPINTVL
+            : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+        KEEPALIVE_INTERVAL_SECONDS);
+    config.setOption(
+        EPOLL
+            ? EpollChannelOption.TCP_KEEPCNT
+            : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+        KEEPALIVE_PROBES);
   }
 
   static String congestionControl(Channel channel) {

@@ -3,6 +3,8 @@ package dev.dunlin.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Relation;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -47,7 +49,7 @@ class UnfinishedWritesTest {
         sql.execute("CREATE TABLE whole AS SELECT * FROM generate_series(1, 3) AS n");
         assertThat(column(sql, "SELECT count(*) FROM whole")).containsExactly("3");
         sql.execute("BEGIN; CREATE TABLE undone AS SELECT 1 AS n");
-        assertThatThrownBy(() -> sql.execute("ROLLBACK")).isInstanceOf(SQLException.class);
+        sql.execute("ROLLBACK");
       }
       cluster.setDiskReserve(1, Long.MAX_VALUE / 2);
       cluster.restart(1);
@@ -57,7 +59,33 @@ class UnfinishedWritesTest {
             .hasFieldOrPropertyWithValue("SQLState", "53100");
         assertThat(column(sql, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
             .containsExactly("whole");
+        awaitOnly("whole", cluster.database(0));
       }
+    }
+  }
+
+  @Test
+  void theClusterDropsTheTableOfANodeThatDied(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 4);
+        Connection dying = cluster.connect(3);
+        Connection other = cluster.connect(1);
+        Statement sql = other.createStatement()) {
+      sql.execute("CREATE TABLE kept AS SELECT 1 AS n");
+      dying.createStatement().execute("BEGIN; CREATE TABLE lost AS SELECT * FROM kept");
+      assertThat(cluster.database(1).confirmCatalog().join().relations()).hasSize(2);
+      assertThat(column(sql, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
+          .containsExactly("kept");
+      cluster.stop(3);
+      awaitOnly("kept", cluster.database(1));
+    }
+  }
+
+  private static void awaitOnly(String table, Database database) throws InterruptedException {
+    while (!database.catalog().relations().stream()
+        .map(Relation::name)
+        .toList()
+        .equals(List.of(table))) {
+      Thread.sleep(10);
     }
   }
 

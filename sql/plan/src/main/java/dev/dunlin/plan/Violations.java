@@ -188,4 +188,9 @@ public final class Violations {
           .withDetail("To follow a plain view, create a materialized view that reads it.");
     }
   }
+
+  public static SqlException exists(String relation) {
+    return new SqlException(
+        SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation));
+  }
 }

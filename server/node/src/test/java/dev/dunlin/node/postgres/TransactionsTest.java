@@ -221,6 +221,42 @@ class TransactionsTest {
   }
 
   @Test
+  void aTableThatIsMadeFromAQueryAppearsWholeAtTheCommit() throws SQLException {
+    run(
+        db,
+        "BEGIN; DELETE FROM a WHERE id = 1; CREATE TABLE made AS TABLE a; INSERT INTO made VALUES (7, 70)");
+    assertThat(rows(db, "SELECT id FROM made ORDER BY id")).containsExactly("2", "7");
+    assertThat(
+            rows(
+                db,
+                "SELECT relname FROM pg_class WHERE relname LIKE '%made%' OR relname LIKE '% %'"))
+        .containsExactly("made");
+    assertThat(stateOf(other, "TABLE made")).isEqualTo("42P01");
+    run(
+        db,
+        "SAVEPOINT s; DROP TABLE made; CREATE TABLE made AS SELECT 9 AS id; INSERT INTO made VALUES (8)");
+    assertThat(rows(db, "SELECT sum(id) FROM made")).containsExactly("17");
+    assertThat(stateOf(db, "CREATE TABLE made (id INT)")).isEqualTo("42P07");
+    // A view would show everybody the effect of the DELETE.
+    assertThat(stateOf(db, "ROLLBACK TO s; CREATE VIEW shown AS TABLE made")).isEqualTo("0A000");
+    run(db, "ROLLBACK TO s; COMMIT");
+    assertThat(rows(other, "SELECT id FROM made ORDER BY id")).containsExactly("2", "7");
+
+    run(db, "BEGIN; DROP TABLE made; CREATE TABLE made AS SELECT 1 AS id; ROLLBACK");
+    run(db, "BEGIN; DELETE FROM a; CREATE TABLE raced AS SELECT 1 AS id");
+    run(other, "CREATE TABLE raced AS SELECT 2 AS id");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("42P07");
+    assertThat(rows(other, "SELECT id FROM made UNION ALL TABLE raced UNION ALL SELECT id FROM a"))
+        .containsExactlyInAnyOrder("2", "7", "2", "2");
+
+    run(
+        db,
+        "BEGIN; DROP TABLE raced; CREATE TABLE raced AS SELECT 3 AS id; CREATE MATERIALIZED VIEW over_it AS TABLE raced");
+    assertThat(rows(other, "TABLE over_it")).containsExactly("3");
+    run(db, "COMMIT; DROP TABLE made, raced CASCADE");
+  }
+
+  @Test
   void aWriteHasNoVersionBeforeItsCommit() throws SQLException {
     assertThat(stateOf(db, "BEGIN; DELETE FROM a RETURNING _version")).isEqualTo("0A000");
     assertThat(stateOf(db, "ROLLBACK; BEGIN; DELETE FROM a; SHOW last_version")).isEqualTo("0A000");

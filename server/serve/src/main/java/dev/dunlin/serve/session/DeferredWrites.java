@@ -6,21 +6,20 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.StagedNames;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TextGrowth;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.transaction.Commit;
-import dev.dunlin.serve.transaction.PendingDrops;
+import dev.dunlin.serve.transaction.PendingTables;
 import dev.dunlin.serve.transaction.SavedRows;
 import dev.dunlin.serve.transaction.Workspace;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -62,13 +61,10 @@ final class DeferredWrites {
     }
   }
 
-  record Savepoint(int undoCount, int dropCount) {}
+  record Savepoint(int undoCount, DeferredDefinitions.Savepoint definitions) {}
 
   private final Session session;
-  private final PendingDrops drops = new PendingDrops();
-
-  /** The tables of CREATE TABLE AS whose rows wait for the commit. */
-  private final List<Relation.Table> unfilled = new ArrayList<>();
+  private final DeferredDefinitions definitions;
 
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
@@ -76,8 +72,21 @@ final class DeferredWrites {
   private boolean hasReadInRequest;
   private long freshUntilNanos = System.nanoTime();
 
-  DeferredWrites(Session session) {
+  DeferredWrites(Session session, StagedNames stagedNames) {
     this.session = session;
+    definitions =
+        new DeferredDefinitions(
+            session,
+            new PendingTables(stagedNames),
+            isDropped -> {
+              if (workspace != null) {
+                workspace.discard(isDropped);
+              }
+            });
+  }
+
+  DeferredDefinitions definitions() {
+    return definitions;
   }
 
   /** Whether the running write waits for a commit. */
@@ -148,6 +157,10 @@ final class DeferredWrites {
     Naming names = naming == null ? new Naming(session.versions().nextWriteId(), table) : naming;
     naming = names;
     checkName(names);
+    if (names.name.isPresent()) {
+      // A repeat must find the table that the shards remember this name for, and not make another.
+      definitions.nameEarly(definitions.tablesWith(table.id()::equals));
+    }
     Fingerprint statement = session.versions().request();
     if (names.name.isPresent() && !statement.equals(names.lastStatement)) {
       names.lastStatement = statement;
@@ -219,7 +232,7 @@ final class DeferredWrites {
   void commit() {
     Naming names = naming;
     try {
-      List<Definition.Drop> last = takeDrops();
+      Runnable define = definitions.prepareCommit(names != null);
       if (names != null) {
         checkName(names);
         session.waiter().checkCanceled();
@@ -235,13 +248,7 @@ final class DeferredWrites {
                 (id, table, part) -> send(writes, id, table, part))
             .run();
       }
-      unfilled.clear();
-      try {
-        last.forEach(this::drop);
-      } catch (SqlException error) {
-        throw Violations.unknownOutcome(
-            "the writes are saved, but a DROP TABLE failed: " + error.getMessage());
-      }
+      define.run();
     } catch (SqlException error) {
       throw error.state().equals(SqlState.OUTCOME_UNKNOWN) && !isNamed()
           ? error.withDetail(Writes.NOT_REPEATABLE)
@@ -266,18 +273,12 @@ final class DeferredWrites {
     return saved.rowCount();
   }
 
-  void dropUnlessCommitted(Relation.Table table) {
-    unfilled.add(table);
-  }
-
   void discard() {
-    unfilled.forEach(table -> CreateTableAs.drop(session, table));
-    unfilled.clear();
-    if (isNamed()) {
+    if (isNamed() || definitions.hasTables()) {
       session.versions().setWriteId(Optional.empty());
     }
     naming = null;
-    drops.keepFirst(0);
+    definitions.discard();
     if (workspace != null) {
       workspace.close();
       workspace = null;
@@ -285,7 +286,7 @@ final class DeferredWrites {
   }
 
   Catalog visible(Catalog whole) {
-    return drops.hiddenIn(whole);
+    return definitions.visible(whole);
   }
 
   /** Returns whether the DROP now waits for the commit. If not, it is the caller's to run. */
@@ -293,45 +294,28 @@ final class DeferredWrites {
     if (!isDeferring || drop.kind() != Relation.Kind.TABLE) {
       return false;
     }
-    session.principal().checkAdministers("to drop a table");
-    if (!drops.add(drop, Catalogs.confirmed(session.database()))) {
-      session.notice(Writes.nothingToDrop(drop));
-    }
+    definitions.add(drop);
     return true;
   }
 
-  /** The definition takes effect at once, so a DROP that it may depend on can wait no longer. */
+  /** The definition takes effect at once, so what it may depend on can wait no longer. */
   void makeRoomFor(Definition definition) {
-    if (drops.standInWayOf(definition)) {
-      takeDrops().forEach(this::drop);
-      if (session.transaction().inBlock()) {
-        session.warn(
-            new SqlException(Session.WARNING, "the transaction's DROP TABLE has now taken effect"));
-      }
+    List<PendingTables.Pending> needed = definitions.tablesNeededBy(definition);
+    if (!needed.isEmpty() && !session.transaction().inBlock()) {
+      commit();
+    } else {
+      definitions.nameEarly(needed);
+      definitions.dropWhatStandsInWayOf(definition);
     }
-  }
-
-  private List<Definition.Drop> takeDrops() {
-    if (workspace != null) {
-      workspace.discard(drops::covers);
-    }
-    return drops.size() == 0 ? List.of() : drops.take(Catalogs.confirmed(session.database()));
-  }
-
-  private void drop(Definition.Drop drop) {
-    session.transaction().noteWrite();
-    session
-        .versions()
-        .wrote(Waiter.outcome(session.database().define(drop, session.principal().id())).version());
   }
 
   Savepoint savepoint() {
-    return new Savepoint(workspace().savepoint(), drops.size());
+    return new Savepoint(workspace().savepoint(), definitions.savepoint());
   }
 
   void rollBackTo(Savepoint savepoint) {
     workspace().rollBackTo(savepoint.undoCount());
-    drops.keepFirst(savepoint.dropCount());
+    definitions.rollBackTo(savepoint.definitions());
   }
 
   void forgetSavepoints() {
@@ -339,7 +323,7 @@ final class DeferredWrites {
   }
 
   private boolean hasChanges() {
-    return drops.size() > 0 || (workspace != null && workspace.hasChanges());
+    return !definitions.isEmpty() || (workspace != null && workspace.hasChanges());
   }
 
   private Workspace workspace() {

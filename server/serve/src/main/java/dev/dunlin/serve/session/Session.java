@@ -33,8 +33,8 @@ public final class Session implements AutoCloseable {
   private final SessionActivity activity;
   private final Settings settings = new Settings();
   private final Versions versions = new Versions();
-  private final DeferredWrites deferred = new DeferredWrites(this);
-  private final Transaction transaction = new Transaction(settings, deferred);
+  private final DeferredWrites deferred;
+  private final Transaction transaction;
   private final Registry<Prepared> statements;
   private final Registry<Portal> portals;
   private boolean maySubscribe;
@@ -97,6 +97,8 @@ public final class Session implements AutoCloseable {
     this.replies = replies;
     this.postgres = postgres;
     this.processId = processId;
+    deferred = new DeferredWrites(this, database.stagedNames());
+    transaction = new Transaction(settings, deferred);
     statements = new Registry<>(memory, "prepared statement", "26000", "42P05", _ -> {});
     portals = new Registry<>(memory, "cursor", "34000", "42P03", Portal::close);
     waiter = new Waiter(whileWaiting);

@@ -87,7 +87,11 @@ final class SessionContext implements BindContext, Catalog {
     return named.stream()
         .filter(relation -> !(relation instanceof Relation.View))
         .anyMatch(relation ->
-            !session.database().catalog().find(relation.name()).equals(Optional.of(relation)));
+            !session
+                .deferred()
+                .visible(session.database().catalog())
+                .find(relation.name())
+                .equals(Optional.of(relation)));
   }
 
   /** Whether the next statement of the transaction would get the same answers from it. */

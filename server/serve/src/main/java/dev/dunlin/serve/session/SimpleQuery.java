@@ -63,7 +63,8 @@ public final class SimpleQuery {
 
   /** Empty for any other statement, and for one with an error, which it then gives in its turn. */
   private Optional<Definition.Create> newView(Command command) {
-    if (!(command instanceof Command.Parsed sql && sql.parsed().createsMaterializedView())) {
+    if (!(command instanceof Command.Parsed sql && sql.parsed().createsMaterializedView())
+        || session.deferred().definitions().hasTables()) {
       return Optional.empty();
     }
     session.saveHeld();

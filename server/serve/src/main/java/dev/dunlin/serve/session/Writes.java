@@ -19,6 +19,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.TextGrowth;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.connect.ConnectorChange;
@@ -41,6 +42,14 @@ record Writes(Session session, Reads reads) {
   Result define(Definition definition) throws IOException {
     session.transaction().checkWritable(tag(definition));
     if (definition instanceof Definition.Drop drop && session.deferred().defer(drop)) {
+      return Result.done(tag(definition));
+    }
+    if (definition instanceof Definition.Create create
+        && session.deferred().definitions().isPending(create.relation().name())) {
+      if (!create.ifNotExists()) {
+        throw Violations.exists(create.relation().name());
+      }
+      session.notice(skipping(create));
       return Result.done(tag(definition));
     }
     session.deferred().makeRoomFor(definition);
@@ -86,7 +95,7 @@ record Writes(Session session, Reads reads) {
     if (defined.changed()) {
       session.transaction().noteWrite();
     } else if (definition instanceof Definition.Create create) {
-      session.notice("relation \"" + create.relation().name() + "\" already exists, skipping");
+      session.notice(skipping(create));
     } else if (definition instanceof Definition.Drop drop) {
       session.notice(nothingToDrop(drop));
     } else if (definition instanceof Definition.ChangeConnector(ConnectorChange change)) {
@@ -96,6 +105,10 @@ record Writes(Session session, Reads reads) {
       session.notice("nothing to alter in relation \"" + alter.table() + "\", skipping");
     }
     return Result.done(tag(definition));
+  }
+
+  private static String skipping(Definition.Create create) {
+    return "relation \"" + create.relation().name() + "\" already exists, skipping";
   }
 
   static String nothingToDrop(Definition.Drop drop) {
@@ -260,15 +273,16 @@ record Writes(Session session, Reads reads) {
     return saved;
   }
 
-  /** Once a transaction has saved something, its client's leaving must not leave it half done. */
+  /**
+   * Once a commit has saved something, its client's leaving must not leave it half done. It
+   * compares each row as it saves, so it overwrites no later write.
+   */
   Database.Saved send(Database.Write write) {
     Database database = session.database();
+    boolean mustFinish =
+        write.mutation() instanceof Mutation.CompareAndSet && session.transaction().hasWritten();
     return await(
-        database.write(
-            write,
-            session.transaction().hasWritten()
-                ? Caller.staying(database.tenure())
-                : database.caller()));
+        database.write(write, mustFinish ? Caller.staying(database.tenure()) : database.caller()));
   }
 
   Database.Saved await(CompletableFuture<Database.Saved> answer) {

@@ -4,10 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.rules.Drops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.access.Access;
-import dev.dunlin.plan.connect.Connectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +44,10 @@ public final class PendingDrops {
     return relations().anyMatch(relation -> relation.name().equals(name));
   }
 
+  public boolean covers(RelationId table) {
+    return relations().anyMatch(relation -> relation.id().equals(table));
+  }
+
   /** A dropped table frees its name, and takes users' views, and sources and sinks, with it. */
   public boolean standInWayOf(Definition definition) {
     return switch (definition) {
@@ -81,48 +82,15 @@ public final class PendingDrops {
 
   /** The catalog as the transaction sees it. */
   public Catalog hiddenIn(Catalog whole) {
-    return pending.isEmpty()
-        ? whole
-        : new Without(whole, relations().map(Relation::origin).toList());
+    return pending.isEmpty() ? whole : without(whole, relations().map(Relation::origin).toList());
+  }
+
+  private static Catalog without(Catalog whole, List<RelationId> hidden) {
+    return new MappedCatalog(
+        whole, relation -> Optional.of(relation).filter(_ -> !hidden.contains(relation.origin())));
   }
 
   private Stream<Relation> relations() {
     return pending.stream().flatMap(one -> one.relations().stream());
-  }
-
-  private record Without(Catalog whole, List<RelationId> hidden) implements Catalog {
-    @Override
-    public Optional<Relation> find(String name) {
-      return whole.find(name).filter(this::shows);
-    }
-
-    @Override
-    public Optional<Relation> find(RelationId id) {
-      return whole.find(id).filter(this::shows);
-    }
-
-    @Override
-    public List<Relation> relations() {
-      return whole.relations().stream().filter(this::shows).toList();
-    }
-
-    @Override
-    public Access access() {
-      return whole.access();
-    }
-
-    @Override
-    public Connectors connectors() {
-      return whole.connectors();
-    }
-
-    @Override
-    public QueryVersions queryVersions(Relation relation) {
-      return whole.queryVersions(relation);
-    }
-
-    private boolean shows(Relation relation) {
-      return !hidden.contains(relation.origin());
-    }
   }
 }

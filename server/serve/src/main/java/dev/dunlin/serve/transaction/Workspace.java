@@ -143,9 +143,9 @@ public final class Workspace implements AutoCloseable {
   }
 
   /** The changes to a table that the transaction itself drops go with it. */
-  public void discard(Predicate<String> isDropped) {
+  public void discard(Predicate<RelationId> isDropped) {
     drafts.values().stream()
-        .filter(draft -> isDropped.test(draft.table().name()))
+        .filter(draft -> isDropped.test(draft.table().id()))
         .forEach(Draft::discard);
   }
 

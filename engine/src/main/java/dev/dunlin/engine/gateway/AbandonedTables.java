@@ -1,0 +1,67 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.StagedNames;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StagedName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Drops the staged tables that nobody will finish. A node drops those that its sessions have given
+ * up, and the owner of the ring's first shard those of processes that the roster no longer names.
+ *
+ * <p>A drop goes by the staged name, so one that races the table's renaming either does nothing or
+ * makes that fail.
+ */
+final class AbandonedTables {
+  private final Desk desk;
+  private final Definitions definitions;
+  private final StagedNames names;
+  private final Set<StagedName> dropping = new HashSet<>();
+
+  private CatalogVersion searched = CatalogVersion.EMPTY;
+  private List<StagedName> staged = List.of();
+
+  AbandonedTables(Desk desk, Definitions definitions, StagedNames names) {
+    this.desk = desk;
+    this.definitions = definitions;
+    this.names = names;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  void tick() {
+    Cluster cluster = desk.cluster();
+    if (cluster == null) {
+      return;
+    }
+    if (cluster.rules().catalog() != searched) {
+      searched = cluster.rules().catalog();
+      staged = searched.relations().stream().flatMap(one -> StagedName.of(one).stream()).toList();
+    }
+    staged.stream().filter(this::isAbandoned).filter(dropping::add).forEach(this::drop);
+  }
+
+  private boolean isAbandoned(StagedName name) {
+    Roster roster = desk.place().ring().roster();
+    return names.isReleased(name)
+        || (roster.shards().getFirst().owner().equals(desk.place().self())
+            && roster.members().stream().noneMatch(member -> member.process() == name.process()));
+  }
+
+  /** If this fails, a later tick still finds the table. */
+  private void drop(StagedName name) {
+    Definition drop = new Definition.Drop(List.of(name.text()), Relation.Kind.TABLE, true, true);
+    long ticket = desk.newTicket();
+    CompletableFuture<Database.Defined> result = new CompletableFuture<>();
+    var _ = result.whenComplete((_, _) -> desk.hub.execute(() -> dropping.remove(name)));
+    definitions.start(ticket, drop, new Bytes(new Command.Define(ticket, drop).encode()), result);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.dunlin.plan;
+
+import java.util.HexFormat;
+import java.util.Optional;
+
+/**
+ * The name of a <em>staged</em> table: one that CREATE TABLE AS is filling, or that waits for its
+ * transaction's commit. It is longer than any name in SQL, so no statement can reach the table.
+ *
+ * @param process the run of the node that makes it. Once that is over, nobody will finish the table
+ */
+public record StagedName(long process, long serial) {
+  private static final String PREFIX = "a table that is not created yet ";
+  private static final int DIGITS = 16;
+
+  public static Optional<StagedName> of(Relation relation) {
+    String name = relation.name();
+    int first = PREFIX.length();
+    return name.length() == first + 2 * DIGITS && name.startsWith(PREFIX)
+        ? Optional.of(
+            new StagedName(
+                HexFormat.fromHexDigitsToLong(name, first, first + DIGITS),
+                HexFormat.fromHexDigitsToLong(name, first + DIGITS, name.length())))
+        : Optional.empty();
+  }
+
+  public String text() {
+    return PREFIX + HexFormat.of().toHexDigits(process) + HexFormat.of().toHexDigits(serial);
+  }
+}
