@@ -33,5 +33,30 @@ Two details were not obvious:
 
 ## The price, and what is left
 
-A node that is voted out by a false alarm costs each writing connection one error and a new connection. A write can still be late by less
-than it takes to vote a node out, as in any database whose client stops waiting. A revision column orders those too.
+A node that is voted out by a false alarm costs each writing connection one error and a new connection.
+
+## A write whose client has left
+
+Tenures cover a node that was out. A client can also give up on a node that stays in, and write the same key through another. We followed the old
+write through each place where it can wait.
+
+| place | what we found | now |
+|---|---|---|
+| the gateway's queue, a trial, an outage | dropped once the connection has closed | the same |
+| between the pieces of a large write | **No check.** It went on for as long as it had rows, at the pace of an overloaded cluster | It stops at its next piece, unless it cannot overwrite |
+| after any saved statement of the same text | **Exempt**, by a rule that was meant for commits | Only a commit's compare-and-set is exempt |
+| a link | Pieces and barriers share one ordered lane. A link that stalls is dropped after 6 s, and the new term fences what it held | the same |
+| the client's kernel | **Minutes.** A closed socket goes on sending, and the node's keep-alive was Linux's default of two hours | Probes end the connection after 30 s |
+
+Stopping a large write leaves it in part, which a lost connection has always allowed. Going on would undo a write that was acknowledged, which is worse.
+
+No bound can be zero. The node learns that a client has left only by a message, and the client's next write may be faster than that message. Nothing ties
+the two connections together, so to the cluster they are two clients whose writes overlap, and either order is right. PostgreSQL is the same: by default it
+does not look at the connection while a statement runs or waits for a lock. A name removes the doubt, since the repeat settles the first try.
+
+We did not build two other ways. A deadline in each piece needs a clock that the gateway and the owner share, or a round trip to learn the owner's. Refusing
+a request that arrives together with its connection's end would not be reliable, since TCP sends the end again only after the request is confirmed.
+
+One case has only TCP's own bound. Linux sends no probes while it has bytes that the client has not confirmed, and then gives up after about 15 minutes. The
+client must have sent its write without waiting for the last answer, or in the instant in which the partition began. `TCP_USER_TIMEOUT` would cover that, but it also ends a client that
+merely does not read, such as a pager.

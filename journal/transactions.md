@@ -43,6 +43,15 @@ trial of all tables before any is logged, and then single statements would have 
 - **`DROP TABLE` waits, and other definitions do not.** Waiting `CREATE`s need a private catalog with ids of its own. pandas' `if_exists='replace'` drops and
   creates one name, so there the drop is made early.
 
+## CREATE TABLE AS
+
+It is a definition and a write, and a node can die between them. At first the table was filled under a visible name for the operator to drop, and in a transaction it had its
+real name at once, and stayed empty if the node died. Now it is filled under a name that is too long for SQL, and holds the number of the process that makes it. So the
+roster alone tells that a table is abandoned, with no lease and no clock. The same sweep serves a `ROLLBACK`, which therefore cannot fail or wait.
+
+A view over the new table, in the same transaction, takes effect at once and needs the table's name. Refusing that always would break a common script under
+psycopg's defaults. So the table then appears early, and whole. Only one that holds uncommitted writes is refused, since a rollback could not take those back.
+
 ## Costs
 
 Five nodes of 1 GB and the client on four cores of a busy machine, with rows of three columns. Each time is the median of three runs, in seconds, with the commit.
