@@ -114,8 +114,8 @@ final class Keeper implements Archive {
   }
 
   @Override
-  public void safe(long cut, Map<ShardId, Sieve> sieves) {
-    onKeeper(files -> files.safe(cut, sieves));
+  public void safe(long cut, LongPredicate isLive) {
+    onKeeper(files -> files.safe(cut, isLive));
   }
 
   @Override
@@ -143,7 +143,11 @@ final class Keeper implements Archive {
       if (checkpoints == null) {
         checkpoints =
             new Checkpoints(
-                environment.disks().checkpoints(), loop, new FromCheckpoints(), settings);
+                environment.disks().checkpoints(),
+                loop,
+                environment.mergers(),
+                new FromCheckpoints(),
+                settings);
       }
       task.accept(checkpoints);
     });

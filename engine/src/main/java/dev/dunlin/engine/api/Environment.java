@@ -16,7 +16,8 @@ import java.util.random.RandomGenerator;
  *
  * @param hub runs the node's protocols. The engine is called on it
  * @param control runs the membership, so that no ping waits for the hub
- * @param keeper writes, copies and compacts checkpoints, so that the hub never waits for that
+ * @param keeper writes and copies checkpoints, so that the hub never waits for that
+ * @param mergers runs the steps of merges, in any order, so that the keeper never waits for one
  * @param workers each runs its tasks one at a time, in order, and owns one shard or more
  * @param queries runs the last steps of one-off queries, in any order
  * @param offload takes the hub's work on rows
@@ -26,6 +27,7 @@ public record Environment(
     Loop hub,
     Control control,
     Loop keeper,
+    Executor mergers,
     List<Executor> workers,
     Executor queries,
     Offload offload,

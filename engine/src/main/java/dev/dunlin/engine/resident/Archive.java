@@ -8,7 +8,6 @@ import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.LongPredicate;
 
@@ -18,7 +17,7 @@ public interface Archive {
 
   void save(ShardId shard, StateTree.Checkpoint checkpoint);
 
-  void safe(long cut, Map<ShardId, Sieve> sieves);
+  void safe(long cut, LongPredicate isLive);
 
   void open(ShardId shard, long cut, Sieve sieve, Checkpoints.Reader<Manifest> reader);
 

@@ -3,7 +3,6 @@ package dev.dunlin.engine.resident;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
@@ -13,6 +12,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.shard.CacheBudget;
 import dev.dunlin.engine.shard.Footprint;
+import dev.dunlin.engine.shard.ShardSieve;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.engine.shard.WorkerThread;
 import dev.dunlin.overlay.Histories;
@@ -237,10 +237,8 @@ public final class Residents {
     ledger
         .rulesAt(cut)
         .ifPresent(rules -> {
-          Map<ShardId, Sieve> sieves = new TreeMap<>();
-          owned.forEach(resident -> sieves.put(resident.id(), resident.sieve(rules)));
-          archive.safe(cut, sieves);
-          sieves.forEach((shard, sieve) -> loader.refresh(resident(shard), cut, sieve));
+          archive.safe(cut, ShardSieve.liveStores(rules));
+          owned.forEach(resident -> loader.refresh(resident, cut, resident.sieve(rules)));
         });
   }
 

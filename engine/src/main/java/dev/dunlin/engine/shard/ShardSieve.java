@@ -6,9 +6,15 @@ import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.Layout;
+import java.util.function.LongPredicate;
 
 /** What a shard needs of its checkpoints at a cut that {@code rules} govern. */
 public record ShardSieve(Shard shard, Rules rules) implements Sieve {
+  /** The same on every shard. */
+  public static LongPredicate liveStores(Rules rules) {
+    return store -> Store.isLive(store, rules);
+  }
+
   @Override
   public boolean isLive(long store) {
     return Store.isLive(store, rules);

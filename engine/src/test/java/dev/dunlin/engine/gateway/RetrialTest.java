@@ -62,6 +62,7 @@ class RetrialTest {
                 idle,
                 null,
                 null,
+                null,
                 List.of(),
                 idle,
                 null,

@@ -272,6 +272,7 @@ public final class RunningNode implements AutoCloseable {
             hub,
             new Environment.Control(sentry, links.control()),
             keeper,
+            keep(new Mergers(options.cores(), guard)),
             workers.forShards(),
             workers.forQueries(),
             keep(new Packers(options.cores(), hub, guard)),

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -68,12 +69,9 @@ public final class Checkpoints {
   /** What start-up found. Only a roster can say which of it belongs to the current history. */
   private final Map<ShardFiles.Name, FileScan> unloaded = new LinkedHashMap<>();
 
-  public Checkpoints(Disk disk, Loop loop, Outbox out) {
-    this(disk, loop, out, CheckpointSettings.DEFAULT);
-  }
-
-  /** Reads the headers of all files. */
-  public Checkpoints(Disk disk, Loop loop, Outbox out, CheckpointSettings settings) {
+  /** Reads the headers of all files. {@code mergers} merge rows, so that no save waits for that. */
+  public Checkpoints(
+      Disk disk, Loop loop, Executor mergers, Outbox out, CheckpointSettings settings) {
     host =
         new Host(
             disk,
@@ -81,7 +79,7 @@ public final class Checkpoints {
             out,
             settings,
             delta -> replicas.values().forEach(replica -> replica.chain.damaged(delta)));
-    merges = new Merges(host, replicas::get);
+    merges = new Merges(host, mergers);
     for (String file : disk.list()) {
       ShardFiles.Name.parse(file)
           .ifPresent(name -> {
@@ -112,10 +110,9 @@ public final class Checkpoints {
     }
     gone.forEach(this::discard);
     long ownedCount = replicas.values().stream().filter(Replica::isOwner).count();
-    host.spread.adopt(
-        roster.isRearranging(),
-        ownedCount,
-        replicas.values().stream().filter(Replica::isKept).count() - ownedCount);
+    long keptCount = replicas.values().stream().filter(Replica::isKept).count();
+    host.spread.adopt(roster.isRearranging(), ownedCount, keptCount - ownedCount);
+    merges.keep(keptCount);
   }
 
   /** This node is not up in the newest roster. It sends nothing until it adopts another. */
@@ -152,15 +149,17 @@ public final class Checkpoints {
     check(0 <= after && after < through, "a delta of the epochs (%d, %d]", after, through);
     long bytes = runs.stream().mapToLong(run -> run.info().length()).sum();
     host.spread.noteCut(through, host.loop.nowMillis());
-    host.spread.noteSaved(bytes);
+
     replica(shard).save(after, through, runs, host.saves.waitMillis());
     host.saves.spend(bytes, bytes);
   }
 
-  /** A cut is safe. A merge for it keeps only what passes its shard's sieve. */
-  public void safe(long cut, Map<ShardId, Sieve> sieves) {
+  /**
+   * A cut is safe. A merge for it, or for a later one, may leave out the stores that are not live.
+   */
+  public void safe(long cut, LongPredicate isLive) {
+    merges.noteLive(cut, isLive);
     replicas.values().stream().filter(Replica::isOwner).forEach(replica -> replica.safe(cut));
-    merges.safe(cut, sieves);
   }
 
   /**
@@ -223,6 +222,6 @@ public final class Checkpoints {
   }
 
   private Replica replica(ShardId shard) {
-    return replicas.computeIfAbsent(shard, _ -> new Replica(host, shard));
+    return replicas.computeIfAbsent(shard, _ -> new Replica(host, merges, shard));
   }
 }

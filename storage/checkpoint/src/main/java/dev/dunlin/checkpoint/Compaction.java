@@ -3,19 +3,21 @@ package dev.dunlin.checkpoint;
 import dev.dunlin.segment.DamagedSegmentError;
 import dev.dunlin.segment.RunStream;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Writes a delta that is to replace some neighbouring ones, in steps, and adds it to their chain.
  */
 final class Compaction {
-  /** How many pieces may wait for the disk. */
-  private static final int UNSYNCED_PIECES_MAX = 16;
+  /** How many pieces may wait for the disk. The sync of a new delta waits for them too. */
+  private static final int UNSYNCED_PIECES_MAX = 4;
 
   private final Host host;
   private final Replica replica;
   private final Span span;
   private final int history;
   private final RunStream runs;
+  private final Executor thread;
   private final DeltaWriter output;
   private final Schedule schedule;
   private long syncedBytes;
@@ -25,23 +27,26 @@ final class Compaction {
     /** Whether it is to go on. */
     boolean isWanted();
 
-    /** How long to rest after a step that took this long. */
-    long restMillis(long workMillis);
+    /** How many times its own length a step is followed by rest. */
+    double restFactor();
 
     /** The outcome is in the chain, or there will be none. */
     void ended();
   }
 
+  /** {@code thread} runs the steps of {@code runs}. The rest is done on the host's loop. */
   Compaction(
       Host host,
       Replica replica,
       List<Delta> inputs,
       long safeCut,
       RunStream runs,
+      Executor thread,
       Schedule schedule) {
     this.host = host;
     this.replica = replica;
     this.runs = runs;
+    this.thread = thread;
     this.schedule = schedule;
     span =
         new Span(
@@ -65,14 +70,27 @@ final class Compaction {
       host.disk.sync(() -> host.disk.sync(schedule::ended));
       return;
     }
+    thread.execute(this::work);
+  }
+
+  private void work() {
     long startMillis = host.loop.nowMillis();
     try {
-      runs.advance().forEach(output::append);
+      List<byte[]> bytes = runs.advance();
+      long workMillis = host.loop.nowMillis() - startMillis;
+      host.loop.execute(() -> write(bytes, workMillis));
     } catch (DamagedSegmentError _) {
+      host.loop.execute(this::abandon);
+    }
+  }
+
+  private void write(List<byte[]> bytes, long workMillis) {
+    if (!schedule.isWanted()) {
       abandon();
       return;
     }
-    long restMillis = schedule.restMillis(host.loop.nowMillis() - startMillis);
+    bytes.forEach(output::append);
+    long restMillis = (long) (schedule.restFactor() * (double) workMillis);
     if (output.length() - syncedBytes > (long) UNSYNCED_PIECES_MAX * host.settings.pieceBytes()) {
       syncedBytes = output.length();
       host.disk.sync(() -> host.loop.schedule(restMillis, this::step));

@@ -12,8 +12,6 @@ import java.util.function.Consumer;
 
 /** What all the shards of a node share. */
 final class Host {
-  /** Merged deltas are copied at no less than this part of the rate for missing ones. */
-  private static final double SLOWEST_PART = 8;
 
   final Disk disk;
   final Loop loop;
@@ -28,7 +26,7 @@ final class Host {
   final Pacer saves;
   final Pacer recentCopies;
   final Pacer historyCopies;
-  final Pacer mergeCopies;
+
   final Pacer fullSpeed;
 
   /** Those of the newest roster. */
@@ -57,14 +55,6 @@ final class Host {
         new Pacer(
             loop,
             (bytes, _) -> 1000.0 * (double) bytes / (double) settings.historyBytesPerSecond());
-    mergeCopies =
-        new Pacer(
-            loop,
-            (bytes, _) ->
-                (double) bytes
-                    / Math.max(
-                        spread.mergeBytesPerMilli(),
-                        (double) settings.historyBytesPerSecond() / 1000 / SLOWEST_PART));
     fullSpeed = new Pacer(loop, (_, _) -> 0);
   }
 

@@ -47,6 +47,10 @@ record Inventory(SortedMap<Span, Long> lengths) {
     return lengths.containsKey(span);
   }
 
+  boolean hasFormat4() {
+    return lengths.keySet().stream().anyMatch(Span::isFormat4);
+  }
+
   /** Whether one delta has all these epochs. */
   boolean covers(long after, long through) {
     return lengths.keySet().stream()
@@ -75,8 +79,7 @@ record Inventory(SortedMap<Span, Long> lengths) {
   }
 
   /**
-   * The tiling with the fewest deltas, and then the latest merges. All holders judge alike, so they
-   * come to keep the same deltas even if two owners merged differently.
+   * The tiling with the fewest deltas, and then the latest merges. Deltas of format 4 come last.
    */
   Optional<List<Span>> bestTiling(long cut) {
     return tiling(cut, span -> span.isFormat4() ? FORMAT_4_COST : DELTA_COST - span.safeCut());

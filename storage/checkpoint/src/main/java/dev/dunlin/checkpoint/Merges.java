@@ -13,80 +13,106 @@ import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and paces the merges of a node's owned shards. The other replicas copy the outcomes.
- * Merges run side by side, so that a long one never lets small segments pile up.
+ * Starts and paces the merges of all replicas on a node. Each replica merges for itself, so only
+ * new deltas cross the links. Merges run side by side, so that a long one never lets small segments
+ * pile up.
  */
 final class Merges {
-  private static final int RUNNING_MAX = 3;
+  private static final int RUNNING_MIN = 3;
 
   /**
    * Only one merge of more packs than this runs at a time, since it needs its length in free disk.
    */
   private static final int LARGE_PACKS = 4;
 
-  /** How many times its own length a step is followed by rest, while merges keep up. */
-  private static final int LEISURELY_REST = 2;
+  /** While merges keep up, they take one core for this many replicas, and a third at least. */
+  private static final double REPLICAS_FOR_EACH_CORE = 36;
 
-  /** A merge is behind once the shard has grown by this part of its input since it began. */
-  private static final int LATE_PART = 4;
+  private static final double CORES_MIN = 1.0 / 3;
+
+  /** A merge is behind once the deltas after its input have this share of its length. */
+  private static final double LATE_SHARE = 0.75;
 
   /**
-   * The same for a large one. The other shards wait for it, and their garbage piles up meanwhile.
+   * The same for growth during a large merge for garbage. The other shards wait for it, and their
+   * garbage piles up meanwhile.
    */
-  private static final int LARGE_LATE_PART = 64;
+  private static final double GARBAGE_LATE_SHARE = 1.0 / 64;
+
+  private static final int CUTS_WITH_RULES_MAX = 16;
 
   private final Host host;
-  private final Function<ShardId, @Nullable Replica> replicas;
+  private final Executor threads;
   private final List<Running> running = new ArrayList<>();
 
-  /** The newest safe cuts, each with what is live at it in the shards that were owned then. */
-  private final NavigableMap<Long, Map<ShardId, Sieve>> safeCuts = new TreeMap<>();
+  /** Which stores are live at the newest safe cuts. A node that owns no shard is not told. */
+  private final NavigableMap<Long, LongPredicate> liveStores = new TreeMap<>();
+
+  /** The replicas to look at, in their turn. Each comes back with a safe cut or its merge's end. */
+  private final SequencedSet<Replica> unjudged = new LinkedHashSet<>();
+
+  private long replicaCount;
+
+  Merges(Host host, Executor threads) {
+    this.host = host;
+    this.threads = threads;
+  }
+
+  void keep(long replicas) {
+    replicaCount = replicas;
+  }
+
+  void noteLive(long cut, LongPredicate isLive) {
+    liveStores.put(cut, isLive);
+    if (liveStores.size() > CUTS_WITH_RULES_MAX) {
+      liveStores.pollFirstEntry();
+    }
+  }
+
+  /** The replica has learned of a later safe cut. */
+  void consider(Replica replica) {
+    unjudged.add(replica);
+    startDue();
+  }
 
   /**
-   * The shards to look at, in their turn. Each comes back with the next safe cut or its merge's
-   * end.
+   * Whether some neighbouring deltas are all that start in a range of epochs from one multiple of a
+   * power of two to the next. Any two such ranges nest or lie apart. So replicas that merge at
+   * their own pace still share boundaries, and one that was away need fetch little more than it
+   * missed.
    */
-  private final SequencedSet<ShardId> unjudged = new LinkedHashSet<>();
-
-  Merges(Host host, Function<ShardId, @Nullable Replica> replicas) {
-    this.host = host;
-    this.replicas = replicas;
+  static boolean isAligned(List<Span> tiling, int from, int to) {
+    long outer =
+        Math.min(from == 0 ? Long.MAX_VALUE : rank(tiling.get(from - 1)), rank(tiling.get(to - 1)));
+    for (int place = from; place < to - 1; place++) {
+      if (rank(tiling.get(place)) >= outer) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  void safe(long cut, Map<ShardId, Sieve> sieves) {
-    safeCuts.put(cut, sieves);
-    if (safeCuts.size() > host.settings.cutsKept() + 1) {
-      safeCuts.pollFirstEntry();
-    }
-    if (safeCuts.size() > host.settings.cutsKept()) {
-      unjudged.addAll(sieves.keySet());
-      startDue();
-    }
+  /** The largest power of two that has a multiple among a delta's epochs. */
+  private static long rank(Span span) {
+    return Long.highestOneBit(span.after() ^ span.through());
   }
 
-  /** Merges are made for the oldest of the cuts, so that the later ones can still be opened. */
   private void startDue() {
-    while (running.size() < RUNNING_MAX && !unjudged.isEmpty()) {
-      ShardId shard = unjudged.removeFirst();
-      long cut = safeCuts.firstKey();
-      Sieve sieve = safeCuts.firstEntry().getValue().get(shard);
-      Replica replica = replicas.apply(shard);
-      if (sieve != null
-          && replica != null
-          && replica.isOwner()
-          && replica.chain.inventory().safeCut() <= cut) {
+    while (running.size() < Math.max(RUNNING_MIN, replicaCount / 4) && !unjudged.isEmpty()) {
+      Replica replica = unjudged.removeFirst();
+      long cut = replica.cutForMerges();
+      if (cut > 0 && replica.chain.inventory().safeCut() <= cut) {
         try {
           replica
               .chain
               .tiling(cut)
               .filter(tiling -> Format4.nextInputs(tiling).isEmpty())
-              .ifPresent(
-                  tiling -> startIfDue(replica, tiling, host.open.open(shard, cut, tiling), sieve));
+              .ifPresent(tiling -> startIfDue(replica, cut, tiling));
         } catch (DamagedSegmentError _) {
           // The chain hears of the damage, and then fetches that delta again.
         }
@@ -94,16 +120,26 @@ final class Merges {
     }
   }
 
-  private void startIfDue(Replica replica, List<Delta> tiling, Manifest manifest, Sieve sieve) {
+  private void startIfDue(Replica replica, long cut, List<Delta> tiling) {
+    ShardId shard = replica.chain.files.shard;
+    Manifest manifest = host.open.open(shard, cut, tiling);
+    // A store that is dropped stays so, and therefore the word of an earlier cut is safe.
+    Map.Entry<Long, LongPredicate> known = liveStores.floorEntry(cut);
+    LongPredicate isLive = known == null ? _ -> true : known.getValue();
     Set<Delta> taken =
         running.stream()
-            .filter(each -> each.replica == replica)
+            .filter(each -> each.replica.equals(replica))
             .flatMap(each -> each.inputs.stream())
             .collect(Collectors.toSet());
+    List<Span> spans = tiling.stream().map(Delta::span).toList();
     MergePolicy.Choice choice =
         host.settings
             .merges()
-            .choose(manifest, sieve::isLive, place -> !taken.contains(tiling.get(place)))
+            .choose(
+                manifest,
+                isLive,
+                place -> !taken.contains(tiling.get(place)),
+                (from, to) -> isAligned(spans, from, to))
             .orElse(null);
     List<Delta> inputs = choice == null ? List.of() : tiling.subList(choice.from(), choice.to());
     if (choice == null
@@ -111,15 +147,10 @@ final class Merges {
       manifest.release().run();
       return;
     }
-    running.add(new Running(replica, inputs, manifest));
-    new Compaction(
-            host,
-            replica,
-            inputs,
-            manifest.cut(),
-            new Merge(manifest, choice, sieve::isLive, sieve::holds, host.settings.segments()),
-            running.getLast())
-        .start();
+    running.add(new Running(replica, inputs, manifest, choice.isForGarbage()));
+    Merge merge =
+        new Merge(manifest, choice, isLive, replica.ringPoints(), host.settings.segments());
+    new Compaction(host, replica, inputs, cut, merge, threads, running.getLast()).start();
   }
 
   private boolean isLarge(List<Delta> inputs) {
@@ -134,41 +165,45 @@ final class Merges {
     final Replica replica;
     final List<Delta> inputs;
     final Manifest manifest;
-    final long startCut;
 
-    Running(Replica replica, List<Delta> inputs, Manifest manifest) {
+    /** It is behind once the deltas after this cut have that many bytes. */
+    final long sinceCut;
+
+    final double lateBytes;
+
+    Running(Replica replica, List<Delta> inputs, Manifest manifest, boolean isForGarbage) {
       this.replica = replica;
       this.inputs = inputs;
       this.manifest = manifest;
-      startCut = replica.chain.inventory().end();
+      boolean isUrgent = isForGarbage && isLarge(inputs);
+      sinceCut = isUrgent ? replica.chain.inventory().end() : inputs.getLast().span().through();
+      lateBytes = (double) bytesOf(inputs) * (isUrgent ? GARBAGE_LATE_SHARE : LATE_SHARE);
     }
 
     @Override
     public boolean isWanted() {
-      return replica.isOwner();
+      return replica.isKept();
     }
 
     /** All shards fall due at about the same time, and in one burst would hold up the live work. */
     @Override
-    public long restMillis(long workMillis) {
+    public double restFactor() {
       Map<Span, Long> lengths = replica.chain.inventory().lengths();
-      long grownBytes =
-          lengths.entrySet().stream()
-              .filter(delta -> delta.getKey().through() > startCut)
-              .mapToLong(Map.Entry::getValue)
-              .sum();
+      long grownBytes = 0;
+      for (Map.Entry<Span, Long> delta : lengths.entrySet()) {
+        grownBytes += delta.getKey().through() > sinceCut ? delta.getValue() : 0;
+      }
       boolean isBehind =
-          lengths.size() > host.settings.merges().crowd()
-              || grownBytes > bytesOf(inputs) / (isLarge(inputs) ? LARGE_LATE_PART : LATE_PART);
-      return isBehind ? 0 : ((LEISURELY_REST + 1L) * running.size() - 1) * workMillis;
+          lengths.size() > host.settings.merges().crowd() || (double) grownBytes > lateBytes;
+      double cores = Math.max(CORES_MIN, (double) replicaCount / REPLICAS_FOR_EACH_CORE);
+      return isBehind ? 0 : Math.max(0, running.size() / cores - 1);
     }
 
     @Override
     public void ended() {
       manifest.release().run();
       running.remove(this);
-      unjudged.add(replica.chain.files.shard);
-      startDue();
+      consider(replica);
     }
   }
 }

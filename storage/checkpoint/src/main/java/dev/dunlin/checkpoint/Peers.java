@@ -98,13 +98,16 @@ final class Peers {
 
   /**
    * What to fetch next of the chain up to a safe cut. Gaps are filled first, in the quickest way.
-   * Merged deltas then free space.
    */
-  Optional<Errand> history(Inventory own, long safeCut) {
+  Optional<Errand> history(Inventory own, long safeCut, boolean copiesMerges) {
+    long reach = own.reach(0);
+    if (reach >= safeCut && !copiesMerges) {
+      return Optional.empty();
+    }
     Inventory all = joint(own);
     long cut = Math.min(safeCut, all.reach(0));
     Optional<List<Span>> tiling =
-        own.reach(0) < cut ? all.nearestTiling(cut, own) : all.bestTiling(cut);
+        reach < cut ? all.nearestTiling(cut, own) : all.bestTiling(cut).filter(_ -> copiesMerges);
     return errandFor(tiling.orElse(List.of()).stream().filter(span -> !own.has(span)).toList());
   }
 

@@ -1,12 +1,16 @@
 package dev.dunlin.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.EncodedRun;
 import dev.dunlin.segment.Manifest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -14,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,7 @@ final class Replica {
 
   final Chain chain;
   private final Host host;
+  private final Merges merges;
   private final ShardId id;
   private final Source source;
 
@@ -41,6 +47,11 @@ final class Replica {
   private final NavigableMap<Long, Saved> unsafe = new TreeMap<>();
 
   private final Set<Long> cutsBeingWritten = new HashSet<>();
+
+  /** The newest safe cuts that it has heard of, oldest first. */
+  private final Deque<Long> safeCuts = new ArrayDeque<>();
+
+  private @Nullable Shard placed;
   private @Nullable Term term;
   private long safeCut;
   private boolean isOwner;
@@ -48,8 +59,9 @@ final class Replica {
   private boolean isMigrating;
   private boolean stepQueued;
 
-  Replica(Host host, ShardId id) {
+  Replica(Host host, Merges merges, ShardId id) {
     this.host = host;
+    this.merges = merges;
     this.id = id;
     chain = new Chain(new ShardFiles(host, id), this::wake);
     source = new Source(host, chain);
@@ -65,8 +77,22 @@ final class Replica {
     return isKept;
   }
 
+  /**
+   * The safe cut to merge for, so that the later ones can still be opened, or 0 if there is none.
+   */
+  long cutForMerges() {
+    boolean mayMerge = isKept && placed != null && chain.isSettled();
+    return mayMerge && safeCuts.size() > host.settings.cutsKept() ? safeCuts.getFirst() : 0;
+  }
+
+  /** The points of the ring that the shard holds. */
+  LongPredicate ringPoints() {
+    return requireNonNull(placed)::holds;
+  }
+
   void adopt(Roster roster, Shard shard, NodeId self) {
     suspend();
+    placed = shard;
     isKept = shard.group().contains(self);
     isOwner = isKept && shard.owner().equals(self);
     if (!isOwner) {
@@ -120,7 +146,14 @@ final class Replica {
   }
 
   void safe(long cut) {
-    safeCut = Math.max(safeCut, cut);
+    if (cut > safeCut) {
+      safeCut = cut;
+      safeCuts.add(cut);
+      if (safeCuts.size() > host.settings.cutsKept() + 1) {
+        safeCuts.removeFirst();
+      }
+      host.loop.execute(() -> merges.consider(this));
+    }
     wake();
   }
 
@@ -140,7 +173,8 @@ final class Replica {
       return Optional.of(host.open.open(id, cut, tiling));
     }
     if (!isMigrating) {
-      new Compaction(host, this, old, cut, new Format4(host, old, sieve), new Migration(old))
+      new Compaction(
+              host, this, old, cut, new Format4(host, old, sieve), host.loop, new Migration(old))
           .start();
       isMigrating = true;
     }
@@ -196,8 +230,13 @@ final class Replica {
     if (current == null || !chain.isSettled()) {
       return;
     }
+    // Only an owner knows the plan well enough to convert format 4, so the others copy the outcome.
+    boolean copiesMerges = chain.inventory().hasFormat4();
     chain.prune(
-        safeCut, current.peers.joint(chain.inventory()).bestTiling(safeCut).orElse(List.of()));
+        safeCut,
+        copiesMerges
+            ? current.peers.joint(chain.inventory()).bestTiling(safeCut).orElse(List.of())
+            : List.of());
     Inventory own = chain.inventory();
     if (current.report(own, safeCut)) {
       chain.dropSuspects();
@@ -208,16 +247,11 @@ final class Replica {
       recent.advance(
           peers, isAwaited ? host.fullSpeed : host.recentCopies, () -> peers.recent(own, safeCut));
       history.advance(
-          peers, isAwaited ? host.fullSpeed : historyPacer(own), () -> peers.history(own, safeCut));
+          peers,
+          isAwaited ? host.fullSpeed : host.historyCopies,
+          () -> peers.history(own, safeCut, copiesMerges));
       current.reportIfLost(own, Math.max(safeCut, awaitedCut));
     }
-  }
-
-  /** A replica that lacks nothing copies only to free space, and is in no hurry. */
-  private Pacer historyPacer(Inventory own) {
-    boolean isBehind =
-        own.reach(0) < safeCut || own.lengths().size() > host.settings.merges().crowd();
-    return isBehind ? host.historyCopies : host.mergeCopies;
   }
 
   private void writeSaved() {
@@ -265,7 +299,7 @@ final class Replica {
     }
 
     @Override
-    public long restMillis(long workMillis) {
+    public double restFactor() {
       return 0;
     }
 

@@ -12,19 +12,12 @@ final class Spread {
   private static final long MILLIS_MAX = 1200;
   private static final double SHARE_OF_INTERVAL = 0.6;
 
-  /**
-   * Merges write each byte about this many times. A replica that falls behind skips some of them.
-   */
-  private static final double MERGED_BYTES_PER_BYTE = 3;
-
   private long ownedCount;
   private long followedCount;
   private boolean isRearranging;
   private long lastCut;
   private long lastCutAtMillis;
   private double millis;
-  private long cutBytes;
-  private double savedBytesPerMilli;
 
   void adopt(boolean rearranging, long owned, long followed) {
     // Each step of a move or a split waits for a safe cut.
@@ -36,8 +29,6 @@ final class Spread {
   /** Cuts come sooner in a replay, or when memory is tight, and are then wanted sooner too. */
   void noteCut(long cut, long nowMillis) {
     if (cut > lastCut) {
-      savedBytesPerMilli = (double) cutBytes / (double) Math.max(1, nowMillis - lastCutAtMillis);
-      cutBytes = 0;
       millis =
           lastCut == 0
               ? 0
@@ -45,18 +36,6 @@ final class Spread {
       lastCut = cut;
       lastCutAtMillis = nowMillis;
     }
-  }
-
-  void noteSaved(long bytes) {
-    cutBytes += bytes;
-  }
-
-  /** How fast merged deltas must be copied to keep up. In a burst they would hold up the logs. */
-  double mergeBytesPerMilli() {
-    return MERGED_BYTES_PER_BYTE
-        * savedBytesPerMilli
-        * (double) followedCount
-        / (double) ownedCount;
   }
 
   /** The turn for saving some bytes of an owned shard's delta. */

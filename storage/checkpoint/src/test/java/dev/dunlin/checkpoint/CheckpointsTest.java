@@ -11,10 +11,13 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.MergePolicy;
 import dev.dunlin.segment.SegmentSettings;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -55,14 +58,11 @@ class CheckpointsTest {
     place(List.of(0, 1, 2));
     advance(10);
     List<String> files = node(1).disk.list();
-    ShardId lower = SHARD.halves().getFirst();
+
     Collector begun = node(0).read(SHARD, safeCut, _ -> true);
     begun.delayMillis = 50;
     cluster.clock.run(2);
-    List<Shard> halves =
-        SHARD.halves().stream()
-            .map(half -> TestCluster.shard(half, cluster.nodes.subList(0, 3), List.of()))
-            .toList();
+    List<Shard> halves = TestCluster.shard(SHARD, cluster.nodes.subList(0, 3), List.of()).halves();
     cluster.publish(halves);
     assertThat(begun.await()).isEqualTo(Outcome.DONE);
     assertThat(begun.state).isEqualTo(history.stateAt(safeCut, _ -> true));
@@ -73,17 +73,12 @@ class CheckpointsTest {
     assertThat(node(1).disk.list()).isEqualTo(files);
     assertThat(node(1).held).containsOnlyKeys(SHARD.halves());
 
-    Map<ShardId, Sieve> sieves = new TreeMap<>();
-    SHARD
-        .halves()
-        .forEach(
-            half -> sieves.put(half, History.sieve(0, hash -> (hash < 0) == half.equals(lower))));
-    node(0).checkpoints().safe(safeCut, sieves);
+    node(0).checkpoints().safe(safeCut, History.liveAt(0));
     SHARD
         .halves()
         .forEach(half -> node(0).checkpoints().save(half, safeCut, safeCut + STEP, List.of()));
     cluster.clock.run(100);
-    node(0).checkpoints().safe(safeCut + STEP, sieves);
+    node(0).checkpoints().safe(safeCut + STEP, History.liveAt(0));
     cluster.clock.run(60_000);
     assertThat(node(1).disk.list()).doesNotContainAnyElementsOf(files);
     History.State both = new History.State();
@@ -234,7 +229,7 @@ class CheckpointsTest {
       }
     }
     safeCut = 8 * STEP;
-    node(0).checkpoints().safe(safeCut, Map.of(SHARD, History.sieve(0, _ -> true)));
+    node(0).checkpoints().safe(safeCut, History.liveAt(0));
     cluster.clock.run(1000);
     damageLongestDelta(1);
     assertThat(assertReadsBack(1).damages).isOne();
@@ -292,6 +287,52 @@ class CheckpointsTest {
   }
 
   @Test
+  void mergedDeltasCrossNoLink() {
+    place(List.of(0, 1, 2));
+    advance(300);
+    long unmergedBytes = node(2).receivedBytes;
+
+    cluster = new TestCluster(1, 4, CheckpointSettings.TINY, false);
+    safeCut = 0;
+    place(List.of(0, 1, 2));
+    advance(300);
+    cluster.clock.run(60_000);
+
+    assertThat(node(2).disk.list()).hasSizeLessThan(30);
+    assertThat(node(2).receivedBytes).isLessThan(unmergedBytes * 11 / 10);
+  }
+
+  @Test
+  void replicasThatMergeAtTheirOwnPaceNeverCutAcrossEachOthersDeltas() {
+    RandomGenerator random = new SplittableRandom(5);
+    List<Span> saved = new ArrayList<>();
+    for (long cut = 0; saved.size() < 400; cut = saved.getLast().through()) {
+      saved.add(new Span(cut, cut + random.nextLong(1, 100), 0, false));
+    }
+    List<Span> merged = new ArrayList<>();
+    for (int replica = 0; replica < 3; replica++) {
+      List<Span> tiling = new ArrayList<>(saved);
+      for (int tries = 0; tries < 3000; tries++) {
+        int from = random.nextInt(tiling.size());
+        int to = Math.min(tiling.size(), from + random.nextInt(2, 12));
+        if (to - from > 1 && Merges.isAligned(tiling, from, to)) {
+          merged.add(new Span(tiling.get(from).after(), tiling.get(to - 1).through(), 1, false));
+          tiling.subList(from, to).clear();
+          tiling.add(from, merged.getLast());
+        }
+      }
+      assertThat(tiling).hasSizeLessThan(20);
+    }
+    for (Span one : merged) {
+      assertThat(merged)
+          .noneMatch(other ->
+              one.after() < other.after()
+                  && other.after() < one.through()
+                  && one.through() < other.through());
+    }
+  }
+
+  @Test
   void compactionTakesNothingFromUnderAReader() {
     cluster = new TestCluster(1, 4, CheckpointSettings.TINY, false);
     place(List.of(0, 1, 2));
@@ -314,7 +355,8 @@ class CheckpointsTest {
     advance(5000);
     node(1).readCount = 0;
     restart(1, node(1).disk.backUp());
-    assertThat(node(1).disk.list()).hasSizeLessThanOrEqualTo(3);
+    // Aligned merges leave up to one file for each doubling of the epochs.
+    assertThat(node(1).disk.list()).hasSizeLessThanOrEqualTo(8);
     assertThat(node(1).readCount).isLessThan(30);
   }
 
@@ -364,7 +406,9 @@ class CheckpointsTest {
       node(0).checkpoints().save(SHARD, safeCut, cut, history.delta(cut, 0));
       cluster.clock.runUntil("it is stored", () -> node(0).stored.getOrDefault(SHARD, 0L) == cut);
       safeCut = cut;
-      node(0).checkpoints().safe(cut, Map.of(SHARD, History.sieve(cut, _ -> true)));
+      cluster.nodes.stream()
+          .filter(TestNode::isUp)
+          .forEach(node -> node.checkpoints().safe(cut, History.liveAt(cut)));
       cluster.clock.run(2);
       assertThat(node(1).held).containsEntry(SHARD, cut);
     }

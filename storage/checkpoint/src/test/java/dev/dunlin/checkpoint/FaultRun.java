@@ -126,10 +126,7 @@ final class FaultRun {
     for (Placed shard : shards) {
       // Owners learn that a cut is safe at different times, and a fault may come first.
       if (random.nextBoolean()) {
-        shard
-            .owner()
-            .checkpoints()
-            .safe(safeCut, Map.of(shard.id, History.sieve(safeCut, _ -> true)));
+        shard.owner().checkpoints().safe(safeCut, History.liveAt(safeCut));
       }
     }
   }

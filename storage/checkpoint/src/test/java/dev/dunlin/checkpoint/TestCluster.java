@@ -36,7 +36,15 @@ final class TestCluster {
   }
 
   static Shard shard(ShardId id, List<TestNode> group, List<TestNode> formers) {
-    return new Shard(id, 0, 0, ids(group), List.of(), ids(formers), Optional.empty(), true);
+    return new Shard(
+        id,
+        Long.MIN_VALUE,
+        Long.MAX_VALUE,
+        ids(group),
+        List.of(),
+        ids(formers),
+        Optional.empty(),
+        true);
   }
 
   TestNode node(int number) {

@@ -62,8 +62,14 @@ final class TestNode implements Checkpoints.Outbox {
 
   void start() {
     process = cluster.random.nextLong(1, Long.MAX_VALUE);
+    Loop loop = new ProcessLoop(process);
     checkpoints =
-        new Checkpoints(new CountingDisk(), new ProcessLoop(process), this, cluster.settings);
+        new Checkpoints(
+            new CountingDisk(),
+            loop,
+            step -> loop.schedule(cluster.isRough ? cluster.delayMillis() : 0, step),
+            this,
+            cluster.settings);
   }
 
   void kill() {

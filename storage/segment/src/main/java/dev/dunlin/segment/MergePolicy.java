@@ -40,7 +40,16 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   private static final int CROWDED_FACTOR = 5;
 
   /** The segments from one place in a manifest up to another. */
-  public record Choice(int from, int to) {}
+  public record Choice(int from, int to, boolean isForGarbage) {
+    public Choice(int from, int to) {
+      this(from, to, false);
+    }
+  }
+
+  /** Says whether the segments from one place up to another may be merged for their sizes. */
+  public interface Alignment {
+    boolean allows(int from, int to);
+  }
 
   /**
    * @param deadBytes of the runs that a merge would drop unread
@@ -55,26 +64,51 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
 
   /** {@code isFree} says whether the segment at a place is in no merge yet. */
   public Optional<Choice> choose(Manifest manifest, LongPredicate isLive, IntPredicate isFree) {
+    return choose(manifest, isLive, isFree, (_, _) -> true);
+  }
+
+  public Optional<Choice> choose(
+      Manifest manifest, LongPredicate isLive, IntPredicate isFree, Alignment alignment) {
     List<Usage> usages = usages(manifest, isLive);
-    return bySize(usages, isFree, false)
+    return bySize(
+            usages, isFree, (from, to) -> isDue(usages, from, to) && alignment.allows(from, to))
         .or(() -> forGarbage(usages, isFree))
         .or(() -> untidy(usages, isFree))
-        .or(() -> usages.size() > crowd() ? bySize(usages, isFree, true) : Optional.empty());
+        .or(() ->
+            usages.size() > crowd()
+                ? bySize(usages, isFree, (from, to) -> to - from >= fanIn)
+                : Optional.empty());
+  }
+
+  /**
+   * Half the usual count is enough once newer segments have been merged, since these would
+   * otherwise wait among far larger ones.
+   */
+  private boolean isDue(List<Usage> usages, int from, int to) {
+    double total = 0;
+    double largest = 0;
+    for (int place = from; place < to; place++) {
+      total += weight(usages.get(place));
+      largest = Math.max(largest, weight(usages.get(place)));
+    }
+    boolean isStranded = to < usages.size() && weight(usages.get(to)) > total / 2;
+    int count = isStranded ? Math.ceilDiv(fanIn, 2) : fanIn;
+    return to - from >= count && largest * count <= total * UNEVENNESS_MAX;
+  }
+
+  private double weight(Usage usage) {
+    return (double) (usage.bytes() + chargeBytes);
   }
 
   /** The window that writes least for each segment that it removes. */
-  private Optional<Choice> bySize(List<Usage> usages, IntPredicate isFree, boolean mayBeUneven) {
+  private Optional<Choice> bySize(List<Usage> usages, IntPredicate isFree, Alignment windows) {
     Choice best = null;
     double bestCost = Double.MAX_VALUE;
     for (int from = 0; from < usages.size(); from++) {
       double total = 0;
-      double largest = 0;
       for (int to = from + 1; to <= usages.size() && isFree.test(to - 1); to++) {
-        double bytes = (double) (usages.get(to - 1).bytes() + chargeBytes);
-        total += bytes;
-        largest = Math.max(largest, bytes);
-        boolean isEven = mayBeUneven || largest * fanIn <= total * UNEVENNESS_MAX;
-        if (to - from >= fanIn && isEven && total / (to - from - 1) < bestCost) {
+        total += weight(usages.get(to - 1));
+        if (to - from > 1 && total / (to - from - 1) < bestCost && windows.allows(from, to)) {
           best = new Choice(from, to);
           bestCost = total / (to - from - 1);
         }
@@ -96,7 +130,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
         garbage +=
             (double) usage.deadBytes() + (from == 0 && to > 1 ? 2 * usage.retractionBytes() : 0);
         if (garbage >= (double) garbageBytesMin && garbage / total > bestShare) {
-          best = new Choice(from, to);
+          best = new Choice(from, to, true);
           bestShare = garbage / total;
         }
       }

@@ -140,6 +140,7 @@ public final class NodeProcess {
             hub,
             new Environment.Control(sentry, new Wires()),
             keeper,
+            task -> after(layout.task().draw(random), task),
             workers,
             task -> after(layout.task().draw(random), task),
             this::offload,
