@@ -105,6 +105,11 @@ final class Draft {
     histories = roster.histories();
   }
 
+  /** The nodes that have kept an owner's shards warm under the last roster. */
+  Map<ShardId, NodeId> heirsOf(NodeId owner) {
+    return Heirs.of(before, owner);
+  }
+
   int shardsPerNode() {
     return before.shardsPerNode();
   }

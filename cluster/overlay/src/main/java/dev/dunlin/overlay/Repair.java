@@ -1,10 +1,9 @@
 package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
-import java.util.ArrayList;
+import dev.dunlin.core.ShardId;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,11 +26,9 @@ final class Repair {
    */
   private final Map<NodeId, Integer> gained = new HashMap<>();
 
+  private final Map<NodeId, Map<ShardId, NodeId>> heirs = new HashMap<>();
   private final List<NodeId> takers;
   private final List<NodeId> up;
-
-  /** The groups whose new owner might as well be their other complete replica. */
-  private final List<Draft.Group> inherited = new ArrayList<>();
 
   Repair(Draft draft, Facts facts, Set<NodeId> interrupted) {
     this.draft = draft;
@@ -55,37 +52,6 @@ final class Repair {
               && group.nodes.size() == Founding.GROUP_SIZE
               && group.nodes.stream().allMatch(draft::isUp);
     }
-    for (Draft.Group group : inherited) {
-      NodeId heir = group.owner();
-      var _ = passOn(heir, group.weight, gained.getOrDefault(heir, 0), new HashSet<>());
-    }
-  }
-
-  /**
-   * Looks for a chain of inherited shards that, each going to its other replica, takes one from a
-   * node and leaves all with less than this gain. The busiest heir decides how long a failover
-   * takes.
-   */
-  private boolean passOn(NodeId from, int weight, int gain, Set<NodeId> tried) {
-    tried.add(from);
-    for (Draft.Group group : inherited) {
-      if (group.weight != weight || !group.owner().equals(from)) {
-        continue;
-      }
-      for (NodeId to : group.followers()) {
-        if (group.complete.contains(to)
-            && !draft.isLeaving(to)
-            && !draft.isSlow(to)
-            && !tried.contains(to)
-            && (gained.getOrDefault(to, 0) + weight < gain || passOn(to, weight, gain, tried))) {
-          group.makeOwner(to);
-          gained.merge(from, -weight, Integer::sum);
-          gained.merge(to, weight, Integer::sum);
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private void updateTrust(Draft.Group group) {
@@ -123,6 +89,7 @@ final class Repair {
     if (draft.isUp(owner) && (!interrupted.contains(owner) || group.complete.isEmpty())) {
       return;
     }
+    NodeId expected = heirs.computeIfAbsent(owner, draft::heirsOf).get(group.id());
     group.nodes.stream()
         .filter(draft::isUp)
         .min(
@@ -130,12 +97,10 @@ final class Repair {
                 .thenComparing(node -> !node.equals(group.successor))
                 .thenComparing(draft::isLeaving)
                 .thenComparing(draft::isSlow)
+                .thenComparing(node -> !node.equals(expected))
                 .thenComparingInt(node -> gained.getOrDefault(node, 0))
                 .thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {
-          if (!heir.equals(group.successor)) {
-            inherited.add(group);
-          }
           group.makeOwner(heir);
           gained.merge(heir, group.weight, Integer::sum);
         });

@@ -12,6 +12,7 @@ import dev.dunlin.operators.state.KeyTable;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.operators.state.Stores;
+import dev.dunlin.operators.state.Warmable;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.store.RowStore;
 import java.util.List;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * of the partitions in use are also sorted in memory. A top-N has a {@link RankCut}, and then part
  * 0 holds only the first rows of each partition.
  */
-public final class CachedPartitions implements OperatorState {
+public final class CachedPartitions implements OperatorState, Warmable {
   /** Taking out more rows than this would be a long pause, so then the cache starts afresh. */
   private static final int EVICTED_ROWS_MAX = 16_384;
 
@@ -79,6 +80,13 @@ public final class CachedPartitions implements OperatorState {
     if (cache.isOverfull()) {
       clear();
     }
+  }
+
+  /** A top-N only moves rows between its two parts, so their sum is its input. */
+  @Override
+  public void warm(List<InputPart> stored, Stores stores) {
+    Batch input = Batches.net(stored.stream().map(InputPart::rows).toList());
+    apply(List.of(new InputPart(0, input)), stores, _ -> {});
   }
 
   @Override

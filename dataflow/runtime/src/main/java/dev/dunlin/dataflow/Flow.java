@@ -4,6 +4,7 @@ import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.procedures.ObjectProcedure;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
@@ -11,6 +12,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
+import dev.dunlin.segment.Increment;
 import dev.dunlin.store.Probe;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +22,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,10 +91,9 @@ final class Flow implements ShardFlow {
     backlog.countEpoch();
     age(epoch);
     SharedPlan shared = (SharedPlan) epochPlan;
-    if (watchers == null || !watchers.isFor(shared, watched)) {
-      watchers = new Watchers(shared, watched);
-    }
-    open.add(new Epoch(epoch, lastOpenedPlan, shared, watchers, Map.copyOf(tableChanges)));
+    open.add(
+        new Epoch(
+            epoch, lastOpenedPlan, shared, watchers(shared, watched), Map.copyOf(tableChanges)));
     lastOpenedPlan = shared;
   }
 
@@ -102,6 +105,18 @@ final class Flow implements ShardFlow {
       // the same rows, and a stage begins each epoch only once.
       requireNonNull(findEpoch(epoch)).delivered[Stage.behind(route)] = sections;
     }
+  }
+
+  @Override
+  public BooleanSupplier warm(Plan cutPlan, Set<RelationId> watched, Increment.Reader increment) {
+    adopt((SharedPlan) cutPlan);
+    LongStream.rangeClosed(increment.after() + 1, increment.through()).forEach(this::age);
+    return new Warming(operators, watchers((SharedPlan) cutPlan, watched), increment);
+  }
+
+  @Override
+  public void dropCaches() {
+    operators.values().forEach((ObjectProcedure<Running>) Running::dropCaches);
   }
 
   @Override
@@ -292,6 +307,13 @@ final class Flow implements ShardFlow {
     boolean isLast = view.suspension().filter(why -> why.lastVersion() == version).isPresent();
     long stored = isLast ? Long.MAX_VALUE : version;
     return new ViewRead(view, operator, stored, backlog.unstoredAt(operator, stored), select);
+  }
+
+  private Watchers watchers(SharedPlan of, Set<RelationId> watched) {
+    if (watchers == null || !watchers.isFor(of, watched)) {
+      watchers = new Watchers(of, watched);
+    }
+    return watchers;
   }
 
   private Runnable holdEpoch(long epoch) {

@@ -9,6 +9,7 @@ import dev.dunlin.operators.Floors;
 import dev.dunlin.operators.OneOff;
 import dev.dunlin.plan.Rel;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,18 @@ interface Holder {
    * #advance}, before its changes.
    */
   void snapshot(long epoch, Arc arc, Consumer<Batch> rows);
+
+  /**
+   * Brings its caches up to date with what another owner has stored, which the tree still lacks.
+   * The result does a step of that, and says whether more may be left. One that leaves its caches
+   * empty need do nothing.
+   */
+  default BooleanSupplier warm(Warming.Added added) {
+    return () -> false;
+  }
+
+  /** Drops all that {@link #warm} has cached. */
+  default void dropCaches() {}
 
   /** Frees some of its caches. */
   default void shrink() {}

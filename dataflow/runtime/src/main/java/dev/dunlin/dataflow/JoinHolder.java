@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,31 @@ final class JoinHolder implements Multiplier {
     while (lineage.multiplies() && !snapshots.isEmpty()) {
       advanceSnapshot();
     }
+  }
+
+  /** No row is joined. Each side's changes only show how often the other side was read. */
+  @Override
+  public BooleanSupplier warm(Warming.Added added) {
+    Sides now = sides();
+    List<BooleanSupplier> steps = new ArrayList<>();
+    for (int side = 0; side < JoinLayout.SIDES; side++) {
+      JoinStores stores = now.stores().get(side);
+      steps.add(
+          now.arrangements()
+              .get(side)
+              .warm(
+                  added.after(),
+                  added.through(),
+                  now.stores().get(1 - side).rowCountIn(added),
+                  stores.rowCountIn(added),
+                  stores.rowsIn(added)));
+    }
+    return () -> steps.getFirst().getAsBoolean() || steps.getLast().getAsBoolean();
+  }
+
+  @Override
+  public void dropCaches() {
+    sides = null;
   }
 
   @Override

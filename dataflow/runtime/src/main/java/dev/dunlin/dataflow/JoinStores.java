@@ -12,9 +12,11 @@ import dev.dunlin.operators.join.StoredRows;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -74,6 +76,24 @@ final class JoinStores implements StoredRows {
     Part part = parts.stream().filter(each -> each.number() == number).findFirst().orElseThrow();
     part.rows().add(epoch, rows);
     return padded(rows, part.places(), types);
+  }
+
+  /** About how many rows another owner has added to this side. */
+  long rowCountIn(Warming.Added added) {
+    return parts.stream()
+        .map(part -> added.parts().get(part.number()))
+        .mapToLong(rows -> rows == null ? 0 : rows.rowCount())
+        .sum();
+  }
+
+  /** Those rows. */
+  Iterator<Batch> rowsIn(Warming.Added added) {
+    return read(part -> {
+      Snapshot rows = added.parts().get(part.number());
+      return rows == null
+          ? Collections.emptyIterator()
+          : Iterators.ofSteps(rows.cursor(Arc.WHOLE)::advance);
+    });
   }
 
   /** Rows of some types, with these cells at their places and NULL at the others. */

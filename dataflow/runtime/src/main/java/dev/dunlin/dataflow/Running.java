@@ -22,6 +22,9 @@ final class Running {
   /** Whether its stage has it in the queue of operators with input. */
   boolean queued;
 
+  /** Whether it may have a cache from {@link Warming}. */
+  boolean isWarm;
+
   /** How often views were read from it in the last few seconds. */
   int recentReads;
 
@@ -49,6 +52,15 @@ final class Running {
 
     router = new Router(shard.ringShare());
     scanned = node.operator().step().canBeScanned();
+  }
+
+  /** Drops what {@link Warming} has cached. */
+  void dropCaches() {
+    if (isWarm) {
+      isWarm = false;
+      holder.dropCaches();
+      weigh();
+    }
   }
 
   /** To be called after it has worked, so that nothing has to visit the operators that have not. */

@@ -4,12 +4,14 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Probe;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -132,6 +134,18 @@ public interface ShardFlow {
 
   /** Evicts operators' caches until about this much is free. It goes by the last {@link #bytes}. */
   Eviction shrink(long bytes);
+
+  /**
+   * Brings the operators' caches up to date with a checkpoint that follows the tree's cut. No epoch
+   * has been opened. The result does a step of that, and says whether more may be left. What it
+   * adds to the tree is to be replaced by that checkpoint.
+   *
+   * @param plan that of the checkpoint's cut, or of a later one
+   */
+  BooleanSupplier warm(Plan plan, Set<RelationId> watched, Increment.Reader increment);
+
+  /** Drops all that {@link #warm} has cached, even in the middle of that work. */
+  void dropCaches();
 
   /**
    * Takes back the rows of a store that {@link Plan#isLoaded}, in any order. The store is live in

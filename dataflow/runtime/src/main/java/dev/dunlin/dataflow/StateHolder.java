@@ -18,15 +18,18 @@ import dev.dunlin.operators.state.KeptRows;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.operators.state.Stores;
+import dev.dunlin.operators.state.Warmable;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.Snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +39,7 @@ class StateHolder implements Holder {
   /** Larger input is applied in slices, so that other work gets its turns. */
   private static final int SLICE_ROWS = 4_096;
 
-  final OperatorState state;
+  OperatorState state;
 
   private final Operator operator;
   private final ShardFlow.Shard shard;
@@ -139,6 +142,37 @@ class StateHolder implements Holder {
       trial.apply(InputPart.merge(more), new Stores.Draft(parts, version), changes::add);
     }
     return changes;
+  }
+
+  /** All parts are stored by the same key, so an arc has the whole input of its keys. */
+  @Override
+  public BooleanSupplier warm(Warming.Added added) {
+    if (!(state instanceof Warmable warmable)
+        || readsWholePartitions()
+        || Blame.isOpenEnded(operator.step())) {
+      return () -> false;
+    }
+    long rowCount = added.parts().values().stream().mapToLong(Snapshot::rowCount).sum();
+    long arcLength = Math.ceilDiv(Arc.TURN, 1 + rowCount / SLICE_ROWS);
+    long[] from = {0};
+    return () -> {
+      Arc arc = new Arc(from[0], Math.min(Arc.TURN, from[0] + arcLength));
+      from[0] = arc.to();
+      List<InputPart> stored = new ArrayList<>();
+      added
+          .parts()
+          .forEach((part, rows) -> rows.scan(arc, some -> stored.add(new InputPart(part, some))));
+      if (!stored.isEmpty()) {
+        warmable.warm(InputPart.merge(stored), live(added.through()));
+      }
+      return arc.to() < Arc.TURN;
+    };
+  }
+
+  @Override
+  public void dropCaches() {
+    state = newState();
+    state.showOnly(Objects.requireNonNullElse(wanted, Floors.NONE));
   }
 
   @Override

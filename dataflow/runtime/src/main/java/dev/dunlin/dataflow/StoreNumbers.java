@@ -20,6 +20,11 @@ final class StoreNumbers {
     return (int) store & ((1 << PART_BITS) - 1);
   }
 
+  /** Takes a number {@link #inTree}. */
+  static boolean isOfOperator(long store) {
+    return store >>> 56 == inTree(0, 0) >>> 56;
+  }
+
   static boolean isHalt(long store) {
     return partOf(store) == HALT_PART;
   }

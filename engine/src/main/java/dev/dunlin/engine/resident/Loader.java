@@ -60,13 +60,10 @@ final class Loader {
     }
   }
 
-  /** Lets a running shard read from the files of a safe cut, in place of its memtables. */
-  void refresh(Resident resident, long cut, Sieve sieve) {
+  /** Gives the files of a safe cut on the hub, unless they or the resident are gone. */
+  void open(Resident resident, long cut, Sieve sieve, Consumer<Manifest> take) {
     archive.open(
-        resident.id(),
-        cut,
-        sieve,
-        new Reading<>(resident, resident.worker()::offer, Loader::release, () -> {}));
+        resident.id(), cut, sieve, new Reading<>(resident, take, Loader::release, () -> {}));
   }
 
   private void loadNotices(Resident resident, long cut) {

@@ -15,12 +15,14 @@ import dev.dunlin.engine.shard.Footprint;
 import dev.dunlin.engine.shard.ShardSieve;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.engine.shard.WorkerThread;
+import dev.dunlin.overlay.Heirs;
 import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.StateTree;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +47,9 @@ public final class Residents {
     void horizonMoved(long oldestWanted);
   }
 
+  /** With more epochs unfinished, a node has no time for the shards that it keeps warm. */
+  private static final int SLACK_EPOCHS_MAX = 4;
+
   private final Ledger ledger;
   private final Lifetimes lifetimes;
   private final Archive archive;
@@ -53,6 +58,7 @@ public final class Residents {
   private final Memory memory;
   private final CacheBudget cacheBudget;
   private final Loader loader;
+  private final WarmReplicas warm;
   private final Horizon horizon = new Horizon();
   private final Map<ShardId, Shard> shards = new TreeMap<>();
   private final Map<ShardId, Resident> residents = new TreeMap<>();
@@ -77,6 +83,7 @@ public final class Residents {
     this.hub = hub;
     this.threads = threads.stream().map(WorkerThread::new).toList();
     loader = new Loader(ledger, archive, hub, new FromLoader());
+    warm = new WarmReplicas(loader);
   }
 
   public Ledger ledger() {
@@ -165,11 +172,29 @@ public final class Residents {
         .filter(id -> !residents.containsKey(id))
         .forEach(this::renew);
     listOwned();
+    warm.keep(toKeepWarm(ring, self), shard -> newResident(shard, new FromWorker()));
+  }
+
+  /** A node that owns no shard hears of no cuts, and one that is still copying cannot open them. */
+  private List<Shard> toKeepWarm(Ring ring, NodeId self) {
+    Map<NodeId, Map<ShardId, NodeId>> heirs = new HashMap<>();
+    return ring.keptBy(self).stream()
+        .filter(shard -> !owned.isEmpty() && shard.complete().contains(self))
+        .filter(shard -> !residents.containsKey(shard.id()))
+        .filter(shard ->
+            self.equals(
+                heirs
+                    .computeIfAbsent(shard.owner(), owner -> Heirs.of(ring.roster(), owner))
+                    .get(shard.id())))
+        .toList();
   }
 
   /** Returns the last epoch that is the same in the current history as in this node's memory. */
   private long enter(Histories histories) {
     long sharedEpoch = histories.sharedWith(history);
+    if (history != histories.current()) {
+      warm.clear();
+    }
     history = histories.current();
     // Shards can be loaded again, but the catalog and what clients were sent cannot be taken back.
     check(
@@ -238,7 +263,10 @@ public final class Residents {
         .rulesAt(cut)
         .ifPresent(rules -> {
           archive.safe(cut, ShardSieve.liveStores(rules));
-          owned.forEach(resident -> loader.refresh(resident, cut, resident.sieve(rules)));
+          for (Resident resident : owned) {
+            loader.open(resident, cut, resident.sieve(rules), resident.worker()::offer);
+          }
+          warm.safe(cut, rules);
         });
   }
 
@@ -260,13 +288,15 @@ public final class Residents {
     ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax(), owned.size()));
   }
 
-  /** Makes an empty resident, in place of any that there is. */
+  /** Makes a resident that has not been opened, in place of any that there is. */
   private Resident renew(ShardId id) {
     Resident old = residents.remove(id);
     if (old != null) {
       old.abandon();
     }
-    Resident resident = newResident(requireNonNull(shards.get(id)), new FromWorker());
+    Resident resident =
+        warm.take(id)
+            .orElseGet(() -> newResident(requireNonNull(shards.get(id)), new FromWorker()));
     residents.put(id, resident);
     return resident;
   }
@@ -284,11 +314,17 @@ public final class Residents {
   }
 
   private double loadOf(Executor thread) {
-    return residents.values().stream()
-        .filter(resident -> resident.thread.equals(thread))
-        .map(resident -> requireNonNull(shards.get(resident.id())))
-        .mapToDouble(this::loadOf)
-        .sum();
+    double warmLoad =
+        warm.all().stream()
+            .filter(resident -> resident.thread.equals(thread))
+            .mapToDouble(resident -> resident.range.share() / 4)
+            .sum();
+    return warmLoad
+        + residents.values().stream()
+            .filter(resident -> resident.thread.equals(thread))
+            .map(resident -> requireNonNull(shards.get(resident.id())))
+            .mapToDouble(this::loadOf)
+            .sum();
   }
 
   /** Halves will do the work of the shard that is splitting. A successor only loads. */
@@ -356,6 +392,7 @@ public final class Residents {
     @Override
     public void finished(ShardId shard, long epoch) {
       resident(shard).finish(epoch);
+      warm.setSlack(ledger.current() - Residents.this.finished() <= SLACK_EPOCHS_MAX);
       moveHorizon();
       if (listener != null) {
         listener.queueTurn();
@@ -364,6 +401,9 @@ public final class Residents {
 
     @Override
     public void damaged(ShardId shard, String why) {
+      if (warm.drop(shard)) {
+        return;
+      }
       archive.damaged(shard, why);
       renew(shard);
       listOwned();

@@ -63,6 +63,14 @@ public final class CacheBudget {
       return heldBytes;
     }
 
+    /** Weighs the caches of a shard that is only kept warm, and says whether they may stay. */
+    boolean fitInSpareRoom() {
+      hold(flow.bytes() + state.cacheBytes());
+      state.limitCache(shareBytes() / 2);
+      // The rest is for the running shards to grow into until the next cut.
+      return usedBytes.get() <= bytesMax / 8 * 7;
+    }
+
     /**
      * The operator that kept the most in the last eviction, if the shard had to evict. Any thread
      * may ask.

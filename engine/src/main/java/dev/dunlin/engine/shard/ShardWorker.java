@@ -48,8 +48,8 @@ import org.jspecify.annotations.Nullable;
  * One shard on its worker thread. The hub calls the public methods, which only queue work, and
  * hears of the results through a {@link Hub} and a {@link Trunk}, on its own thread.
  *
- * <p>A shard starts at epoch 0 with nothing. It may be <em>opened</em> at a cut, and then
- * <em>runs</em> from its log. It lives across rosters, and connects under each.
+ * <p>A shard starts at epoch 0 with nothing. It may be kept warm, be <em>opened</em> at a cut, and
+ * then <em>runs</em> from its log. It lives across rosters, and connects under each.
  */
 public final class ShardWorker {
   /** What a shard tells the hub. */
@@ -92,6 +92,7 @@ public final class ShardWorker {
   private final Outputs outputs;
   private final Switches switches = new Switches(flow);
   private final CacheBudget.Account caches;
+  private final CacheWarmer warmer;
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Answers answers;
@@ -129,6 +130,7 @@ public final class ShardWorker {
 
     tables = new Tables(shard, state);
     caches = budget.open(state, flow);
+    warmer = new CacheWarmer(shard, state, flow, caches, settings, turns);
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new History(shard.id(), state);
     outputs = new Outputs(history);
@@ -142,15 +144,23 @@ public final class ShardWorker {
    */
   public void open(Manifest manifest, Rules rules, Runnable done) {
     manifests.add(manifest);
-    turns.submit(() -> {
-      state.startFrom(manifests.remove());
-      queueLoad(
-          new Restorer(state, manifest, rules, (store, rows) -> load(store, rows, rules)),
-          () -> {
-            loaded(manifest.cut(), rules);
-            turns.tellHub(done);
-          });
-    });
+    turns.submit(() ->
+        warmer.finishAt(
+            manifests.remove(),
+            rules,
+            () ->
+                queueLoad(
+                    new Restorer(state, manifest, rules, (store, rows) -> load(store, rows, rules)),
+                    () -> {
+                      loaded(manifest.cut(), rules);
+                      turns.tellHub(done);
+                    })));
+  }
+
+  /** Brings its caches up to a safe cut, before it is opened. {@code done} runs on the hub. */
+  public void warm(Manifest manifest, Rules rules, Runnable done) {
+    manifests.add(manifest);
+    turns.submit(() -> warmer.warmTo(manifests.remove(), rules, () -> turns.tellHub(done)));
   }
 
   /** Gives it the files of a safe cut, to read in place of the rows that it holds. */
@@ -350,6 +360,7 @@ public final class ShardWorker {
       questions.abandon();
       caches.close();
       state.close();
+      warmer.close();
       manifests.forEach(manifest -> manifest.release().run());
     });
   }

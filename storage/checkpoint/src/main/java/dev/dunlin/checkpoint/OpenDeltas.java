@@ -7,6 +7,7 @@ import dev.dunlin.core.disk.Disk;
 import dev.dunlin.segment.ByteSource;
 import dev.dunlin.segment.DamagedSegmentError;
 import dev.dunlin.segment.Directory;
+import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Segment;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class OpenDeltas {
   Manifest open(ShardId shard, long cut, List<Delta> tiling) {
     List<Key> keys = new ArrayList<>();
     List<Segment> opened = new ArrayList<>();
+    List<Increment> increments = new ArrayList<>();
     try {
       for (Delta delta : tiling) {
         Key key = new Key(delta, !delta.label().maker().equals(shard));
@@ -50,12 +52,17 @@ final class OpenDeltas {
         segment.users++;
         keys.add(key);
         opened.add(segment.value);
+        increments.add(new Increment(delta.span().after(), delta.span().through(), segment.value));
+        if (delta.span().isMerged()) {
+          increments.clear();
+        }
       }
     } catch (DamagedSegmentError damage) {
       keys.forEach(this::release);
       throw damage;
     }
-    return new Manifest(cut, opened, () -> host.loop.execute(() -> keys.forEach(this::release)));
+    return new Manifest(
+        cut, opened, increments, () -> host.loop.execute(() -> keys.forEach(this::release)));
   }
 
   private Segment read(Key key) {

@@ -11,10 +11,25 @@ import java.util.stream.IntStream;
 /**
  * The segments that add up to a shard's state at a cut, oldest first.
  *
+ * @param increments the last of the segments, as far back as none is merged
  * @param release lets go of their files. To be run once, on any thread, after the last read
  */
-public record Manifest(long cut, List<Segment> segments, Runnable release) {
+public record Manifest(
+    long cut, List<Segment> segments, List<Increment> increments, Runnable release) {
   public static final Manifest EMPTY = new Manifest(0, List.of(), () -> {});
+
+  /** One that does not say which of its segments are increments. */
+  public Manifest(long cut, List<Segment> segments, Runnable release) {
+    this(cut, segments, List.of(), release);
+  }
+
+  /** The increments that lead here from an earlier cut, unless some have been merged. */
+  public Optional<List<Increment>> since(long earlierCut) {
+    List<Increment> later =
+        increments.stream().dropWhile(increment -> increment.after() < earlierCut).toList();
+    long start = later.isEmpty() ? cut : later.getFirst().after();
+    return start == earlierCut ? Optional.of(later) : Optional.empty();
+  }
 
   /** The stores that have a run, in order. */
   public long[] stores() {

@@ -70,9 +70,12 @@ public final class StateTree {
     files = new OpenSegments(shardHolds, cache);
   }
 
-  /** Starts from a cut in place of epoch 0. Nothing has been added. */
+  /** Starts from a cut, and forgets all that has been added. It has had no cut of its own. */
   public void startFrom(Manifest manifest) {
-    check(memtablesByStore.isEmpty() && generations.size() == 1, "the tree has been in use");
+    check(generations.size() == 1 && offered.isEmpty(), "the tree has been in use");
+    generations.getFirst().memtables.forEach(this::remove);
+    due.clear();
+    dueBytes = 0;
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
     readableFrom = manifest.cut();

@@ -12,6 +12,7 @@ import dev.dunlin.operators.state.KeyCache;
 import dev.dunlin.operators.state.KeyTable;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.operators.state.Stores;
+import dev.dunlin.operators.state.Warmable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One shard's groups. The stores have their partials, which add up with no read. To give changes,
  * it copies each group as it is first touched, updates it, and compares the results of the two.
  */
-public final class AggregateState implements OperatorState {
+public final class AggregateState implements OperatorState, Warmable {
   static final int BATCH_GROUPS_MAX = 2048;
 
   /** How many times more it costs to load a group that has bags. */
@@ -88,6 +89,12 @@ public final class AggregateState implements OperatorState {
       update(input, stores, changes);
     }
     isNew = false;
+  }
+
+  @Override
+  public void warm(List<InputPart> stored, Stores stores) {
+    update(
+        stored.stream().filter(part -> part.number() < layout.partCount()).toList(), stores, null);
   }
 
   @Override

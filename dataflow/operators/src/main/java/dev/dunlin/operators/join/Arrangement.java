@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,10 +88,43 @@ public final class Arrangement {
     return cache != null && cached.isWhole() ? cache.size() : stored.rowCount();
   }
 
+  /**
+   * Goes from one version to a later one that another owner has stored, and fills the cache as that
+   * owner's reads would have. The result does a step of that, and says whether more is left.
+   *
+   * @param changes is left unread if there is no cache
+   */
+  public BooleanSupplier warm(
+      long version, long later, long readCount, long changeCount, Iterator<Batch> changes) {
+    advanceTo(version);
+    account(CHANGES_PER_READ * readCount - changeCount);
+    long[] readsLeft = {readCount};
+    return () -> {
+      if (readsLeft[0] > 0 && mayGrow()) {
+        long reads = Math.min(readsLeft[0], FILL_ROWS_MAX / MISS_COST_ROWS);
+        readsLeft[0] -= reads;
+        fill(reads);
+        return true;
+      }
+      // The tree lacks the changes, so nothing may be scanned once the cache has any of them.
+      readsLeft[0] = 0;
+      if (cache != null && changes.hasNext()) {
+        cache.add(cached.select(changes.next(), key));
+        return true;
+      }
+      cacheVersion = later;
+      return false;
+    };
+  }
+
   /** Tells of rows that have been stored. */
   void changed(long epoch, Batch rows) {
     waiting.add(new Change(epoch, rows));
-    balanceRows -= rows.size();
+    account(-rows.size());
+  }
+
+  private void account(long gainRows) {
+    balanceRows = Math.min(balanceMax(), balanceRows + gainRows);
     if (balanceRows <= -balanceMax()) {
       dropCache();
       balanceRows = -balanceMax();
@@ -133,11 +167,10 @@ public final class Arrangement {
 
   /** The distinct keys that are not cached, once the cache has grown for them. */
   private Batch missing(List<Column> keys, int size) {
-    balanceRows = Math.min(balanceMax(), balanceRows + (long) CHANGES_PER_READ * size);
+    account((long) CHANGES_PER_READ * size);
     bytesMax += size;
-    if (caches && !cached.isWhole() && balanceRows > 0 && bytes() < bytesMax) {
-      fillCreditRows = Math.min(FILL_ROWS_MAX, fillCreditRows + (long) MISS_COST_ROWS * size);
-      fill();
+    if (mayGrow()) {
+      fill(size);
     }
     if (cached.isWhole()) {
       return Batch.inserts(List.of(), 0);
@@ -148,8 +181,13 @@ public final class Arrangement {
         : Hashing.within(distinct, distinct.columns(), hash -> !cached.holds(hash));
   }
 
-  /** Spends the credit on the next stretch of the circle. */
-  private void fill() {
+  private boolean mayGrow() {
+    return caches && !cached.isWhole() && balanceRows > 0 && bytes() < bytesMax;
+  }
+
+  /** Spends what some reads have earned on the next stretch of the circle. */
+  private void fill(long readCount) {
+    fillCreditRows = Math.min(FILL_ROWS_MAX, fillCreditRows + MISS_COST_ROWS * readCount);
     long rowCount = Math.max(1, stored.rowCount());
     if (fillCreditRows < Math.min(rowCount, FILL_ROWS_MIN)) {
       return;

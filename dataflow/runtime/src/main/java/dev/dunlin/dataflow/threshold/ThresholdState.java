@@ -12,6 +12,7 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.operators.state.Stores;
+import dev.dunlin.operators.state.Warmable;
 import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * cells and so never reads. So does a busy window that began earlier, whose cache fills as its rows
  * come. All other windows share one cache, which reads each cell when it is new.
  */
-public final class ThresholdState implements OperatorState {
+public final class ThresholdState implements OperatorState, Warmable {
   private static final int WINDOWS_MAX = 64;
 
   /** Bounds the pause in which a cache grows. */
@@ -89,6 +90,11 @@ public final class ThresholdState implements OperatorState {
       add(bounds.mask(rows.hasDeletes() ? Folding.consolidate(rows) : rows), stores, out);
     }
     evict(cache -> cache.cells.bytes() > CACHE_BYTES_MAX);
+  }
+
+  @Override
+  public void warm(List<InputPart> stored, Stores stores) {
+    apply(stored, stores, null);
   }
 
   @Override

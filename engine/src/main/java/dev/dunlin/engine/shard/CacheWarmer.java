@@ -1,0 +1,172 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Lists;
+import dev.dunlin.dataflow.ShardFlow;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.Increment;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a shard that does not run yet from one safe cut to the next, on its worker. Between two
+ * cuts the operators' caches are either brought up to date from the checkpoint, or dropped. So at
+ * each cut they agree with the tree, and the shard can be opened there.
+ */
+final class CacheWarmer {
+  /** The rows of a checkpoint are all in memory at once, so it may be this many memtables long. */
+  private static final int INCREMENT_MEMTABLES_MAX = 4;
+
+  /** Caches that did not fit are left empty for this many cuts, and twice as many each time. */
+  private static final int REST_CUTS_MIN = 8;
+
+  private static final int REST_CUTS_MAX = 512;
+
+  private record Goal(Manifest manifest, Rules rules, boolean isLast, Runnable done) {}
+
+  private final Shard shard;
+  private final StateTree state;
+  private final ShardFlow flow;
+  private final CacheBudget.Account caches;
+  private final SegmentSettings settings;
+  private final Turns turns;
+  private final Deque<Goal> goals = new ArrayDeque<>();
+
+  /** Those that lead to the first goal. The first is under way if there are steps. */
+  private final Deque<Increment> increments = new ArrayDeque<>();
+
+  private @Nullable BooleanSupplier steps;
+
+  /** What the tree reads. It is released here, since each increment extends it. */
+  private Manifest base = Manifest.EMPTY;
+
+  private int restCuts = REST_CUTS_MIN;
+  private int restingCuts;
+
+  CacheWarmer(
+      Shard shard,
+      StateTree state,
+      ShardFlow flow,
+      CacheBudget.Account caches,
+      SegmentSettings settings,
+      Turns turns) {
+    this.shard = shard;
+    this.state = state;
+    this.flow = flow;
+    this.caches = caches;
+    this.settings = settings;
+    this.turns = turns;
+  }
+
+  /** Goes on to a cut that these rules govern, while the worker has nothing else to do. */
+  void warmTo(Manifest manifest, Rules rules, Runnable done) {
+    add(new Goal(manifest, rules, false, done));
+  }
+
+  /** Goes on to the cut at which the shard is to run, and leaves that manifest to the tree. */
+  void finishAt(Manifest manifest, Rules rules, Runnable done) {
+    add(new Goal(manifest, rules, true, done));
+  }
+
+  void close() {
+    base.release().run();
+    goals.forEach(goal -> goal.manifest().release().run());
+  }
+
+  private void add(Goal goal) {
+    goals.add(goal);
+    if (goals.size() == 1) {
+      begin(goal);
+    }
+  }
+
+  private void begin(Goal goal) {
+    List<Increment> way = goal.manifest().since(base.cut()).orElse(null);
+    long bytesMax = INCREMENT_MEMTABLES_MAX * settings.memtableBytes();
+    if (way == null
+        || base.equals(Manifest.EMPTY)
+        || way.stream().anyMatch(increment -> increment.segment().length() > bytesMax)) {
+      flow.dropCaches();
+    } else {
+      increments.addAll(way);
+    }
+    queueStep();
+  }
+
+  private void queueStep() {
+    if (goals.getLast().isLast()) {
+      turns.addSlice(this::step);
+    } else {
+      turns.addChore(this::step);
+    }
+  }
+
+  private void step() {
+    Goal goal = goals.getFirst();
+    if (increments.isEmpty()) {
+      reach(goal);
+      return;
+    }
+    if (steps == null) {
+      steps =
+          flow.warm(
+              goal.rules().plan(),
+              goal.rules().watches().views(),
+              new Increment.Reader(increments.getFirst(), shard::holds, settings));
+    }
+    if (!steps.getAsBoolean()) {
+      steps = null;
+      Increment taken = increments.removeFirst();
+      readFrom(
+          new Manifest(
+              taken.through(),
+              Lists.concat(base.segments(), List.of(taken.segment())),
+              base.release()));
+    }
+    if (!goals.getLast().isLast() && !caches.fitInSpareRoom()) {
+      rest();
+    }
+    queueStep();
+  }
+
+  private void rest() {
+    steps = null;
+    increments.clear();
+    flow.dropCaches();
+    restingCuts = restCuts;
+    restCuts = Math.min(REST_CUTS_MAX, 2 * restCuts);
+  }
+
+  private void reach(Goal goal) {
+    goals.removeFirst();
+    Manifest old = base;
+    if (goal.isLast()) {
+      base = Manifest.EMPTY;
+      state.startFrom(goal.manifest());
+    } else if (restingCuts > 0) {
+      restingCuts--;
+      readFrom(Manifest.EMPTY);
+      goal.manifest().release().run();
+      var _ = caches.fitInSpareRoom();
+    } else {
+      readFrom(goal.manifest());
+    }
+    old.release().run();
+    goal.done().run();
+    if (!goals.isEmpty()) {
+      begin(goals.getFirst());
+    }
+  }
+
+  /** This also throws away what the operators have stored, since the manifest has it. */
+  private void readFrom(Manifest manifest) {
+    base = manifest;
+    state.startFrom(new Manifest(manifest.cut(), manifest.segments(), () -> {}));
+  }
+}

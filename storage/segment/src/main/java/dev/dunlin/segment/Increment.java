@@ -1,0 +1,44 @@
+package dev.dunlin.segment;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+
+/**
+ * All that entered a shard's stores in the epochs {@code (after, through]}. It is a segment that no
+ * merge has touched, so it still has every retraction.
+ */
+public record Increment(long after, long through, Segment segment) {
+  /** Reads an increment's stores, on one thread. */
+  public static final class Reader {
+    private final Increment increment;
+    private final Manifest manifest;
+    private final StateTree tree;
+
+    /** It gives only the rows of the shard that holds some points of the ring. */
+    public Reader(Increment increment, LongPredicate shardHolds, SegmentSettings settings) {
+      this.increment = increment;
+      manifest = new Manifest(increment.through(), List.of(increment.segment()), () -> {});
+      tree = new StateTree(shardHolds, settings);
+      tree.startFrom(manifest);
+    }
+
+    public long after() {
+      return increment.after();
+    }
+
+    public long through() {
+      return increment.through();
+    }
+
+    /** The stores that have a run, in order. */
+    public long[] stores() {
+      return manifest.stores();
+    }
+
+    /** Empty if the store has no run. */
+    public Optional<Snapshot> rowsOf(long store) {
+      return manifest.layoutOf(store).map(layout -> tree.open(store, layout).latest());
+    }
+  }
+}
