@@ -50,18 +50,21 @@ final class RankCut {
   /** How many cached rows it has gained since it was last trimmed. */
   private static final int GAINED = LAST_CACHED + 1;
 
-  /** How often its rest has been read. Each time multiplies the spare rows that it keeps. */
-  private static final int REFILLS = LAST_CACHED + 2;
+  /** How many spare rows it keeps because its rest has been read. */
+  private static final int EARNED_SPARES = LAST_CACHED + 2;
 
-  static final int NUMBER_COUNT = REFILLS + 1;
+  static final int NUMBER_COUNT = EARNED_SPARES + 1;
 
   private static final long PLACES_MAX = 100_000;
   private static final int SPARES_MIN = 2;
 
-  /** When a window expires, all its rows sink together, and each refill reads all of them. */
-  private static final int DOUBLINGS_PER_REFILL = 4;
+  /**
+   * When a window expires, all its rows sink together, and each refill reads all of them. So a
+   * refill keeps this many times the spare rows that have just run out.
+   */
+  private static final int REFILL_FACTOR = 16;
 
-  private static final int DOUBLINGS_MAX = 15;
+  private static final int EARNED_SPARES_MAX = 1 << 16;
 
   private final RankState rank;
   private final RowOrder order;
@@ -148,7 +151,6 @@ final class RankCut {
         unstored.forEach(rows -> stores.add(REST, rows));
         unstored.clear();
         hasMore = readAgain(ids[at], owners[at]);
-        partitions.addNumber(ids[at], REFILLS, 1);
       }
     }
   }
@@ -159,7 +161,10 @@ final class RankCut {
     List<Batch> found = new ArrayList<>();
     stores.get(LEADERS, key, 1, found::add);
     // The leaders are still the old ones, so the rest may hold a delete for each of them.
-    long count = rank.placeMax + spares(id) + found.stream().mapToLong(Batch::size).sum();
+    long needed = rank.placeMax + found.stream().mapToLong(Batch::size).sum();
+    long earned = Math.min(EARNED_SPARES_MAX, REFILL_FACTOR * spares(id));
+    partitions.setNumber(id, EARNED_SPARES, earned);
+    long count = needed + spares(id);
     List<Batch> best = new ArrayList<>();
     stores.get(
         REST,
@@ -167,10 +172,12 @@ final class RankCut {
         1,
         more -> {
           best.add(more);
-          Batch all = Batch.concat(best);
-          best.clear();
-          best.add(upTo(all, all, count));
+          if (best.stream().mapToLong(Batch::size).sum() > 2 * count) {
+            keepFirst(best, count);
+          }
         });
+    keepFirst(best, count);
+
     boolean hasMore = !best.isEmpty() && best.getFirst().size() >= count;
     if (hasMore) {
       found.replaceAll(leaders -> upTo(leaders, best.getFirst(), count));
@@ -185,6 +192,15 @@ final class RankCut {
             Arrays.stream(old).mapToLong(row -> -rank.newWeight(row)).toArray()));
     rank.add(Folding.consolidate(Batch.concat(found)));
     return hasMore;
+  }
+
+  /** Leaves one batch, with about the first {@code count} of these rows. */
+  private void keepFirst(List<Batch> rows, long count) {
+    if (!rows.isEmpty()) {
+      Batch all = Batch.concat(rows);
+      rows.clear();
+      rows.add(all.size() <= count ? all : upTo(all, all, count));
+    }
   }
 
   /** Those of some rows that sort no later than the {@code count}th of some others. */
@@ -268,8 +284,7 @@ final class RankCut {
   }
 
   private long spares(int id) {
-    long doublings = Math.min(DOUBLINGS_PER_REFILL * partitions.number(id, REFILLS), DOUBLINGS_MAX);
-    return rank.placeMax / 2 + ((long) SPARES_MIN << doublings);
+    return rank.placeMax / 2 + SPARES_MIN + partitions.number(id, EARNED_SPARES);
   }
 
   private int[] ownersOf(int[] ids) {

@@ -130,7 +130,7 @@ public final class Closer {
         if (closableAtMillis > nowMillis) {
           return closableAtMillis;
         }
-        if (expiry.closeEpoch(id)) {
+        if (expiry.closeEpoch(id, unfinished)) {
           pace.want(current + 1);
         }
         reservations.opened(id, current + 1, piece -> expiry.append(id, piece));

@@ -10,6 +10,7 @@ import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.engine.shard.ExpiryPlan;
 import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.engine.shard.SweepPace;
 import dev.dunlin.log.InputLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,16 +38,18 @@ final class Expiry {
 
   /** What has been logged for a shard. Its worker may be several epochs behind that. */
   private static final class Logged {
-    final Map<Swept, Long> cursors = new HashMap<>();
+    final Map<Swept, SweepPace> paces = new HashMap<>();
     ClusterTime time = ClusterTime.UNKNOWN;
     long changesThrough;
 
-    /** An arc as long as the one that is advised, from where the last ended. */
-    Arc next(Swept swept, Arc advised) {
-      long from = cursors.getOrDefault(swept, advised.from());
-      Arc arc = new Arc(from, from + advised.to() - advised.from());
-      cursors.put(swept, arc.to() % Arc.TURN);
-      return arc;
+    /** The next arc of a sweep, which may be empty. */
+    Arc next(Swept swept, ExpiryPlan.Progress progress, boolean isDue, boolean isBehind) {
+      SweepPace pace = paces.computeIfAbsent(swept, _ -> new SweepPace(progress));
+      if (isDue) {
+        return pace.next(progress, isBehind);
+      }
+      pace.rest(progress);
+      return Arc.EMPTY;
     }
   }
 
@@ -78,7 +81,7 @@ final class Expiry {
     for (ShardWorker worker : residents.ownedWorkers()) {
       ExpiryPlan plan = worker.expiryPlan();
       if (hasOldOutcomes(plan)
-          || (dates().hasRetention() && plan.slices().stream().anyMatch(this::isDue))) {
+          || (dates().hasRetention() && plan.tables().stream().anyMatch(this::isDue))) {
         return true;
       }
     }
@@ -97,17 +100,22 @@ final class Expiry {
     log.append(shard, piece);
   }
 
-  /** Closes a shard's open epoch, and says whether the next has writes already. */
-  boolean closeEpoch(ShardId shard) {
+  /**
+   * Closes a shard's open epoch, and says whether the next has writes already.
+   *
+   * @param unfinished how many epochs this node has yet to finish, with this one
+   */
+  boolean closeEpoch(ShardId shard, long unfinished) {
+    boolean isBehind = unfinished > TableDates.EXPIRY_PERIOD_EPOCHS + 1;
     ExpiryPlan plan = residents.worker(shard).expiryPlan();
     List<Slice.OnArc> slices =
-        isForExpiry(log.openEpoch(shard)) ? dueSlices(logged(shard), plan) : List.of();
+        isForExpiry(log.openEpoch(shard)) ? dueSlices(logged(shard), plan, isBehind) : List.of();
     if (!slices.isEmpty()
         || (plan.wantsDate() && !time.isInDoubt() && !time.equals(logged(shard).time))) {
       tick(shard, slices);
     }
     if (log.openEpoch(shard) % TableDates.EXPIRY_PERIOD_EPOCHS == 0) {
-      forgetIfDue(shard, plan);
+      forgetIfDue(shard, plan, isBehind);
     }
     log.closeEpoch(shard);
     List<byte[]> waited = held.remove(shard);
@@ -117,15 +125,17 @@ final class Expiry {
     return waited != null;
   }
 
-  private List<Slice.OnArc> dueSlices(Logged before, ExpiryPlan plan) {
+  private List<Slice.OnArc> dueSlices(Logged before, ExpiryPlan plan, boolean isBehind) {
     List<Slice.OnArc> slices = new ArrayList<>();
-    for (ExpiryPlan.Due due : plan.slices()) {
-      Slice.OnArc slice = due.slice();
-      if (isDue(due)) {
-        slices.add(
-            slice.with(
-                before.next(
-                    new Swept(Optional.of(slice.table()), slice.isOfTombstones()), slice.arc())));
+    for (ExpiryPlan.Due due : plan.tables()) {
+      Arc arc =
+          before.next(
+              new Swept(Optional.of(due.table()), due.isOfTombstones()),
+              due.progress(),
+              isDue(due),
+              isBehind);
+      if (!arc.isEmpty()) {
+        slices.add(new Slice.OnArc(due.table(), due.isOfTombstones(), arc));
       }
     }
     return slices;
@@ -135,15 +145,12 @@ final class Expiry {
     return clockMicros() > due.afterMicros();
   }
 
-  private void forgetIfDue(ShardId shard, ExpiryPlan plan) {
+  private void forgetIfDue(ShardId shard, ExpiryPlan plan, boolean isBehind) {
     Logged before = logged(shard);
-    if (hasOldOutcomes(plan)) {
+    Arc arc = before.next(Swept.OUTCOMES, plan.outcomes(), hasOldOutcomes(plan), isBehind);
+    if (!arc.isEmpty()) {
       long through = lastOlderThan(residents.lifetimes().writes(), plan);
-      log.append(
-          shard,
-          new Command.Forget(
-                  through, residents.producersMax(), before.next(Swept.OUTCOMES, plan.outcomes()))
-              .encode());
+      log.append(shard, new Command.Forget(through, residents.producersMax(), arc).encode());
     }
 
     // No result depends on the changes that are kept, so this is not logged.

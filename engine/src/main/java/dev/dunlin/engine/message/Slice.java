@@ -15,9 +15,6 @@ public sealed interface Slice {
 
   /** The rows, or the tombstones, whose keys hash onto an arc. */
   record OnArc(RelationId table, boolean isOfTombstones, Arc arc) implements Slice {
-    public OnArc with(Arc other) {
-      return new OnArc(table, isOfTombstones, other);
-    }
 
     void write(WireWriter out) {
       out.writeInt(table.number())

@@ -1,26 +1,37 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.core.Arc;
-import dev.dunlin.engine.message.Slice;
+import dev.dunlin.core.RelationId;
 import java.util.List;
 
 /**
  * What a shard would like to let go of next. It only advises the hub: the log says what does go.
  *
- * @param slices of its tables that have a retention
- * @param outcomes the next slice of its remembered writes
+ * @param tables the sweeps of its tables that have a retention
+ * @param outcomes the sweep of its remembered writes
  * @param earliestOutcome none of those is of an earlier epoch
  * @param wantsDate whether it has kept something since its last date
  */
 public record ExpiryPlan(
-    List<Due> slices,
-    Arc outcomes,
+    List<Due> tables,
+    Progress outcomes,
     long earliestOutcome,
     EpochDates.Dates dates,
     boolean wantsDate) {
   static final ExpiryPlan NONE =
-      new ExpiryPlan(List.of(), Arc.EMPTY, Long.MAX_VALUE, EpochDates.Dates.NONE, false);
+      new ExpiryPlan(
+          List.of(), new Progress(0, 0, 0, -1), Long.MAX_VALUE, EpochDates.Dates.NONE, false);
 
-  /** A slice that may have something to expire, once the clock has passed a time. */
-  public record Due(long afterMicros, Slice.OnArc slice) {}
+  /** A sweep that may have something to expire, once the clock has passed a time. */
+  public record Due(
+      RelationId table, boolean isOfTombstones, long afterMicros, Progress progress) {}
+
+  /**
+   * Where a sweep has got to.
+   *
+   * @param rowCount about how many rows its store has
+   * @param writtenRows how many it has been given since the sweep began
+   * @param density the rows that its last slice took for each point of the arc, or below 0 if that
+   *     is not known
+   */
+  public record Progress(long cursor, long rowCount, long writtenRows, double density) {}
 }

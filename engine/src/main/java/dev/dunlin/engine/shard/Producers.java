@@ -2,7 +2,6 @@ package dev.dunlin.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
@@ -107,9 +106,8 @@ final class Producers {
     return sweep.earliest();
   }
 
-  /** Where to look for old pieces next. */
-  Arc nextSlice() {
-    return sweep.next(stored.latest().estimatedWeight());
+  ExpiryPlan.Progress sweepProgress() {
+    return sweep.progress(stored.latest().estimatedWeight());
   }
 
   /** Nodes differ in how long they remember, so it acts only on a logged record. */
@@ -135,7 +133,7 @@ final class Producers {
   boolean close(long epoch) {
     boolean hasPieces = !open.isEmpty();
     flush(epoch);
-    sweep.closeEpoch();
+
     return hasPieces;
   }
 

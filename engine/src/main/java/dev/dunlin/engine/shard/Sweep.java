@@ -4,10 +4,8 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
-import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,18 +15,9 @@ import java.util.function.Consumer;
  * pace, whatever their times are.
  *
  * <p>What {@link #take} takes follows from its arguments, which are logged. The rest only advises
- * on the next arc, so it may start afresh at any time.
+ * the {@link SweepPace}, so it may start afresh at any time.
  */
 final class Sweep {
-  /**
-   * How many rows it may pass for each that is written. With as many rows leaving as coming, a turn
-   * so takes this part of their lifetime.
-   */
-  private static final int PASSED_PER_WRITTEN = 16;
-
-  private static final long PASSED_ROWS_MIN = 8192;
-  private static final long TAKEN_ROWS_MIN = 1024;
-
   /** A store's rows as they are now. It may leave out those with no time in the range. */
   interface Scanner {
     void scan(Arc arc, TimeRange times, Consumer<Batch> out);
@@ -36,9 +25,7 @@ final class Sweep {
 
   private final int timeColumn;
 
-  /** In the open epoch, and in those since the last slice before it. */
-  private final long[] writtenRows = new long[TableDates.EXPIRY_PERIOD_EPOCHS + 1];
-
+  private long writtenRows;
   private long cursor;
 
   /** How much of the circle it has passed in this turn. */
@@ -68,27 +55,14 @@ final class Sweep {
 
   /** Takes note of changes that the store has been given. */
   void written(Batch changes) {
-    writtenRows[0] += changes.size();
+    writtenRows += changes.size();
     long least = leastTime(changes, Long.MIN_VALUE);
     earliest = Math.min(earliest, least);
     earliestInTurn = Math.min(earliestInTurn, least);
   }
 
-  void closeEpoch() {
-    System.arraycopy(writtenRows, 0, writtenRows, 1, writtenRows.length - 1);
-    writtenRows[0] = 0;
-  }
-
-  /** The next slice. It takes a little more than has come, so that it catches up. */
-  Arc next(long rowCount) {
-    long written = Arrays.stream(writtenRows).sum();
-    double rowsPerPoint = (double) Math.max(1, rowCount) / Arc.TURN;
-    double byTaken =
-        (double) (TAKEN_ROWS_MIN + written * 5 / 4) / (density < 0 ? rowsPerPoint : density);
-    long passed =
-        PASSED_PER_WRITTEN * written * TableDates.EXPIRY_PERIOD_EPOCHS / writtenRows.length;
-    double byPassed = (double) Math.max(PASSED_ROWS_MIN, passed) / rowsPerPoint;
-    return new Arc(cursor, cursor + Math.clamp((long) Math.min(byTaken, byPassed), 1, Arc.TURN));
+  ExpiryPlan.Progress progress(long rowCount) {
+    return new ExpiryPlan.Progress(cursor, rowCount, writtenRows, density);
   }
 
   /** Gives the rows on an arc whose time is before a horizon. The caller is to remove them. */

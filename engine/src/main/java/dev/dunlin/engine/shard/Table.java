@@ -10,7 +10,6 @@ import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
-import dev.dunlin.plan.TableOptions;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
@@ -92,22 +91,13 @@ final class Table {
     return RowIds.hide(AddedColumns.first(touched, mutation.width()), definition);
   }
 
-  /** Gives the slices that should expire next, if the table has a retention. */
+  /** Reports on its sweeps, if the table has a retention. */
   void planExpiry(Consumer<ExpiryPlan.Due> out) {
-    if (sweep == null) {
-      return;
-    }
-    TableOptions.Retention retention = definition.options().retention().orElseThrow();
-    out.accept(
-        new ExpiryPlan.Due(
-            dueAfter(sweep, retention),
-            new Slice.OnArc(definition.id(), false, sweep.next(rows.estimatedSize()))));
-    if (tombstones != null) {
-      out.accept(
-          new ExpiryPlan.Due(
-              dueAfter(tombstones.sweep, retention),
-              new Slice.OnArc(
-                  definition.id(), true, tombstones.sweep.next(tombstones.rowCount()))));
+    if (sweep != null) {
+      out.accept(due(sweep, false, rows.estimatedSize()));
+      if (tombstones != null) {
+        out.accept(due(tombstones.sweep, true, tombstones.rowCount()));
+      }
     }
   }
 
@@ -140,12 +130,6 @@ final class Table {
 
   /** Ends the open epoch, and gives its changes, if it had any. */
   @Nullable Batch close() {
-    if (sweep != null) {
-      sweep.closeEpoch();
-    }
-    if (tombstones != null) {
-      tombstones.sweep.closeEpoch();
-    }
     Batch changes = openChanges.isEmpty() ? null : Batch.concat(List.copyOf(openChanges));
     openChanges.clear();
     return changes;
@@ -177,8 +161,11 @@ final class Table {
     sweep = definition.options().retention().map(kept -> new Sweep(kept.column())).orElse(null);
   }
 
-  private static long dueAfter(Sweep sweep, TableOptions.Retention retention) {
-    return Math.clamp(sweep.earliest(), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2)
-        + retention.lagMicros();
+  private ExpiryPlan.Due due(Sweep swept, boolean isOfTombstones, long rowCount) {
+    long afterMicros =
+        Math.clamp(swept.earliest(), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2)
+            + definition.options().retention().orElseThrow().lagMicros();
+    return new ExpiryPlan.Due(
+        definition.id(), isOfTombstones, afterMicros, swept.progress(rowCount));
   }
 }

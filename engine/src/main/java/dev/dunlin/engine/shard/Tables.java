@@ -209,12 +209,12 @@ final class Tables {
         changed.put(id, changes);
       }
     });
-    List<ExpiryPlan.Due> slices = new ArrayList<>();
-    tables.values().forEach(table -> table.planExpiry(slices::add));
+    List<ExpiryPlan.Due> sweeps = new ArrayList<>();
+    tables.values().forEach(table -> table.planExpiry(sweeps::add));
     expiryPlan =
         new ExpiryPlan(
-            slices,
-            producers.nextSlice(),
+            sweeps,
+            producers.sweepProgress(),
             producers.earliestEpoch(),
             dates.dates(),
             lastToDate > dates.dates().lastEpoch());

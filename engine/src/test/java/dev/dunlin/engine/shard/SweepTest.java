@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
@@ -23,6 +24,7 @@ class SweepTest {
 
   private final RowSet rows = SavedTree.empty().open(1, Layout.keyed(List.of(0)).withTime(1));
   private final Sweep sweep = new Sweep(1);
+  private final SweepPace pace = new SweepPace(sweep.progress(0));
   private long nextKey;
 
   @Test
@@ -39,8 +41,9 @@ class SweepTest {
           mostLateEpochs = Math.max(mostLateEpochs, epoch - LIFETIME_EPOCHS - time);
         }
         sliceRows.accept(times.length);
+      } else {
+        pace.rest(progress());
       }
-      sweep.closeEpoch();
     }
 
     assertThat(mostLateEpochs).isLessThan(LIFETIME_EPOCHS / 10);
@@ -53,10 +56,11 @@ class SweepTest {
     write(1, 20_000, 5L);
     write(1, 20_000, 70L);
     write(1, 100, null);
+    pace.rest(progress());
     long taken = 0;
     for (int slice = 0; sweep.earliest() < 50; slice++) {
       assertThat(slice).isLessThan(100);
-      sweep.closeEpoch();
+
       taken += expire(2, 50).length;
     }
     assertThat(taken).isEqualTo(20_000);
@@ -71,6 +75,37 @@ class SweepTest {
     assertThat(sweep.earliest()).isEqualTo(60);
   }
 
+  @Test
+  void aWorkerThatStandsStillIsNotGivenTheSameLargeSliceAgain() {
+    ExpiryPlan.Progress stalled = new ExpiryPlan.Progress(0, 100_000, 50_000, -1);
+    assertThat(rowsOn(pace.next(stalled, true), stalled)).isBetween(50_000L, 52_000L);
+    assertThat(rowsOn(pace.next(stalled, true), stalled)).isZero();
+    assertThat(rowsOn(pace.next(stalled, false), stalled)).isLessThan(2_000);
+  }
+
+  @Test
+  void expiryWaitsWhileResultsAreLateButOnlyForAnEighthOfTheRows() {
+    for (long written = 10_000; written <= 200_000; written += 10_000) {
+      ExpiryPlan.Progress now = new ExpiryPlan.Progress(0, 800_000, written, -1);
+      long taken = rowsOn(pace.next(now, true), now);
+      if (written <= 100_000) {
+        assertThat(taken).isZero();
+      } else if (written == 110_000) {
+        assertThat(taken).isBetween(10_000L, 12_000L);
+      }
+    }
+    ExpiryPlan.Progress fresh = new ExpiryPlan.Progress(0, 800_000, 210_000, -1);
+    assertThat(rowsOn(pace.next(fresh, false), fresh)).isBetween(15_000L, 17_000L);
+  }
+
+  private static long rowsOn(Arc arc, ExpiryPlan.Progress store) {
+    return store.rowCount() * (arc.to() - arc.from()) / Arc.TURN;
+  }
+
+  private ExpiryPlan.Progress progress() {
+    return sweep.progress(rows.latest().estimatedWeight());
+  }
+
   private void write(long epoch, int count, @Nullable Long time) {
     BatchBuilder builder = new BatchBuilder(TYPES, count);
     IntStream.range(0, count).forEach(_ -> builder.add(1, nextKey++, time));
@@ -82,7 +117,7 @@ class SweepTest {
   private long[] expire(long epoch, long horizon) {
     List<Batch> taken =
         sweep.take(
-            sweep.next(rows.latest().estimatedWeight()),
+            pace.next(progress(), false),
             horizon,
             (arc, times, out) -> rows.latest().within(times).scan(arc, out));
     taken.forEach(old -> rows.add(epoch, old.negate()));

@@ -3,6 +3,7 @@ package dev.dunlin.engine.shard;
 import static dev.dunlin.expr.value.Timestamps.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
@@ -10,6 +11,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Slice;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
@@ -125,6 +127,11 @@ class TombstonesTest {
   }
 
   private void expire(ClusterTime now) {
-    table.planExpiry(due -> table.expire(1, due.slice(), now.earliestMicros(), now));
+    table.planExpiry(due ->
+        table.expire(
+            1,
+            new Slice.OnArc(due.table(), due.isOfTombstones(), Arc.WHOLE),
+            now.earliestMicros(),
+            now));
   }
 }

@@ -1,0 +1,74 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Arc;
+
+/**
+ * Chooses the arcs that are logged for one {@link Sweep}. Each written row pays once for a part of
+ * one slice, so a worker that lags is never given more to expire than it was given to store.
+ */
+public final class SweepPace {
+  /**
+   * How many rows it may pass for each that is written. With as many rows leaving as coming, a turn
+   * so takes this part of their lifetime.
+   */
+  private static final int PASSED_PER_WRITTEN = 16;
+
+  private static final long PASSED_ROWS_MIN = 8192;
+  private static final long TAKEN_ROWS_MIN = 1024;
+
+  /** Expiry gives way to fresh input until one row in this many has been put off. */
+  private static final int ROWS_PER_DEFERRED = 8;
+
+  /** The worker's own cursor lags by the slices that it has not applied yet. */
+  private long cursor;
+
+  private long seenRows;
+  private long deferredRows;
+
+  /** The part of those that was put off since the last slice. */
+  private long skippedRows;
+
+  public SweepPace(ExpiryPlan.Progress start) {
+    cursor = start.cursor();
+    seenRows = start.writtenRows();
+  }
+
+  /** No row is old enough, so what has been written needs no slice. */
+  public void rest(ExpiryPlan.Progress now) {
+    seenRows = now.writtenRows();
+    deferredRows = 0;
+    skippedRows = 0;
+  }
+
+  /**
+   * The next arc, which is empty if the slice is put off.
+   *
+   * @param isBehind whether results are late, as after a fault or in a storm
+   */
+  public Arc next(ExpiryPlan.Progress now, boolean isBehind) {
+    long written = Math.max(0, now.writtenRows() - seenRows);
+    seenRows = now.writtenRows();
+    if (isBehind && deferredRows + written <= now.rowCount() / ROWS_PER_DEFERRED) {
+      deferredRows += written;
+      skippedRows += written;
+      return Arc.EMPTY;
+    }
+
+    // It takes more than has come, so that it catches up with a backlog.
+    long extraRows = TAKEN_ROWS_MIN + (isBehind ? 0 : written / (deferredRows > 0 ? 2 : 4));
+    long takenRows = written + extraRows;
+    deferredRows = Math.max(0, deferredRows - extraRows);
+    long passedRows = Math.max(PASSED_ROWS_MIN, PASSED_PER_WRITTEN * written);
+    double rowsPerPoint = (double) Math.max(1, now.rowCount()) / Arc.TURN;
+
+    // The rows that were put off lie evenly round the circle, on top of what the last slice found.
+    double density =
+        now.density() < 0 ? rowsPerPoint : now.density() + (double) skippedRows / Arc.TURN;
+    skippedRows = 0;
+
+    double length = Math.min((double) takenRows / density, (double) passedRows / rowsPerPoint);
+    Arc arc = new Arc(cursor, cursor + Math.clamp((long) length, 1, Arc.TURN));
+    cursor = arc.to() % Arc.TURN;
+    return arc;
+  }
+}
