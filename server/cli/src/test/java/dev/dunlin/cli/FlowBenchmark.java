@@ -1,5 +1,9 @@
 package dev.dunlin.cli;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.ThreadMXBean;
@@ -22,20 +26,24 @@ import java.util.stream.IntStream;
 
 /**
  * Measures what the shared plan alone costs for each payment, in one thread. Its arguments are a
- * file of views, how many of them to take, the shards, each shard's rows in an epoch, and the
- * payments. The first half of those only warms it up.
+ * file of views, how many of them to take, the shards, and the payments. The first third of those
+ * only warms it up. Each shard has about the load of one on a busy cluster: as many cards, as many
+ * rows in an epoch, and as many revisions of a history that its caches have never held.
  */
 final class FlowBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final long START_MICROS = 1_800_000_000_000_000L;
-  private static final int CARDS = 2_000_000;
   private static final int LOAD_ROWS = 100_000;
+  private static final long SHARD_CARDS = 500_000;
+  private static final long SHARD_HISTORY = 100_000;
+  private static final int SHARD_ROWS = 1_250;
+  private static final int EPOCHS_PER_SECOND = 10;
 
-  /** The payments of a second, which with the rows of an epoch gives the epoch's length. */
-  private static final int SHARD_RATE = 12_500;
+  /** For so many new payments, one of a few seconds ago gets another amount, and so does an old one. */
+  private static final int REVISED_ONE_IN = 100;
 
-  /** One payment in this many is deleted, as many epochs later. */
-  private static final int DELETED_ONE_IN = 50;
+  private static final int REVISED_AFTER_EPOCHS = 50;
+  private static final int AMOUNT = 4;
 
   /** For each payment. */
   record Cost(
@@ -51,50 +59,54 @@ final class FlowBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     QuerySet queries = QuerySet.read(Path.of(arguments[0])).first(Integer.parseInt(arguments[1]));
-    int payments = Integer.parseInt(arguments[4]);
-    System.out.println(
-        measure(
-            queries,
-            CARDS,
-            Integer.parseInt(arguments[2]),
-            Integer.parseInt(arguments[3]),
-            payments / 2,
-            payments / 2));
+    int shards = Integer.parseInt(arguments[2]);
+    int epochs = Integer.parseInt(arguments[3]) / (shards * SHARD_ROWS);
+    Scale scale = new Scale(shards * SHARD_CARDS, shards * SHARD_HISTORY);
+    System.out.println(measure(queries, scale, shards, epochs / 3, epochs - epochs / 3));
   }
 
-  static Cost measure(
-      QuerySet queries, int cards, int shards, int shardRows, int warmUpPayments, int payments) {
-    int epochRows = shards * shardRows;
-    int warmUpEpochs = warmUpPayments / epochRows;
-    int epochs = warmUpEpochs + payments / epochRows;
-    Scale scale = new Scale(cards, 0);
+  static Cost measure(QuerySet queries, Scale scale, int shards, int warmUpEpochs, int epochs) {
+    int epochRows = shards * SHARD_ROWS;
     Generator generator =
         new Generator(new Workload(queries, Scenario.STEADY, scale, 1), START_MICROS);
-    LoopedShards cluster = new LoopedShards(queries, shards, SHARD_RATE / shardRows);
+    LoopedShards cluster = new LoopedShards(queries, shards, EPOCHS_PER_SECOND);
     for (Table table : Table.values()) {
       long rows = scale.initialRows(table);
-      for (long from = 0; from < rows; from += LOAD_ROWS) {
-        cluster.run(table, generator.initial(table, from, Math.min(rows, from + LOAD_ROWS)));
+      int step = table == Table.PAYMENTS ? 2 * epochRows : LOAD_ROWS;
+      for (long from = 0; from < rows; from += step) {
+        cluster.run(table, generator.initial(table, from, Math.min(rows, from + step)));
       }
     }
-    Stretch stretch = new Stretch(0, (long) SHARD_RATE * shards, START_MICROS, null);
-    Deque<Batch> deletes = new ArrayDeque<>();
+    cluster.subscribe();
+    long history = scale.initialRows(Table.PAYMENTS);
+    Stretch stretch = new Stretch(history, (long) EPOCHS_PER_SECOND * epochRows, START_MICROS, null);
+    int revisedRows = epochRows / REVISED_ONE_IN;
+    long oldStep = history / (warmUpEpochs + epochs);
+    Deque<Batch> toRevise = new ArrayDeque<>();
     Reading start = null;
-    for (int epoch = 0; epoch < epochs; epoch++) {
+    for (int epoch = 0; epoch < warmUpEpochs + epochs; epoch++) {
       if (epoch == warmUpEpochs) {
         start = Reading.of(cluster);
       }
-      long slot = (long) epoch * epochRows;
+      long slot = history + (long) epoch * epochRows;
       Batch rows = newPayments(generator.inputs(stretch, slot, slot + epochRows).getFirst());
-      deletes.addLast(rows.slice(0, rows.size() / DELETED_ONE_IN).negate());
-      cluster.run(
-          Table.PAYMENTS,
-          deletes.size() > DELETED_ONE_IN
-              ? Batch.concat(List.of(rows, deletes.removeFirst()))
-              : rows);
+      List<Batch> changes = new ArrayList<>(List.of(rows));
+      toRevise.addLast(rows.slice(0, revisedRows));
+      if (toRevise.size() > REVISED_AFTER_EPOCHS) {
+        changes.add(revisions(toRevise.removeFirst()));
+      }
+      long old = epoch * oldStep;
+      changes.add(revisions(generator.initial(Table.PAYMENTS, old, old + Math.min(oldStep, revisedRows))));
+      cluster.run(Table.PAYMENTS, Batch.concat(changes));
     }
-    return Reading.of(cluster)
-        .since(requireNonNull(start), (double) (epochs - warmUpEpochs) * epochRows);
+    return Reading.of(cluster).since(requireNonNull(start), (double) epochs * epochRows);
+  }
+
+  private static Batch revisions(Batch payments) {
+    List<Column> columns = new ArrayList<>(payments.columns());
+    long[] amounts = ((LongColumn) payments.column(AMOUNT)).values();
+    columns.set(AMOUNT, new LongColumn(Arrays.stream(amounts).map(amount -> amount / 2 + 1).toArray()));
+    return Batch.concat(List.of(payments.negate(), payments.withColumns(columns)));
   }
 
   private static Batch newPayments(Inputs inputs) {

@@ -50,7 +50,8 @@ final class LoopedShards {
 
   private final Tables catalog = new Tables(new ArrayList<>());
   private final Planner planner = new SharedPlanner();
-  private final Set<RelationId> watched = new HashSet<>();
+  private final Set<RelationId> toWatch = new HashSet<>();
+  private Set<RelationId> watched = Set.of();
   private final List<Shard> shards = new ArrayList<>();
   private final Map<Integer, List<List<Section>>> sentByRoute = new HashMap<>();
   private final int epochsPerSecond;
@@ -79,12 +80,17 @@ final class LoopedShards {
           view.withQuery(
               Faults.carry(view.query(), id -> catalog.find(id).orElseThrow(), view.key())));
       if (subscribed.contains(query)) {
-        watched.add(view.id());
+        toWatch.add(view.id());
       }
     }
     while (shards.size() < shardCount) {
       shards.add(new Shard());
     }
+  }
+
+  /** From the next epoch on, the views that the workload follows are watched. */
+  void subscribe() {
+    watched = toWatch;
   }
 
   /** Runs one epoch to its end. */
