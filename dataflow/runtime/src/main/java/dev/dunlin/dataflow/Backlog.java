@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * A read of a version inside a stretch adds the effect of the stretch's rows up to that version.
  */
 final class Backlog {
-  private static final int STRETCH_ROWS_MAX = 32_768;
+  /** A cut mostly comes first, so each store takes one batch for each checkpoint. */
+  private static final int STRETCH_ROWS_MAX = 1 << 19;
+
+  /** An epoch with this many rows for a stage is a large batch by itself. */
+  private static final int EPOCH_ROWS_MAX = 1 << 16;
 
   /** A stretch that has waited for this many epochs is stored even if the shard is never idle. */
   private static final int PATIENCE_EPOCHS = 8;
@@ -78,7 +82,7 @@ final class Backlog {
    */
   @Nullable Stretch stretchFor(Epoch epoch, int stage, long rowCount, Set<Integer> halted) {
     waitingNow.clear();
-    if (rowCount < STRETCH_ROWS_MAX) {
+    if (rowCount < EPOCH_ROWS_MAX) {
       waitingNow.or(candidatesOf(stage));
       waitingNow.andNot(oftenRead);
       halted.forEach(waitingNow::clear);
@@ -142,7 +146,7 @@ final class Backlog {
             Stream.concat(due.stream(), stored.stream())
                 .filter(stretch -> stretch.lastEpoch > version))
         .filter(stretch -> stretch.firstEpoch <= version && stretch.waiting.get(operator.number))
-        .flatMap(stretch -> stretch.inputOf(operator.number, version).stream())
+        .flatMap(stretch -> stretch.inputOf(operator.node.operator(), version).stream())
         .toList();
   }
 
@@ -201,7 +205,7 @@ final class Backlog {
   private void storeThrough(Running operator, long version) {
     for (Stretch stretch : due) {
       if (stretch.lastEpoch <= version && stretch.waiting.get(operator.number)) {
-        stretch.store(operator.number);
+        stretch.store(operator.node.operator());
       }
     }
   }

@@ -132,6 +132,11 @@ record Family(
     return new Family(stage, other, keyTypes, otherTypes, calls, placedBy);
   }
 
+  /** Of the operators that take plain rows, only a threshold is placed by less than its key. */
+  boolean isOfThresholds() {
+    return kind == Kind.ROWS && !isScattered() && placedBy.size() < keyTypes.size();
+  }
+
   boolean isScattered() {
     return placedBy.equals(GroupPlacement.SCATTERED);
   }

@@ -92,13 +92,12 @@ sealed interface Inlet {
   /** A source's rows for all the aggregates of a {@link Shuffle}. */
   record SourceRows(int stage, int firstLane, Section.Target target) implements Inlet {}
 
-  /** A family's rows, each after its operator's number. */
-  record Rows(int stage, int firstLane, Section.Target target) implements Inlet {
-    /** Only their rows are placed without the operator's number. */
-    boolean isForThresholds() {
-      return target instanceof Section.ByKey(List<Integer> key) && key.getFirst() > 0;
-    }
-  }
+  /**
+   * A family's rows, each after its operator's number. Those for thresholds seldom repeat, so they
+   * are not folded.
+   */
+  record Rows(int stage, int firstLane, Section.Target target, boolean isForThresholds)
+      implements Inlet {}
 
   /**
    * A family's partial aggregates, each after its operator's number. That number is part of the key

@@ -99,7 +99,7 @@ final class Inlets {
   private Inlet create(Family family) {
     Section.Target target = family.target();
     return switch (family.kind()) {
-      case ROWS -> new Inlet.Rows(family.stage(), nextLane, target);
+      case ROWS -> new Inlet.Rows(family.stage(), nextLane, target, family.isOfThresholds());
       case PARTIALS, VALUES, COUNTS -> new Inlet.Partials(family, nextLane, target);
     };
   }

@@ -29,6 +29,7 @@ final class NodeCodec {
   private static final byte ROWS = 2;
   private static final byte PARTIALS = 3;
   private static final byte JOIN_SIDE = 16;
+  private static final byte THRESHOLD_ROWS = 32;
   private static final int PLACED_FAMILY = -1;
 
   private final Terms terms;
@@ -147,7 +148,7 @@ final class NodeCodec {
               .writeInt(side.join())
               .writeInt(side.part())
               .writeInts(side.omitted().stream().boxed().toList());
-      case Inlet.Rows _ -> out.writeByte(ROWS);
+      case Inlet.Rows rows -> out.writeByte(rows.isForThresholds() ? THRESHOLD_ROWS : ROWS);
       case Inlet.SourceRows _ ->
           throw new IllegalStateException("no operator has a shuffle's inlet");
       case Inlet.Partials partials -> writeFamily(partials.family(), out.writeByte(PARTIALS));
@@ -171,7 +172,7 @@ final class NodeCodec {
             }
             yield new Inlet.JoinSide(stage, lane, target, join, part, omitted);
           }
-          case ROWS -> new Inlet.Rows(stage, lane, target);
+          case ROWS, THRESHOLD_ROWS -> new Inlet.Rows(stage, lane, target, tag == THRESHOLD_ROWS);
           case PARTIALS -> new Inlet.Partials(readFamily(in), lane, target);
           default -> throw new MalformedException("unknown kind of inlet " + tag);
         };

@@ -117,6 +117,10 @@ final class Shuffle {
         .findFirst();
   }
 
+  boolean has(int operator) {
+    return targets.contains(operator);
+  }
+
   int lane() {
     return inlet.firstLane();
   }

@@ -1,7 +1,6 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Folding;
 import dev.dunlin.core.Section;
 import dev.dunlin.operators.aggregate.SharedPartials;
 import java.util.IdentityHashMap;
@@ -16,8 +15,8 @@ sealed interface Splitter {
 
   void split(Batch rows, IntPredicate isWanted, Sink sink);
 
-  /** The rows of several epochs, made smaller before they are split. */
-  Batch fold(Batch rows);
+  /** Whether the lane can have rows for an operator. */
+  boolean serves(Operator operator);
 
   /** For any lane but a join's. */
   static Splitter of(Section section, SharedPlan plan) {
@@ -25,20 +24,19 @@ sealed interface Splitter {
       return new Matching(Shuffle.of(section.lane(), plan.nodes()), plan.nodes());
     }
     Inlet inlet = plan.inletsByLane().get(section.lane());
-    return new Tagged(
-        section.lane() - inlet.firstLane(), section.sumCount(), inlet instanceof Inlet.Partials);
+    return new Tagged(inlet.firstLane(), section.lane() - inlet.firstLane());
   }
 
   /** A family's rows, each of which starts with its operator's number. */
-  record Tagged(int part, int sumCount, boolean arePartials) implements Splitter {
+  record Tagged(int firstLane, int part) implements Splitter {
     @Override
     public void split(Batch rows, IntPredicate isWanted, Sink sink) {
       Family.forEachMember(rows, isWanted, (operator, own) -> sink.accept(operator, part, own));
     }
 
     @Override
-    public Batch fold(Batch rows) {
-      return (arePartials && part == 0) || rows.hasDeletes() ? Folding.fold(rows, sumCount) : rows;
+    public boolean serves(Operator operator) {
+      return operator.inlets().stream().anyMatch(inlet -> inlet.firstLane() == firstLane);
     }
   }
 
@@ -61,8 +59,8 @@ sealed interface Splitter {
     }
 
     @Override
-    public Batch fold(Batch rows) {
-      return rows;
+    public boolean serves(Operator operator) {
+      return shuffle.has(operator.number());
     }
   }
 }

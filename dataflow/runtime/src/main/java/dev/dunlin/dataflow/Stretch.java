@@ -19,7 +19,7 @@ import java.util.Map;
  */
 final class Stretch {
   /** The most rows that are split in one step, unless one epoch brought more. */
-  private static final int STEP_ROWS = 8_192;
+  private static final int STEP_ROWS = 16_384;
 
   /** What storing for an operator costs before its first row, counted in rows. */
   private static final int OPERATOR_COST_ROWS = 16;
@@ -49,6 +49,10 @@ final class Stretch {
     Lane(Splitter splitter) {
       this.splitter = splitter;
     }
+
+    boolean isSplit() {
+      return splitCount == batches.size();
+    }
   }
 
   Stretch(BitSet waiting, long firstEpoch, Runnable release, IntObjectHashMap<Running> operators) {
@@ -71,58 +75,56 @@ final class Stretch {
 
   /** Does a step of the storing. Says how many rows that took, which is 0 once all are stored. */
   long advance() {
-    long workRows = splitSome();
-    if (workRows > 0 || shares.isEmpty()) {
-      return workRows;
+    for (Lane lane : lanes.values()) {
+      if (!lane.isSplit()) {
+        return 1 + splitSome(lane);
+      }
+    }
+    if (shares.isEmpty()) {
+      return 0;
     }
     return OPERATOR_COST_ROWS + storeShare(shares.keySet().iterator().next());
   }
 
   /** Stores one operator's share now, if that has not been done. */
-  void store(int operator) {
-    while (splitSome() > 0) {
-      // Its rows may be in any lane.
+  void store(Operator operator) {
+    for (Lane lane : lanes.values()) {
+      while (!lane.isSplit() && lane.splitter.serves(operator)) {
+        splitSome(lane);
+      }
     }
-    storeShare(operator);
+    storeShare(operator.number());
   }
 
   /** One operator's input in the epochs up to a version. */
-  List<InputPart> inputOf(int operator, long version) {
+  List<InputPart> inputOf(Operator operator, long version) {
     List<InputPart> input = new ArrayList<>();
     for (Lane lane : lanes.values()) {
-      int count = 0;
-      while (count < lane.epochs.size() && lane.epochs.get(count) <= version) {
-        count++;
-      }
-      if (count > 0) {
+      int count = lane.splitter.serves(operator) ? lane.epochs.size() : 0;
+      for (int at = 0; at < count && lane.epochs.get(at) <= version; at++) {
         lane.splitter.split(
-            Batch.concat(lane.batches.subList(0, count)),
-            number -> number == operator,
+            lane.batches.get(at),
+            number -> number == operator.number(),
             (_, part, rows) -> input.add(new InputPart(part, rows)));
       }
     }
     return input;
   }
 
-  private long splitSome() {
-    for (Lane lane : lanes.values()) {
-      int from = lane.splitCount;
-      long count = 0;
-      while (lane.splitCount < lane.batches.size() && count < STEP_ROWS) {
-        count += lane.batches.get(lane.splitCount++).size();
-      }
-      if (lane.splitCount > from) {
-        lane.splitter.split(
-            lane.splitter.fold(Batch.concat(lane.batches.subList(from, lane.splitCount))),
-            waiting::get,
-            (operator, part, rows) ->
-                shares
-                    .computeIfAbsent(operator, _ -> new ArrayList<>(2))
-                    .add(new InputPart(part, rows)));
-        return 1 + count;
-      }
+  private long splitSome(Lane lane) {
+    int from = lane.splitCount;
+    long count = 0;
+    while (!lane.isSplit() && count < STEP_ROWS) {
+      count += lane.batches.get(lane.splitCount++).size();
     }
-    return 0;
+    lane.splitter.split(
+        Batch.concat(lane.batches.subList(from, lane.splitCount)),
+        waiting::get,
+        (operator, part, rows) ->
+            shares
+                .computeIfAbsent(operator, _ -> new ArrayList<>(2))
+                .add(new InputPart(part, rows)));
+    return count;
   }
 
   private long storeShare(int number) {

@@ -1,9 +1,9 @@
 package dev.dunlin.cli;
 
-import dev.dunlin.bench.tollgate.Scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.bench.tollgate.QuerySet;
+import dev.dunlin.bench.tollgate.Scale;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -23,8 +23,7 @@ class EventCostTest {
   @Test
   void aPaymentSendsFewRowsAndMakesLittleGarbage() {
     FlowBenchmark.Cost cost =
-        FlowBenchmark.measure(
-            QuerySet.named("full"), SCALE, SHARDS, WARM_UP_EPOCHS, EPOCHS);
+        FlowBenchmark.measure(QuerySet.named("full"), SCALE, SHARDS, WARM_UP_EPOCHS, EPOCHS);
     assertThat(cost.rowsSent()).as("%s", cost).isLessThan(14.5);
     assertThat(cost.garbageBytes()).as("%s", cost).isLessThan(20_000);
     assertThat(cost.savedBytes()).as("%s", cost).isLessThan(130);

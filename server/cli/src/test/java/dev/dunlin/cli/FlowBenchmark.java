@@ -1,9 +1,5 @@
 package dev.dunlin.cli;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.dunlin.core.Column;
-import dev.dunlin.core.LongColumn;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.ThreadMXBean;
@@ -16,10 +12,14 @@ import dev.dunlin.bench.tollgate.Stretch;
 import dev.dunlin.bench.tollgate.Table;
 import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -39,7 +39,9 @@ final class FlowBenchmark {
   private static final int SHARD_ROWS = 1_250;
   private static final int EPOCHS_PER_SECOND = 10;
 
-  /** For so many new payments, one of a few seconds ago gets another amount, and so does an old one. */
+  /**
+   * For so many new payments, one of a few seconds ago gets another amount, and so does an old one.
+   */
   private static final int REVISED_ONE_IN = 100;
 
   private static final int REVISED_AFTER_EPOCHS = 50;
@@ -79,7 +81,8 @@ final class FlowBenchmark {
     }
     cluster.subscribe();
     long history = scale.initialRows(Table.PAYMENTS);
-    Stretch stretch = new Stretch(history, (long) EPOCHS_PER_SECOND * epochRows, START_MICROS, null);
+    Stretch stretch =
+        new Stretch(history, (long) EPOCHS_PER_SECOND * epochRows, START_MICROS, null);
     int revisedRows = epochRows / REVISED_ONE_IN;
     long oldStep = history / (warmUpEpochs + epochs);
     Deque<Batch> toRevise = new ArrayDeque<>();
@@ -96,7 +99,8 @@ final class FlowBenchmark {
         changes.add(revisions(toRevise.removeFirst()));
       }
       long old = epoch * oldStep;
-      changes.add(revisions(generator.initial(Table.PAYMENTS, old, old + Math.min(oldStep, revisedRows))));
+      changes.add(
+          revisions(generator.initial(Table.PAYMENTS, old, old + Math.min(oldStep, revisedRows))));
       cluster.run(Table.PAYMENTS, Batch.concat(changes));
     }
     return Reading.of(cluster).since(requireNonNull(start), (double) epochs * epochRows);
@@ -105,7 +109,8 @@ final class FlowBenchmark {
   private static Batch revisions(Batch payments) {
     List<Column> columns = new ArrayList<>(payments.columns());
     long[] amounts = ((LongColumn) payments.column(AMOUNT)).values();
-    columns.set(AMOUNT, new LongColumn(Arrays.stream(amounts).map(amount -> amount / 2 + 1).toArray()));
+    columns.set(
+        AMOUNT, new LongColumn(Arrays.stream(amounts).map(amount -> amount / 2 + 1).toArray()));
     return Batch.concat(List.of(payments.negate(), payments.withColumns(columns)));
   }
 
