@@ -5,7 +5,8 @@ import dev.dunlin.core.Type;
 import dev.dunlin.operators.aggregate.AggregateLayout;
 import dev.dunlin.operators.aggregate.AggregateRun;
 import dev.dunlin.operators.aggregate.AggregateState;
-import dev.dunlin.operators.aggregate.SharedPartials;
+import dev.dunlin.operators.aggregate.Selection;
+import dev.dunlin.operators.aggregate.SelectionFolder;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.segment.Layout;
@@ -65,9 +66,20 @@ public final class Aggregation {
         : new Part(number, 0, rows.withColumns(rows.columns().subList(0, keyCount)));
   }
 
-  /** The partials of rows from which several aggregates like this one each take some. */
-  public SharedPartials share(Batch rows) {
-    return new SharedPartials(layout, rows);
+  /** False if {@link #tryFoldTagged} fails whatever the rows are. */
+  public boolean isPlain() {
+    return layout.isPlain();
+  }
+
+  /** As {@link SelectionFolder#fold}. */
+  public void fold(Selection selection, SelectionFolder folder, AggregateLayout.PartConsumer out) {
+    folder.fold(layout, selection, out);
+  }
+
+  /** As {@link SelectionFolder#tryFoldTagged}. */
+  public boolean tryFoldTagged(
+      List<Selection> selections, SelectionFolder folder, AggregateLayout.PartConsumer out) {
+    return folder.tryFoldTagged(layout, selections, out);
   }
 
   /** How a part is stored, given a layout that finds rows by the group's key. */

@@ -16,7 +16,9 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Rows.Failed;
 import dev.dunlin.operators.aggregate.AggregateRun;
-import dev.dunlin.operators.aggregate.SharedPartials;
+import dev.dunlin.operators.aggregate.Selection;
+import dev.dunlin.operators.aggregate.SelectionFolder;
+import dev.dunlin.operators.aggregate.SharedColumn;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.operators.state.Stores;
@@ -261,11 +263,21 @@ class AggregationTest {
       return aggregation.partials(rows);
     }
     List<Aggregation.Part> parts = new ArrayList<>();
-    SharedPartials shared = aggregation.share(rows);
+    SelectionFolder folder = new SelectionFolder();
+    SharedColumn weights = SharedColumn.whole(new LongColumn(rows.weights()));
     for (int remainder : List.of(0, 1)) {
       int[] half = IntStream.range(0, rows.size()).filter(row -> row % 2 == remainder).toArray();
-      shared.select(
-          half, half.length, (part, sums, own) -> parts.add(new Aggregation.Part(part, sums, own)));
+      SharedColumn[] columns =
+          rows.columns().stream()
+              .map(column ->
+                  random.nextBoolean()
+                      ? SharedColumn.whole(column)
+                      : SharedColumn.selected(column.gather(half, 0, half.length)))
+              .toArray(SharedColumn[]::new);
+      aggregation.fold(
+          new Selection(0, columns, weights, half),
+          folder,
+          (part, sums, own) -> parts.add(new Aggregation.Part(part, sums, own)));
     }
     return parts;
   }

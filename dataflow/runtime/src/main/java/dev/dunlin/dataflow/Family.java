@@ -3,7 +3,6 @@ package dev.dunlin.dataflow;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Buckets;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
@@ -39,6 +38,9 @@ record Family(
     List<Type> otherTypes,
     List<CallShape> calls,
     List<Integer> placedBy) {
+  /** On their way, rows start with their operator's number. */
+  static final int TAG_COLUMNS = 1;
+
   private static final int COUNT_BLOCK = 4;
 
   /** How the rows travel. */
@@ -60,26 +62,45 @@ record Family(
   static void forEachMember(Batch tagged, IntPredicate isWanted, MemberRows out) {
     long[] tags = ((LongColumn) tagged.column(0)).values();
     IntIntHashMap members = new IntIntHashMap();
-    // The first bucket takes the rows that are not wanted.
-    IntArrayList numbers = IntArrayList.from(-1);
-    int[] memberOfRow = new int[tags.length];
-    int member = 0;
-    for (int row = 0; row < tags.length; row++) {
-      // A member's rows come in runs.
-      if (row == 0 || tags[row] != tags[row - 1]) {
-        int number = (int) tags[row];
-        member = isWanted.test(number) ? members.getOrDefault(number, numbers.size()) : 0;
+    IntArrayList numbers = new IntArrayList();
+    IntArrayList ends = new IntArrayList();
+    // A member's rows come in runs. These are the member and the bounds of each wanted run.
+    IntArrayList runs = new IntArrayList();
+    for (int from = 0, to = 0; from < tags.length; from = to) {
+      while (to < tags.length && tags[to] == tags[from]) {
+        to++;
+      }
+      int number = (int) tags[from];
+      if (isWanted.test(number)) {
+        int member = members.getOrDefault(number, numbers.size());
         if (member == numbers.size()) {
           members.put(number, member);
           numbers.add(number);
+          ends.add(0);
         }
+        ends.buffer[member] += to - from;
+        runs.add(member);
+        runs.add(from, to);
       }
-      memberOfRow[row] = member;
     }
-    Buckets buckets = new Buckets(memberOfRow, numbers.size());
-    Batch rows = tagged.withColumns(tagged.columns().subList(1, tagged.width()));
-    for (member = 1; member < numbers.size(); member++) {
-      out.accept(numbers.get(member), buckets.take(rows, member));
+    Batch rows = tagged.withColumns(tagged.columns().subList(TAG_COLUMNS, tagged.width()));
+    if (numbers.size() == 1 && ends.get(0) == tags.length) {
+      out.accept(numbers.get(0), rows);
+      return;
+    }
+    // Each member's count becomes its start, and then grows to its end.
+    int rowCount = 0;
+    for (int member = 0; member < numbers.size(); member++) {
+      rowCount += ends.set(member, rowCount);
+    }
+    int[] places = new int[rowCount];
+    for (int run = 0; run < runs.size(); run += 3) {
+      for (int row = runs.get(run + 1); row < runs.get(run + 2); row++) {
+        places[ends.buffer[runs.get(run)]++] = row;
+      }
+    }
+    for (int member = 0, from = 0; member < numbers.size(); from = ends.get(member++)) {
+      out.accept(numbers.get(member), rows.gather(places, from, ends.get(member)));
     }
   }
 

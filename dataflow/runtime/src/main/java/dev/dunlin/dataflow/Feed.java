@@ -31,7 +31,7 @@ record Feed(
   static Fanout<Inlet> fanout(List<Feed> feeds) {
     return new Fanout<>(
         feeds.stream()
-            .map(feed -> new Fanout.Path<>(feed.inlet, feed.conditions, feed.columns))
+            .map(feed -> new Fanout.Path<>(feed.inlet, feed.target, feed.conditions, feed.columns))
             .toList());
   }
 }

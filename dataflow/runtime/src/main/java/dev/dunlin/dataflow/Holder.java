@@ -95,7 +95,7 @@ interface Holder {
     public boolean advance(long epoch, Consumer<Batch> changes) {
       if (changed != null) {
         int from = given;
-        given = Math.min(from + Fanout.CHUNK_ROWS, changed.size());
+        given = Fanout.endOfChunk(changed, from);
         Batch slice = changed.slice(from, given);
         changed = given == changed.size() ? null : changed;
         changes.accept(slice);

@@ -3,10 +3,13 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.operators.Aggregation;
+import dev.dunlin.operators.aggregate.SelectionFolder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A way into a stage's operators: one or more lanes of the stage's route. */
@@ -113,6 +116,17 @@ sealed interface Inlet {
           target,
           family.aggregation(List.of(Type.BIGINT)),
           family.aggregation(List.of()));
+    }
+
+    /** Gives the folded sections for some matches, unless their rows need {@link #sections}. */
+    boolean tryFold(Fanout.Matches matches, SelectionFolder folder, Consumer<Section> out) {
+      return family.kind() == Family.Kind.PARTIALS
+          && atRoot.isPlain()
+          && atRoot.tryFoldTagged(
+              matches.selections(Family.TAG_COLUMNS),
+              folder,
+              (part, sumCount, rows) ->
+                  out.accept(new Section(firstLane + part, target, sumCount, rows)));
     }
 
     private List<Aggregation.Part> parts(Batch rows) {

@@ -14,6 +14,11 @@ final class Outbox {
   /** Rows wait until there are this many for an inlet, so that small batches share a pass. */
   private static final int WAITING_ROWS_MAX = 8192;
 
+  /**
+   * So few batches that are each folded leave as they are, since the next hop folds them anyway.
+   */
+  private static final int FOLDED_BATCHES_MAX = 4;
+
   private final Map<Integer, Waiting> waiting = new LinkedHashMap<>();
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
 
@@ -27,7 +32,16 @@ final class Outbox {
   }
 
   void add(Section section) {
-    lanes.computeIfAbsent(section.lane(), _ -> new Lane(section)).add(section.rows());
+    laneOf(section).add(section.rows(), false);
+  }
+
+  /** For a section in which no two rows fold together. */
+  void addFolded(Section section) {
+    laneOf(section).add(section.rows(), true);
+  }
+
+  private Lane laneOf(Section section) {
+    return lanes.computeIfAbsent(section.lane(), _ -> new Lane(section));
   }
 
   /** Folds the rows that it holds, and gives them with their lanes. It keeps them too. */
@@ -46,7 +60,7 @@ final class Outbox {
       if (lane.pile.rowCount == 0) {
         continue;
       }
-      Batch rows = lane.fold();
+      Batch rows = lane.needsFolding() ? lane.fold() : lane.pile.take();
       lane.foldedRowCount = rows.size();
       if (!rows.isEmpty()) {
         sections.add(lane.first.withRows(rows));
@@ -84,6 +98,7 @@ final class Outbox {
     private final Section first;
     private final Pile pile = new Pile();
     private long foldedRowCount;
+    private boolean hasUnfolded;
 
     Lane(Section first) {
       this.first = first;
@@ -92,13 +107,18 @@ final class Outbox {
     /**
      * Folds whenever the rows have quadrupled, so a build holds about its groups, not its input.
      */
-    void add(Batch rows) {
+    void add(Batch rows, boolean isFolded) {
+      hasUnfolded |= !isFolded;
       pile.add(rows);
       if (first.sumCount() != Section.NO_FOLD
           && pile.rowCount > 4 * (foldedRowCount + WAITING_ROWS_MAX)) {
         pile.add(fold());
         foldedRowCount = pile.rowCount;
       }
+    }
+
+    boolean needsFolding() {
+      return hasUnfolded || pile.batches.size() > FOLDED_BATCHES_MAX;
     }
 
     Batch fold() {

@@ -86,7 +86,7 @@ final class Router {
       }
       Batch some = rows.slice(0, Math.min(rows.size(), SAMPLE_ROWS));
       sampled += some.size();
-      for (int count : shuffle.matcher().countMatches(some)) {
+      for (int count : shuffle.fanout().countMatches(some)) {
         matching += Math.min(count, 1);
         partials += count;
       }
@@ -113,7 +113,7 @@ final class Router {
       int size = rows.size();
       long[] hashes = Hashing.hash(shuffle.keys(rows), size);
       hotKeys.add(hashes);
-      int[] matches = cargo == Cargo.ALL_ROWS ? null : shuffle.matcher().countMatches(rows);
+      int[] matches = cargo == Cargo.ALL_ROWS ? null : shuffle.fanout().countMatches(rows);
       // The cold rows fill this from the front, and the hot ones from the back.
       int[] places = new int[size];
       int coldCount = 0;

@@ -6,7 +6,6 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
-import dev.dunlin.dataflow.match.Matcher;
 import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
@@ -41,7 +40,7 @@ final class Shuffle {
   private final int[] columnsRead;
 
   private final List<Term> computedKey;
-  private @Nullable Matcher matcher;
+  private @Nullable Fanout<Inlet> atRoot;
   private @Nullable Fanout<Inlet> fanout;
 
   private record Route(int stage, List<Term> key) {}
@@ -162,22 +161,14 @@ final class Shuffle {
   }
 
   /**
-   * Takes the source's rows, and gives each aggregate its input: its key, and then its operands.
+   * As {@link #fanout}, for rows that have travelled. That one may be a patched index, which reads
+   * the columns of feeds that are gone.
    */
-  synchronized Matcher matcher() {
-    if (matcher == null) {
-      matcher =
-          new Matcher(
-              feeds.stream()
-                  .map(feed ->
-                      new Matcher.Path(
-                          feed.target(),
-                          feed.inlet().firstLane(),
-                          feed.conditions(),
-                          feed.columns().subList(1, feed.columns().size())))
-                  .toList());
+  synchronized Fanout<Inlet> atRoot() {
+    if (atRoot == null) {
+      atRoot = Feed.fanout(feeds);
     }
-    return matcher;
+    return atRoot;
   }
 
   /** Takes the source's whole rows, and gives the rows of the aggregates' families. */

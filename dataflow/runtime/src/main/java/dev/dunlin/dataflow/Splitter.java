@@ -2,8 +2,9 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
-import dev.dunlin.operators.aggregate.SharedPartials;
-import java.util.IdentityHashMap;
+import dev.dunlin.operators.Aggregation;
+import dev.dunlin.operators.aggregate.Selection;
+import dev.dunlin.operators.aggregate.SelectionFolder;
 import java.util.function.IntPredicate;
 
 /** Divides the rows of one lane among the operators that they are for. */
@@ -21,7 +22,7 @@ sealed interface Splitter {
   /** For any lane but a join's. */
   static Splitter of(Section section, SharedPlan plan) {
     if (Shuffle.hasLane(section.lane())) {
-      return new Matching(Shuffle.of(section.lane(), plan.nodes()), plan.nodes());
+      return new Matching(Shuffle.of(section.lane(), plan.nodes()));
     }
     Inlet inlet = plan.inletsByLane().get(section.lane());
     return new Tagged(inlet.firstLane(), section.lane() - inlet.firstLane());
@@ -41,21 +42,24 @@ sealed interface Splitter {
   }
 
   /** A source's rows, which are matched with the aggregates' filters here. */
-  record Matching(Shuffle shuffle, IntTrie<Node> nodes) implements Splitter {
+  record Matching(Shuffle shuffle) implements Splitter {
     @Override
     public void split(Batch rows, IntPredicate isWanted, Sink sink) {
-      IdentityHashMap<Batch, SharedPartials> byInput = new IdentityHashMap<>();
+      SelectionFolder folder = new SelectionFolder();
       shuffle
-          .matcher()
+          .atRoot()
           .match(
               shuffle.widen(rows),
               isWanted,
-              (operator, input, selected, count) ->
-                  byInput
-                      .computeIfAbsent(
-                          input,
-                          _ -> StateHolder.aggregation(nodes.get(operator).operator()).share(input))
-                      .select(selected, count, (part, _, own) -> sink.accept(operator, part, own)));
+              (inlet, matches) -> {
+                Aggregation aggregation = ((Inlet.Partials) inlet).atRoot();
+                for (Selection selection : matches.selections(Family.TAG_COLUMNS)) {
+                  aggregation.fold(
+                      selection,
+                      folder,
+                      (part, _, own) -> sink.accept(selection.operator(), part, own));
+                }
+              });
     }
 
     @Override

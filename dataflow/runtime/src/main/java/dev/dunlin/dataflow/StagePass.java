@@ -6,6 +6,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.operators.aggregate.SelectionFolder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -34,7 +35,8 @@ final class StagePass {
   private final InPlaceWrites inPlace;
   private final Stage stage;
   private final Deque<Running> queue = new ArrayDeque<>();
-  private final Fanout.Sink<Inlet> sink = this::send;
+  private final Fanout.Sink<Inlet> sink = new Sender();
+  private final SelectionFolder folder = new SelectionFolder();
 
   /** That of the first operator in the queue, if it has begun and is a join that multiplies. */
   private @Nullable Fuse fuse;
@@ -404,6 +406,37 @@ final class StagePass {
       epoch.outbox(inlet.stage()).add(inlet, rows);
     } else {
       fuse.hold(inlet, rows);
+    }
+  }
+
+  /**
+   * Takes what the feeds give. The partials of most aggregates are made with no copy of the rows.
+   */
+  private final class Sender implements Fanout.Sink<Inlet> {
+    @Override
+    public void accept(Inlet inlet, Batch rows) {
+      send(inlet, rows);
+    }
+
+    @Override
+    public void acceptMatches(Inlet inlet, Fanout.Matches matches) {
+      if (fuse == null
+          && inlet instanceof Inlet.Partials partials
+          && partials.tryFold(matches, folder, section -> sendFolded(partials, section))) {
+        workRows += matches.rowCount();
+      } else {
+        send(inlet, matches.toBatch());
+      }
+    }
+
+    private void sendFolded(Inlet inlet, Section section) {
+      Section wanted = section.withRows(meter.send(inlet, section.rows()));
+      if (epoch.handouts(stage.number()).isEmpty()) {
+        epoch.outbox(inlet.stage()).addFolded(wanted);
+      } else {
+        // Much of what a build sends cancels with its other batches.
+        epoch.outbox(inlet.stage()).add(wanted);
+      }
     }
   }
 }

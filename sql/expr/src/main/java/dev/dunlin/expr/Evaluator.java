@@ -23,9 +23,19 @@ public final class Evaluator {
     return kernel.evaluate(Rows.all(batch));
   }
 
+  /** The value for each of the rows at some ascending places. */
+  public Column evaluate(Batch batch, int[] rows) {
+    return kernel.evaluate(Rows.some(batch, rows));
+  }
+
   /** The rows for which this BOOLEAN is true, ascending. */
   public int[] select(Batch batch) {
     return kernel.narrow(Rows.all(batch)).toArray();
+  }
+
+  /** Those of some ascending places whose rows make this BOOLEAN true. */
+  public int[] select(Batch batch, int[] rows) {
+    return kernel.narrow(Rows.some(batch, rows)).toArray();
   }
 
   /** The batch of the rows for which this BOOLEAN is true. */

@@ -37,6 +37,8 @@ public final class AggregateLayout {
   /** Null if no call needs a group's values one by one. */
   final @Nullable Summaries summaries;
 
+  private final boolean isPlain;
+
   int numberCount = ROW_COUNT + 1;
   int objectCount;
 
@@ -44,7 +46,7 @@ public final class AggregateLayout {
   private final IntArrayList summaryNumbers = new IntArrayList();
 
   private final IntArrayList summaryObjects = new IntArrayList();
-  private final List<Operand> operands = new ArrayList<>();
+  final List<Operand> operands = new ArrayList<>();
   private final Map<List<Expr>, Integer> operandIndexes = new HashMap<>();
 
   /** Takes one part of the partials. */
@@ -58,6 +60,15 @@ public final class AggregateLayout {
     for (AggregateCall call : calls) {
       readers.add(reader(call));
     }
+    isPlain =
+        operands.stream().allMatch(Operand::isPlain)
+            && totals.stream()
+                .allMatch(total -> total.term() == Term.COUNT || total.term() == Term.LONG)
+            && bags.stream()
+                .allMatch(bag ->
+                    bag.content == Bag.Content.ERRORS
+                        || (bag.content == Bag.Content.VALUES
+                            && operands.get(bag.operand).argumentPlace >= 0));
     countedBags = bags.stream().filter(Bag::isOnlyCounted).toList();
     summaries =
         summaryNumbers.isEmpty()
@@ -68,6 +79,11 @@ public final class AggregateLayout {
                 numberCount++,
                 summaryNumbers.toArray(),
                 summaryObjects.toArray());
+  }
+
+  /** Whether a {@link SelectionFolder} can make its partials. */
+  public boolean isPlain() {
+    return isPlain;
   }
 
   /** Of the partials. The summaries are stored as one more. */
@@ -95,7 +111,7 @@ public final class AggregateLayout {
   /** Gives the parts that these rows add to, unfolded. */
   public void partials(Batch rows, PartConsumer out) {
     List<Column> key = rows.columns().subList(0, keyCount);
-    Operand.Selection[] selections = select(rows);
+    Operand.Cells[] selections = select(rows);
     Batch summed = totals(rows, selections);
     out.accept(0, summed.width() - keyCount, summed);
     for (Bag bag : bags) {
@@ -107,8 +123,8 @@ public final class AggregateLayout {
     }
   }
 
-  Operand.Selection[] select(Batch rows) {
-    Operand.Selection[] selections = new Operand.Selection[operands.size()];
+  private Operand.Cells[] select(Batch rows) {
+    Operand.Cells[] selections = new Operand.Cells[operands.size()];
     for (int operand = 0; operand < selections.length; operand++) {
       selections[operand] = operands.get(operand).select(rows);
     }
@@ -116,11 +132,11 @@ public final class AggregateLayout {
   }
 
   /** Part 0 of these rows' partials. */
-  Batch totals(Batch rows, Operand.Selection[] selections) {
+  private Batch totals(Batch rows, Operand.Cells[] selections) {
     List<Column> columns = new ArrayList<>(keyCount + 2 * totals.size());
     columns.addAll(rows.columns().subList(0, keyCount));
     for (Total total : totals) {
-      Operand.Selection selection = selections[total.operand()];
+      Operand.Cells selection = selections[total.operand()];
       total.term().contribute(selection.values, selection.weights, columns);
     }
     return rows.withColumns(columns);

@@ -70,7 +70,7 @@ final class Bag {
   /**
    * What each row adds to the bag, as (key, value, weight). Null if it is known that none adds any.
    */
-  @Nullable Batch additions(List<Column> key, Operand.Selection selection, long[] rowWeights) {
+  @Nullable Batch additions(List<Column> key, Operand.Cells selection, long[] rowWeights) {
     return switch (content) {
       case VALUES -> rows(key, selection.values, selection.weights);
       case SCALES -> rows(key, scales(selection.values), selection.weights);

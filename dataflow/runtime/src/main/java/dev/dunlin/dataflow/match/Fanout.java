@@ -2,10 +2,14 @@ package dev.dunlin.dataflow.match;
 
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.ColumnFiller;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.operators.aggregate.Selection;
+import dev.dunlin.operators.aggregate.SharedColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,6 +17,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +29,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fanout<D> {
   /** The most rows that are matched at once, which keeps the row sets in the processor's cache. */
-  public static final int CHUNK_ROWS = 1024;
+  private static final int CHUNK_ROWS = 2048;
 
   /** All the paths to one destination have columns that are held alike. */
-  public record Path<D>(D destination, List<Term> conditions, List<Term> columns) {}
+  public record Path<D>(D destination, int operator, List<Term> conditions, List<Term> columns) {}
 
   /** Takes a destination's rows. */
   public interface Sink<D> {
     void accept(D destination, Batch rows);
+
+    /** The same, for a sink that may have no need for a copy of the rows. */
+    default void acceptMatches(D destination, Matches matches) {
+      accept(destination, matches.toBatch());
+    }
+  }
+
+  /** The rows of one batch that take the paths to one destination. */
+  public interface Matches {
+    /** Counts a row once for each path that it takes. */
+    int rowCount();
+
+    Batch toBatch();
+
+    /** One for each path that has rows, without so many of its first columns. */
+    List<Selection> selections(int skippedColumns);
   }
 
   private final List<D> destinations;
@@ -38,6 +60,7 @@ public final class Fanout<D> {
   private final Term[] terms;
   private final int[] usersByTerm;
   private final int[][] termsByPath;
+  private final int[] operatorByPath;
 
   /** Paths are numbered by destination, and this has the number after each destination's last. */
   private final int[] pathEnds;
@@ -56,6 +79,7 @@ public final class Fanout<D> {
   public Fanout(List<Path<D>> paths) {
     destinations = new ArrayList<>();
     places = new int[paths.size()];
+    operatorByPath = new int[paths.size()];
     gone = new BitSet(0);
     added = null;
     IdentityHashMap<D, List<Integer>> byDestination = new IdentityHashMap<>();
@@ -75,6 +99,7 @@ public final class Fanout<D> {
       for (int place : requireNonNull(byDestination.get(destinations.get(destination)))) {
         Path<D> path = paths.get(place);
         places[number] = place;
+        operatorByPath[number] = path.operator();
         filters.computeIfAbsent(path.conditions(), _ -> new ArrayList<>()).add(number);
         termsByPath[number++] =
             path.columns().stream()
@@ -99,6 +124,7 @@ public final class Fanout<D> {
     terms = base.terms;
     usersByTerm = base.usersByTerm;
     termsByPath = base.termsByPath;
+    operatorByPath = base.operatorByPath;
     pathEnds = base.pathEnds;
     pathsByFilter = base.pathsByFilter;
     places = base.places;
@@ -114,99 +140,169 @@ public final class Fanout<D> {
     return new Fanout<>(this, gonePlaces, more);
   }
 
+  /** Where the chunk that starts at a row ends. A batch's chunks are about equally long. */
+  public static int endOfChunk(Batch batch, int from) {
+    int left = batch.size() - from;
+    return from + Math.ceilDiv(left, Math.max(1, Math.ceilDiv(left, CHUNK_ROWS)));
+  }
+
   public void send(Batch batch, Sink<D> sink) {
-    if (added != null) {
-      added.send(batch, sink);
-    }
-    for (int from = 0; from < batch.size(); from += CHUNK_ROWS) {
-      new Pass(batch.slice(from, Math.min(from + CHUNK_ROWS, batch.size()))).run(sink);
+    for (int from = 0, to; from < batch.size(); from = to) {
+      to = endOfChunk(batch, from);
+      match(batch.slice(from, to), _ -> true, sink::acceptMatches);
     }
   }
 
-  /** One chunk's way through. */
-  private final class Pass {
+  /** Matches a whole batch at once, with the paths of only some operators. */
+  public void match(Batch batch, IntPredicate isWanted, BiConsumer<D, Matches> out) {
+    if (added != null) {
+      added.match(batch, isWanted, out);
+    }
+    new Pass(batch).run(isWanted, out);
+  }
+
+  /** For each row, how many paths it takes. */
+  public int[] countMatches(Batch batch) {
+    int[] counts = added == null ? new int[batch.size()] : added.countMatches(batch);
+    forEachPath(
+        batch,
+        _ -> true,
+        (_, rows) -> {
+          for (int row : rows) {
+            counts[row]++;
+          }
+        });
+    return counts;
+  }
+
+  /** Gives the number and the rows of each wanted path that has any. */
+  private void forEachPath(Batch batch, IntPredicate isWanted, PredicateIndex.Matches out) {
+    IntPredicate isOpen = path -> isWanted.test(operatorByPath[path]) && !gone.get(places[path]);
+    index.match(
+        batch,
+        filter -> {
+          for (int path : pathsByFilter[filter]) {
+            if (isOpen.test(path)) {
+              return true;
+            }
+          }
+          return false;
+        },
+        (filter, rows) -> {
+          for (int path : pathsByFilter[filter]) {
+            if (isOpen.test(path)) {
+              out.accept(path, rows);
+            }
+          }
+        });
+  }
+
+  /** One batch's way through. As {@link Matches}, it has the paths of the destination in hand. */
+  private final class Pass implements Matches {
     private final Batch batch;
-    private final BitSet matched = new BitSet(termsByPath.length);
+    private final SharedColumn weights;
     private final int[][] rowsByPath = new int[termsByPath.length][];
-    private final @Nullable Column[] evaluated = new Column[terms.length];
+    private final @Nullable SharedColumn[] evaluated = new SharedColumn[terms.length];
+    private final IntArrayList paths = new IntArrayList();
+    private int rowCount;
 
     Pass(Batch batch) {
       this.batch = batch;
+      weights = SharedColumn.whole(new LongColumn(batch.weights()));
     }
 
-    void run(Sink<D> sink) {
-      index.match(
+    void run(IntPredicate isWanted, BiConsumer<D, Matches> out) {
+      BitSet matched = new BitSet(termsByPath.length);
+      forEachPath(
           batch,
-          _ -> true,
-          (filter, rows) -> {
-            for (int path : pathsByFilter[filter]) {
-              matched.set(path, !gone.get(places[path]));
-              rowsByPath[path] = rows;
-            }
+          isWanted,
+          (path, rows) -> {
+            matched.set(path);
+            rowsByPath[path] = rows;
           });
-      int[] paths = new int[matched.cardinality()];
       int path = matched.nextSetBit(0);
       for (int destination = 0; path >= 0; destination++) {
-        int count = 0;
+        paths.elementsCount = 0;
+        rowCount = 0;
         for (; path >= 0 && path < pathEnds[destination]; path = matched.nextSetBit(path + 1)) {
-          paths[count++] = path;
+          paths.add(path);
+          rowCount += rowsByPath[path].length;
         }
-        if (count > 0) {
-          boolean whole = count == 1 && rowsByPath[paths[0]].length == batch.size();
-          sink.accept(
-              destinations.get(destination), whole ? project(paths[0]) : gather(paths, count));
+        if (rowCount > 0) {
+          out.accept(destinations.get(destination), this);
         }
       }
     }
 
-    private Batch project(int path) {
-      List<Column> columns = new ArrayList<>(termsByPath[path].length);
-      for (int term : termsByPath[path]) {
-        columns.add(evaluate(term));
-      }
-      return batch.withColumns(columns);
+    @Override
+    public int rowCount() {
+      return rowCount;
     }
 
-    private Batch gather(int[] paths, int count) {
-      int size = 0;
-      for (int i = 0; i < count; i++) {
-        size += rowsByPath[paths[i]].length;
-      }
-      int[] firstTerms = termsByPath[paths[0]];
+    @Override
+    public Batch toBatch() {
+      int[] firstTerms = termsByPath[paths.get(0)];
       List<Column> columns = new ArrayList<>(firstTerms.length);
+      if (paths.size() == 1 && rowCount == batch.size()) {
+        for (int term : firstTerms) {
+          columns.add(whole(term).column());
+        }
+        return batch.withColumns(columns);
+      }
       for (int place = 0; place < firstTerms.length; place++) {
         ColumnFiller filler =
-            new ColumnFiller(terms[firstTerms[place]].expression().type().heldAsLong(), size);
-        for (int i = 0; i < count; i++) {
-          fill(filler, termsByPath[paths[i]][place], rowsByPath[paths[i]]);
+            new ColumnFiller(terms[firstTerms[place]].expression().type().heldAsLong(), rowCount);
+        for (int at = 0; at < paths.size(); at++) {
+          fill(filler, termsByPath[paths.get(at)][place], rowsByPath[paths.get(at)]);
         }
         columns.add(filler.column());
       }
-      ColumnFiller weights = new ColumnFiller(true, size);
-      Column allWeights = new LongColumn(batch.weights());
-      for (int i = 0; i < count; i++) {
-        weights.gather(allWeights, rowsByPath[paths[i]]);
+      ColumnFiller filler = new ColumnFiller(true, rowCount);
+      for (int at = 0; at < paths.size(); at++) {
+        int[] rows = rowsByPath[paths.get(at)];
+        filler.gather(weights.column(), rows, 0, rows.length);
       }
-      return new Batch(columns, ((LongColumn) weights.column()).values());
+      return new Batch(columns, ((LongColumn) filler.column()).values());
+    }
+
+    @Override
+    public List<Selection> selections(int skippedColumns) {
+      List<Selection> selections = new ArrayList<>(paths.size());
+      for (int at = 0; at < paths.size(); at++) {
+        int path = paths.get(at);
+        int[] rows = rowsByPath[path];
+        SharedColumn[] columns = new SharedColumn[termsByPath[path].length - skippedColumns];
+        for (int place = 0; place < columns.length; place++) {
+          int term = termsByPath[path][skippedColumns + place];
+          columns[place] =
+              isCheaperOnSome(term, rows)
+                  ? SharedColumn.selected(terms[term].evaluate(batch, rows))
+                  : whole(term);
+        }
+        selections.add(new Selection(operatorByPath[path], columns, weights, rows));
+      }
+      return selections;
     }
 
     private void fill(ColumnFiller filler, int term, int[] rows) {
       Expr expression = terms[term].expression();
       if (expression instanceof Expr.Literal literal) {
         filler.repeat(literal.cell(), rows.length);
-      } else if (expression instanceof Expr.Call
-          && Term.isCheaperOnSome(rows.length, usersByTerm[term], batch)) {
-        Column own = terms[term].evaluate(batch, rows);
-        filler.gather(own, RowSets.rows(RowSets.all(rows.length)));
+      } else if (expression instanceof Expr.Call && isCheaperOnSome(term, rows)) {
+        filler.append(terms[term].evaluate(batch, rows));
       } else {
-        filler.gather(evaluate(term), rows);
+        filler.gather(whole(term).column(), rows, 0, rows.length);
       }
     }
 
-    private Column evaluate(int term) {
-      Column column = evaluated[term];
+    private boolean isCheaperOnSome(int term, int[] rows) {
+      return evaluated[term] == null && Term.isCheaperOnSome(rows.length, usersByTerm[term], batch);
+    }
+
+    private SharedColumn whole(int term) {
+      SharedColumn column = evaluated[term];
       if (column == null) {
-        column = terms[term].evaluate(batch);
+        column = SharedColumn.whole(terms[term].evaluate(batch));
         evaluated[term] = column;
       }
       return column;

@@ -200,11 +200,8 @@ final class PredicateIndex {
         return known;
       }
       if (Term.isCheaperOnSome(RowSets.count(candidates), check.users(), batch)) {
-        int[] rows = RowSets.rows(candidates);
-        int[] chosen = check.term().evaluator().select(check.term().gatherInputs(batch, rows));
-        int[] met = new int[chosen.length];
-        Arrays.setAll(met, i -> rows[chosen[i]]);
-        return RowSets.of(met, batch.size());
+        return RowSets.of(
+            check.term().evaluator().select(batch, RowSets.rows(candidates)), batch.size());
       }
       known = RowSets.of(check.term().evaluator().select(batch), batch.size());
       rowsByCondition[check.condition()] = known;

@@ -2,11 +2,9 @@ package dev.dunlin.dataflow.match;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
-import dev.dunlin.core.LongColumn;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +28,12 @@ public final class Term {
   }
 
   /**
-   * Whether each user of a term had better gather its own rows and evaluate those, than all share
-   * one evaluation of the whole batch.
+   * Whether each user of a term had better evaluate it for its own rows, than all share one
+   * evaluation of the whole batch.
    */
   static boolean isCheaperOnSome(int rowCount, int users, Batch batch) {
-    int gatherFixedRows = 16;
-    return (long) (rowCount + gatherFixedRows) * users * 2 < batch.size();
+    int callRows = 16;
+    return (long) (rowCount + callRows) * users < batch.size();
   }
 
   public Expr expression() {
@@ -58,20 +56,7 @@ public final class Term {
 
   /** The value for each of these rows. */
   Column evaluate(Batch batch, int[] rows) {
-    return expression instanceof Expr.Input input
-        ? batch.column(input.index()).gather(rows, 0, rows.length)
-        : evaluator.evaluate(gatherInputs(batch, rows));
-  }
-
-  /** Some rows of a batch, in which only the columns that it reads hold their cells. */
-  Batch gatherInputs(Batch batch, int[] rows) {
-    long[] filler = new long[rows.length];
-    Column[] columns = new Column[inputs.length()];
-    Arrays.fill(columns, new LongColumn(filler));
-    for (int read = inputs.nextSetBit(0); read >= 0; read = inputs.nextSetBit(read + 1)) {
-      columns[read] = batch.column(read).gather(rows, 0, rows.length);
-    }
-    return new Batch(Arrays.asList(columns), filler);
+    return evaluator.evaluate(batch, rows);
   }
 
   Evaluator evaluator() {

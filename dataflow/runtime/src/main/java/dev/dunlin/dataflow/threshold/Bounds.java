@@ -4,7 +4,8 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
-import dev.dunlin.dataflow.match.Matcher;
+import dev.dunlin.dataflow.match.Filters;
+import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.match.Terms;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.GroupBound;
@@ -26,7 +27,7 @@ final class Bounds {
   /** The lowest bound of any member on each column, or on the number of rows. */
   final List<GroupBound.Total> lowest;
 
-  private final Matcher matcher;
+  private final Filters filters;
 
   Bounds(Step.Threshold step) {
     types = Arm.types(step.input());
@@ -35,16 +36,16 @@ final class Bounds {
     maskWords = Math.ceilDiv(members.size(), Long.SIZE);
     TreeMap<Integer, GroupBound.Total> byColumn = new TreeMap<>();
     Terms terms = new Terms();
-    List<Matcher.Path> paths = new ArrayList<>();
+    List<List<Term>> conditions = new ArrayList<>();
     for (GroupBound member : members) {
       for (GroupBound.Total total : member.totals()) {
         byColumn.merge(
             total.column(), total, (one, other) -> one.least() <= other.least() ? one : other);
       }
-      paths.add(new Matcher.Path(paths.size(), 0, terms.acquire(member.conditions()), List.of()));
+      conditions.add(terms.acquire(member.conditions()));
     }
     lowest = List.copyOf(byColumn.values());
-    matcher = new Matcher(paths);
+    filters = new Filters(conditions);
   }
 
   int windowColumn() {
@@ -57,20 +58,13 @@ final class Bounds {
 
   /** The rows that some member takes, each followed by the words of its mask. */
   Batch mask(Batch rows) {
-    long[][] masks = new long[maskWords][rows.size()];
     long[] any = new long[rows.size()];
-    matcher.select(
-        rows,
-        (member, matching) -> {
-          long[] words = masks[member / Long.SIZE];
-          for (int row : matching) {
-            words[row] |= 1L << member;
-            any[row] = 1;
-          }
-        });
     List<Column> columns = new ArrayList<>(rows.columns());
-    for (long[] words : masks) {
+    for (long[] words : filters.masks(rows)) {
       columns.add(new LongColumn(words));
+      for (int row = 0; row < any.length; row++) {
+        any[row] |= words[row];
+      }
     }
     return rows.withColumns(columns).where(row -> any[row] != 0);
   }

@@ -37,8 +37,8 @@ public final class IntegerArithmetic implements Kernel {
 
   @Override
   public Column evaluate(Rows rows) {
-    LongColumn a = left.longs(rows);
-    LongColumn b = right.longs(rows);
+    LongColumn a = operand(left, rows);
+    LongColumn b = operand(right, rows);
     Result result = new Result(true, rows.count()).inherit(a).inherit(b);
     switch (operation) {
       case ADD -> add(a.values(), b.values(), result);
@@ -55,46 +55,65 @@ public final class IntegerArithmetic implements Kernel {
   }
 
   private void add(long[] a, long[] b, Result result) {
-    for (int row = 0; row < a.length; row++) {
-      long sum = a[row] + b[row];
+    for (int row = 0; row < result.longs.length; row++) {
+      long x = cell(a, row);
+      long y = cell(b, row);
+      long sum = x + y;
       result.longs[row] = sum;
-      if (((a[row] ^ sum) & (b[row] ^ sum)) < 0) {
+      if (((x ^ sum) & (y ^ sum)) < 0) {
         result.fail(row, overflow);
       }
     }
   }
 
   private void subtract(long[] a, long[] b, Result result) {
-    for (int row = 0; row < a.length; row++) {
-      long difference = a[row] - b[row];
+    for (int row = 0; row < result.longs.length; row++) {
+      long x = cell(a, row);
+      long y = cell(b, row);
+      long difference = x - y;
       result.longs[row] = difference;
-      if (((a[row] ^ b[row]) & (a[row] ^ difference)) < 0) {
+      if (((x ^ y) & (x ^ difference)) < 0) {
         result.fail(row, overflow);
       }
     }
   }
 
   private void multiply(long[] a, long[] b, Result result) {
-    for (int row = 0; row < a.length; row++) {
-      result.longs[row] = a[row] * b[row];
-      if (!productFits(a[row], b[row])) {
+    for (int row = 0; row < result.longs.length; row++) {
+      long x = cell(a, row);
+      long y = cell(b, row);
+      result.longs[row] = x * y;
+      if (!productFits(x, y)) {
         result.fail(row, overflow);
       }
     }
   }
 
   private void divide(long[] a, long[] b, Result result) {
-    for (int row = 0; row < a.length; row++) {
-      if (b[row] == 0) {
+    for (int row = 0; row < result.longs.length; row++) {
+      long x = cell(a, row);
+      long y = cell(b, row);
+      if (y == 0) {
         result.fail(row, DIVISION_BY_ZERO);
       } else if (operation == Operation.REMAINDER) {
-        result.longs[row] = a[row] % b[row];
-      } else if (a[row] == Long.MIN_VALUE && b[row] == -1) {
+        result.longs[row] = x % y;
+      } else if (x == Long.MIN_VALUE && y == -1) {
         result.fail(row, overflow);
       } else {
-        result.longs[row] = a[row] / b[row];
+        result.longs[row] = x / y;
       }
     }
+  }
+
+  /** A constant is given as one cell, which stands for all rows. */
+  private static LongColumn operand(Kernel kernel, Rows rows) {
+    return kernel instanceof Constant(boolean _, Long value)
+        ? new LongColumn(new long[] {value})
+        : kernel.longs(rows);
+  }
+
+  private static long cell(long[] operand, int row) {
+    return operand[Math.min(row, operand.length - 1)];
   }
 
   static boolean productFits(long a, long b) {

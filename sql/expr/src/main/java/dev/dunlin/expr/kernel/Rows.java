@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /** Some rows of a batch, by their ascending places in it. */
 public final class Rows {
   /** Shared by all, and never written, so that choosing every row costs nothing. */
-  private static final int[] COUNTING = IntStream.range(0, 1 << 14).toArray();
+  private static final int[] COUNTING = IntStream.range(0, 1 << 15).toArray();
 
   private final Batch batch;
   private final int[] places;
@@ -22,6 +22,11 @@ public final class Rows {
 
   public static Rows all(Batch batch) {
     return new Rows(batch, counting(batch.size()), batch.size());
+  }
+
+  /** The rows at some ascending places. The array is not copied. */
+  public static Rows some(Batch batch, int[] places) {
+    return new Rows(batch, places, places.length);
   }
 
   /** An array that starts 0, 1, 2 and is at least this long. It must not be changed. */
