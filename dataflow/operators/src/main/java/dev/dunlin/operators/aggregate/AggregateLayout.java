@@ -9,6 +9,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.state.KeyCache;
+import dev.dunlin.operators.state.KeyTable;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.segment.Layout;
 import java.math.BigDecimal;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AggregateLayout {
   static final int ROW_COUNT = KeyCache.FIRST_NUMBER;
+  static final int NEVER_STALE = -1;
 
   final List<Type> keyTypes;
   final int keyCount;
@@ -37,9 +39,16 @@ public final class AggregateLayout {
   /** Null if no call needs a group's values one by one. */
   final @Nullable Summaries summaries;
 
+  /**
+   * The number that is 1 in a group whose picks are out of date, or {@link #NEVER_STALE}. Only
+   * extremes can be left so, since they hold nothing but what a read of their bag gives again.
+   */
+  final int isStale;
+
   private final boolean isPlain;
 
   int numberCount = ROW_COUNT + 1;
+  int rareCount;
   int objectCount;
 
   /** The places of what follows from the bags of values. */
@@ -70,6 +79,10 @@ public final class AggregateLayout {
                         || (bag.content == Bag.Content.VALUES
                             && operands.get(bag.operand).argumentPlace >= 0));
     countedBags = bags.stream().filter(Bag::isOnlyCounted).toList();
+    isStale =
+        !summaryNumbers.isEmpty() && bags.stream().allMatch(Bag::hasOnlyExtremes)
+            ? numberCount++
+            : NEVER_STALE;
     summaries =
         summaryNumbers.isEmpty()
             ? null
@@ -159,10 +172,10 @@ public final class AggregateLayout {
     for (Floor floor : floors) {
       if (!summaryNumbers.contains(floor.number())) {
         looser.add(floor);
-      } else if (floor.wide()) {
+      } else if (floor.high() != Floor.NARROW) {
         return List.of();
       } else {
-        looser.add(new Floor(ROW_COUNT, false, floor.least()));
+        looser.add(new Floor(ROW_COUNT, Floor.NARROW, floor.least()));
       }
     }
     return looser;
@@ -240,10 +253,8 @@ public final class AggregateLayout {
     }
     int place =
         term.form == Term.Form.DECIMAL ? newObject(call.distinct()) : newNumber(call.distinct());
-    if (term.form == Term.Form.WIDE) {
-      newNumber(call.distinct());
-    }
-    home.add(new Total(operand, term, place));
+    int high = term.form == Term.Form.WIDE ? newRare(call.distinct()) : Floor.NARROW;
+    home.add(new Total(operand, term, place, high));
     return home.getLast();
   }
 
@@ -262,6 +273,9 @@ public final class AggregateLayout {
 
   /** A group has few kinds of error and few scales, so those are not worth a summary. */
   private Pick newPick(Bag bag) {
+    if (bag.content == Bag.Content.ERRORS) {
+      return new Pick(bag.type, newRare(false), newRare(false));
+    }
     boolean isInSummary = bag.content == Bag.Content.VALUES;
     return new Pick(
         bag.type,
@@ -274,6 +288,14 @@ public final class AggregateLayout {
       summaryNumbers.add(numberCount);
     }
     return numberCount++;
+  }
+
+  private int newRare(boolean isInSummary) {
+    int number = KeyTable.FIRST_RARE + rareCount++;
+    if (isInSummary) {
+      summaryNumbers.add(number);
+    }
+    return number;
   }
 
   private int newObject(boolean isInSummary) {

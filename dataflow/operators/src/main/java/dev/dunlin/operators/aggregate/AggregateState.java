@@ -49,6 +49,9 @@ public final class AggregateState implements OperatorState, Warmable {
   /** Whether that group's row has yet to be given. */
   private boolean isNew;
 
+  /** Whether any group has ever been left stale. */
+  private boolean hasStale;
+
   private List<Floor> floors = List.of();
 
   public AggregateState(
@@ -150,10 +153,14 @@ public final class AggregateState implements OperatorState, Warmable {
 
   private void update(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
     List<Update> updates = new ArrayList<>(input.size() + 1);
+    // Nothing needs the extremes of a small group until somebody takes the changes.
+    boolean isLazy = changes == null && layout.isStale != AggregateLayout.NEVER_STALE;
     cache.begin(stores);
     int known = table.size();
     cache.fillIfWorthIt(
-        stores, summaries == null ? 1 : BAG_COST_FACTOR, totals -> fill(totals, known, stores));
+        stores,
+        summaries == null ? 1 : BAG_COST_FACTOR,
+        totals -> fill(totals, known, isLazy, stores));
     for (InputPart part : input) {
       Bag bag = layout.bagOf(part.number());
       // A picker must not see a value that comes and goes within the call.
@@ -161,16 +168,23 @@ public final class AggregateState implements OperatorState, Warmable {
       Batch rows = needsNet ? Folding.consolidate(part.rows()) : part.rows();
       updates.add(new Update(part.number(), bag, rows, table.findOrAdd(rows)));
     }
-    groups.load(cache.misses(), summaries, stores);
+    loadBags(groups.loadTotals(cache.misses(), stores), isLazy, stores);
     int[] touched = isNew ? table.findOrAdd(EMPTY_KEY) : firstUses(updates);
 
+    if (!isLazy && hasStale) {
+      groups.refresh(Ids.where(touched, groups::isStale), stores);
+    }
     int[] before = copyOldGroups(touched, changes != null);
     add(updates, stores);
     for (Update update : updates) {
       if (update.bag != null) {
-        settle(update.bag, touched, stores);
+        settle(update.bag, touched, isLazy, stores);
       }
     }
+    if (isLazy && hasStale) {
+      groups.refresh(Ids.where(touched, id -> isLarge(id) && groups.isStale(id)), stores);
+    }
+
     if (changes != null) {
       for (int from = 0; from < touched.length; from += BATCH_GROUPS_MAX) {
         emit(touched, before, from, Math.min(touched.length, from + BATCH_GROUPS_MAX), changes);
@@ -184,12 +198,28 @@ public final class AggregateState implements OperatorState, Warmable {
   }
 
   /** Loads the groups of some stored rows, but for those with an id below {@code known}. */
-  private void fill(Batch totals, int known, Stores stores) {
+  private void fill(Batch totals, int known, boolean isLazy, Stores stores) {
     int first = table.size();
     int[] ids = table.findOrAdd(totals);
     Batch missing = totals.where(row -> ids[row] >= known);
     groups.addTotals(0, missing, Ids.where(ids, id -> id >= known));
-    groups.loadBags(Ids.range(first, table.size()), summaries, stores);
+    loadBags(Ids.range(first, table.size()), isLazy, stores);
+  }
+
+  private void loadBags(int[] ids, boolean isLazy, Stores stores) {
+    groups.loadBags(isLazy ? leaveSmallStale(ids) : ids, summaries, stores);
+  }
+
+  /** Gives the groups that are not small. */
+  private int[] leaveSmallStale(int[] ids) {
+    int[] small = Ids.where(ids, id -> !isLarge(id));
+    groups.markStale(small);
+    hasStale |= small.length > 0;
+    return Ids.where(ids, this::isLarge);
+  }
+
+  private boolean isLarge(int id) {
+    return Summaries.isLarge(table, id);
   }
 
   /** One part of the input, and the group of each of its rows. */
@@ -254,9 +284,10 @@ public final class AggregateState implements OperatorState, Warmable {
     }
   }
 
-  private void settle(Bag bag, int[] ids, Stores stores) {
+  private void settle(Bag bag, int[] ids, boolean isLazy, Stores stores) {
     for (Picker picker : bag.pickers) {
-      int[] lost = Ids.where(ids, id -> !picker.settle(table, id));
+      int[] lost = Ids.where(ids, id -> !groups.isStale(id) && !picker.settle(table, id));
+      lost = isLazy ? leaveSmallStale(lost) : lost;
       if (lost.length > 0) {
         groups.reread(bag, picker, lost, stores);
       }

@@ -25,7 +25,7 @@ interface CallReader {
 
     @Override
     public Optional<Floor> floor(BigDecimal least) {
-      return Optional.of(Floor.of(number, false, least, 0));
+      return Optional.of(Floor.of(number, Floor.NARROW, least, 0));
     }
   }
 
@@ -40,8 +40,8 @@ interface CallReader {
     public Column read(KeyTable groups, int[] ids) {
       Column values = reader.read(groups, ids);
       long anyError = 0;
-      for (int id : ids) {
-        anyError |= worstError.asLong(groups, id);
+      for (int at = 0; groups.hasRareNumbers() && at < ids.length; at++) {
+        anyError |= worstError.asLong(groups, ids[at]);
       }
       if (anyError == 0) {
         return values;

@@ -88,7 +88,7 @@ final class Extreme implements Picker {
       long copies = groups.number(id, pick.state());
       int order = copies == 0 ? -1 : compare(values, row, groups, id);
       if (order < 0 && weights[row] > 0) {
-        pick.set(groups, id, values.cell(row), weights[row]);
+        pick.set(groups, id, values, row, weights[row]);
       } else if (order == 0) {
         copies += weights[row];
         groups.setNumber(id, pick.state(), copies > 0 ? copies : LOST);

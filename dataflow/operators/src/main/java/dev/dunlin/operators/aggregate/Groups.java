@@ -21,7 +21,7 @@ final class Groups {
 
   Groups(AggregateLayout layout) {
     this.layout = layout;
-    table = new KeyTable(layout.keyTypes, layout.numberCount, layout.objectCount);
+    table = new KeyTable(layout.keyTypes, layout.numberCount, layout.rareCount, layout.objectCount);
   }
 
   /**
@@ -37,11 +37,35 @@ final class Groups {
     }
   }
 
-  /** Reads groups that are new in the table. */
-  void load(int[] ids, @Nullable Summaries summaries, Stores stores) {
+  /** Reads part 0 of groups that are new in the table, and gives those that have rows. */
+  int[] loadTotals(int[] ids, Stores stores) {
     if (ids.length > 0) {
-      loadTotals(0, ids, stores);
-      loadBags(Ids.where(ids, this::hasRows), summaries, stores);
+      loadPart(0, ids, stores);
+    }
+    return Ids.where(ids, this::hasRows);
+  }
+
+  /** Notes that some groups' picks are out of date. */
+  void markStale(int[] ids) {
+    for (int id : ids) {
+      table.setNumber(id, layout.isStale, 1);
+    }
+  }
+
+  boolean isStale(int id) {
+    return layout.isStale != AggregateLayout.NEVER_STALE && table.number(id, layout.isStale) != 0;
+  }
+
+  /** Works out the picks of stale groups from their stored bags. */
+  void refresh(int[] ids, Stores stores) {
+    if (ids.length == 0) {
+      return;
+    }
+    for (Bag bag : layout.bags) {
+      readBag(bag, ids, out -> stores.get(bag.part(), table.keys(ids), ids.length, out));
+    }
+    for (int id : ids) {
+      table.setNumber(id, layout.isStale, 0);
     }
   }
 
@@ -59,7 +83,7 @@ final class Groups {
       }
     }
     for (int part = 1 + layout.bags.size(); part < layout.partCount(); part++) {
-      loadTotals(part, unknown, stores);
+      loadPart(part, unknown, stores);
     }
   }
 
@@ -109,7 +133,7 @@ final class Groups {
     }
   }
 
-  private void loadTotals(int part, int[] ids, Stores stores) {
+  private void loadPart(int part, int[] ids, Stores stores) {
     stores.get(
         part, table.keys(ids), ids.length, rows -> addTotals(part, rows, table.findOrAdd(rows)));
   }

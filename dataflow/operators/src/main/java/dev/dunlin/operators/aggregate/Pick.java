@@ -2,6 +2,7 @@ package dev.dunlin.operators.aggregate;
 
 import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.operators.state.KeyTable;
@@ -33,6 +34,16 @@ record Pick(Type type, int state, int place) implements CallReader {
   /** The value of a pick of longs, or 0 if it has none. */
   long asLong(KeyTable groups, int id) {
     return groups.number(id, place);
+  }
+
+  /** Takes a cell that holds a value. */
+  void set(KeyTable groups, int id, Column values, int row, long newState) {
+    if (values instanceof LongColumn longs) {
+      groups.setNumber(id, state, newState);
+      groups.setNumber(id, place, longs.values()[row]);
+    } else {
+      set(groups, id, values.cell(row), newState);
+    }
   }
 
   void set(KeyTable groups, int id, @Nullable Object value, long newState) {

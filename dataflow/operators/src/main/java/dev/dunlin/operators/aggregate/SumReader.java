@@ -75,7 +75,7 @@ final class SumReader implements CallReader {
   public Optional<Floor> floor(BigDecimal least) {
     Total total = totals.getFirst();
     return total.term() == Term.LONG && scaleOf(argumentType) == scaleOf(type)
-        ? Optional.of(Floor.of(total.place(), true, least, scaleOf(type)))
+        ? Optional.of(Floor.of(total.place(), total.high(), least, scaleOf(type)))
         : Optional.empty();
   }
 

@@ -12,6 +12,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.operators.state.Ids;
 import dev.dunlin.operators.state.KeyTable;
 import dev.dunlin.operators.state.Stores;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -105,7 +106,8 @@ final class Summaries {
   private List<Column> columns(KeyTable groups, int[] ids) {
     List<Column> columns = groups.keys(ids);
     for (int number : numbers) {
-      columns.add(new LongColumn(groups.numbers(ids, number)));
+      columns.add(
+          new LongColumn(Arrays.stream(ids).mapToLong(id -> groups.number(id, number)).toArray()));
     }
     for (int place : objects) {
       ColumnBuilder cells = new ColumnBuilder(false, ids.length);

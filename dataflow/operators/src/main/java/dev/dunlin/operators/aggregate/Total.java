@@ -12,9 +12,10 @@ import java.util.List;
 /**
  * One term's total in each group.
  *
- * @param place where a group holds it: an object if it is decimal, or else one or two numbers
+ * @param place where a group holds it: an object if it is decimal, or else a number
+ * @param high the rare number that has its high half, if it is wide
  */
-record Total(int operand, Term term, int place) {
+record Total(int operand, Term term, int place, int high) {
   /** Adds to the groups what {@link Term#contribute} gave for each total, from some column on. */
   static void addAll(
       List<Total> totals, KeyTable groups, int[] ids, List<Column> columns, int first) {
@@ -52,7 +53,7 @@ record Total(int operand, Term term, int place) {
   }
 
   boolean fitsLong(KeyTable groups, int id) {
-    return groups.number(id, place + 1) == 0;
+    return groups.number(id, high) == 0;
   }
 
   /** A decimal total, or a wide one taken as unscaled. */
@@ -64,8 +65,8 @@ record Total(int operand, Term term, int place) {
     if (fitsLong(groups, id)) {
       return BigDecimal.valueOf(low, scale);
     }
-    BigInteger high = BigInteger.valueOf(groups.number(id, place + 1));
-    return new BigDecimal(high.shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)), scale);
+    BigInteger highHalf = BigInteger.valueOf(groups.number(id, high));
+    return new BigDecimal(highHalf.shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)), scale);
   }
 
   private void addWide(KeyTable groups, int[] ids, long[] lows, long[] highs) {
@@ -74,9 +75,9 @@ record Total(int operand, Term term, int place) {
       long after = groups.addNumber(ids[row], place, change);
       long before = after - change;
       boolean wrapped = ((before ^ after) & (change ^ after)) < 0;
-      long high = highs[row] + (wrapped ? Long.signum(change) : 0);
-      if (high != 0) {
-        groups.addNumber(ids[row], place + 1, high);
+      long carry = highs[row] + (wrapped ? Long.signum(change) : 0);
+      if (carry != 0) {
+        groups.setNumber(ids[row], high, groups.number(ids[row], high) + carry);
       }
     }
   }

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * makes no garbage. Ids count up from 0, and change only in {@link #retain}.
  */
 public final class KeyTable {
+  /**
+   * Numbers from this one on are <em>rare</em>: they are zero in nearly every row, like the count
+   * of a group's errors. They lie apart, and take no memory until one of them is set.
+   */
+  public static final int FIRST_RARE = 1 << 20;
+
   private static final long SCATTER = 0x9E3779B97F4A7C15L;
   private static final int CAPACITY_MIN = 4;
   private static final int OBJECT_BYTES = 48;
@@ -39,6 +45,7 @@ public final class KeyTable {
   private final int stride;
   private final int objectStride;
   private final int keyObjectCount;
+  private final int rareStride;
 
   /** For each key column its place among a row's objects, or {@link #IN_WORD}. */
   private final int[] keyObjects;
@@ -49,6 +56,8 @@ public final class KeyTable {
   private long[][] pages = {};
 
   private @Nullable Object[] objects = {};
+
+  private long @Nullable [] rare;
 
   /** Those of the keys' cells. Null until one is NULL or an error. */
   private byte @Nullable [] marks;
@@ -66,7 +75,7 @@ public final class KeyTable {
 
   private int capacity;
 
-  /** The rows that the objects and marks have room for. */
+  /** The rows that the objects, marks and rare numbers have room for. */
   private int sideCapacity;
 
   private long objectBytes;
@@ -76,6 +85,11 @@ public final class KeyTable {
   private long warmed;
 
   public KeyTable(List<Type> keyTypes, int numberCount, int objectCount) {
+    this(keyTypes, numberCount, 0, objectCount);
+  }
+
+  public KeyTable(List<Type> keyTypes, int numberCount, int rareCount, int objectCount) {
+    rareStride = rareCount;
     keyCount = keyTypes.size();
     keyObjects = new int[keyCount];
     int found = 0;
@@ -94,6 +108,7 @@ public final class KeyTable {
   public long bytes() {
     return (long) Long.BYTES * stride * capacity
         + (long) Integer.BYTES * (slots.length + objects.length)
+        + (rare == null ? 0 : (long) Long.BYTES * rare.length)
         + objectBytes;
   }
 
@@ -132,20 +147,34 @@ public final class KeyTable {
   }
 
   public long number(int id, int number) {
-    return page(id)[start(id) + keyCount + number];
+    if (number < FIRST_RARE) {
+      return page(id)[start(id) + keyCount + number];
+    }
+    return rare == null ? 0 : rare[id * rareStride + number - FIRST_RARE];
   }
 
   public void setNumber(int id, int number, long value) {
-    page(id)[start(id) + keyCount + number] = value;
+    if (number < FIRST_RARE) {
+      page(id)[start(id) + keyCount + number] = value;
+    } else if (rare != null || value != 0) {
+      rare = rare == null ? new long[Math.multiplyExact(sideCapacity, rareStride)] : rare;
+      rare[id * rareStride + number - FIRST_RARE] = value;
+    }
   }
 
-  /** Returns what the number becomes. */
+  /** For a number that is not rare. Returns what it becomes. */
   public long addNumber(int id, int number, long change) {
     return page(id)[start(id) + keyCount + number] += change;
   }
 
+  /** For a number that is not rare. */
   public long[] numbers(int[] ids, int number) {
     return wordsAt(ids, keyCount + number);
+  }
+
+  /** False if all rare numbers are zero. */
+  public boolean hasRareNumbers() {
+    return rare != null;
   }
 
   public @Nullable Object object(int id, int place) {
@@ -343,11 +372,16 @@ public final class KeyTable {
       sideCapacity = capacity + capacity / 2;
       objects = Arrays.copyOf(objects, Math.multiplyExact(sideCapacity, objectStride));
       marks = marks == null ? null : Arrays.copyOf(marks, sideCapacity * keyCount);
+      rare =
+          rare == null ? null : Arrays.copyOf(rare, Math.multiplyExact(sideCapacity, rareStride));
     }
   }
 
   private void move(int from, int to) {
     System.arraycopy(page(from), start(from), page(to), start(to), stride);
+    if (rare != null) {
+      System.arraycopy(rare, from * rareStride, rare, to * rareStride, rareStride);
+    }
     if (objectStride > 0) {
       System.arraycopy(objects, from * objectStride, objects, to * objectStride, objectStride);
     }
@@ -363,6 +397,9 @@ public final class KeyTable {
     Arrays.fill(objects, rowCount * objectStride, end * objectStride, null);
     if (marks != null) {
       Arrays.fill(marks, rowCount * keyCount, end * keyCount, Marks.VALUE);
+    }
+    if (rare != null) {
+      Arrays.fill(rare, rowCount * rareStride, end * rareStride, 0);
     }
     size = rowCount;
     end = rowCount;
