@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCodec {
   private static final int OBJECTS = 1;
   private static final int MARKED = 2;
-  private static final int PACKED_MARKS = 4;
-  private static final int[] NO_ROWS = {};
 
   private static final byte NULL = 0;
   private static final byte LONG = 1;
@@ -36,28 +33,12 @@ public final class BatchCodec {
   }
 
   public static void write(Batch batch, WireWriter out) {
-    write(batch, MARKED, out);
-  }
-
-  /** A form for storage, in which NULLs take a bit each or less. Clients do not know it. */
-  public static void writeCompact(Batch batch, WireWriter out) {
-    write(batch, PACKED_MARKS, out);
-  }
-
-  private static void write(Batch batch, int formOfMarks, WireWriter out) {
     out.writeInt(batch.size()).writeInt(batch.width()).writePacked(batch.weights());
     for (Column column : batch.columns()) {
       byte[] marks = column.marks();
-      out.writeByte(
-          (column instanceof ObjectColumn ? OBJECTS : 0) | (marks == null ? 0 : formOfMarks));
-      if (marks != null && formOfMarks == MARKED) {
+      out.writeByte((column instanceof ObjectColumn ? OBJECTS : 0) | (marks == null ? 0 : MARKED));
+      if (marks != null) {
         out.writeRaw(marks, 0, marks.length);
-      } else if (marks != null) {
-        long[] wide = new long[marks.length];
-        for (int row = 0; row < wide.length; row++) {
-          wide[row] = marks[row];
-        }
-        out.writePacked(wide);
       }
       switch (column) {
         case LongColumn longs -> out.writePacked(longs.values());
@@ -79,43 +60,17 @@ public final class BatchCodec {
       throw new MalformedException(
           "a batch of " + size + " rows and " + width + " columns is too large");
     }
-    return read(in, size, width, null);
-  }
-
-  /** Reads only some rows of a batch that a node wrote. */
-  public static Batch readRows(WireReader in, int[] rows) {
-    return read(in, in.readInt(), in.readCount(), rows);
-  }
-
-  /** Reads only some of its columns, of which there is at least one. */
-  public static List<Column> readColumns(WireReader in, List<Integer> places) {
-    int size = in.readInt();
-    in.readCount();
-    in.readPacked(size, NO_ROWS);
-    Column[] columns = new Column[Collections.max(places) + 1];
-    for (int place = 0; place < columns.length; place++) {
-      columns[place] = readColumn(in, size, places.contains(place) ? null : NO_ROWS);
-    }
-    List<Column> picked = new ArrayList<>(places.size());
-    places.forEach(place -> picked.add(columns[place]));
-    return picked;
-  }
-
-  private static Batch read(WireReader in, int size, int width, int @Nullable [] rows) {
-    long[] weights = in.readPacked(size, rows);
+    long[] weights = in.readPacked(size);
     List<Column> columns = new ArrayList<>(width);
     for (int c = 0; c < width; c++) {
-      columns.add(readColumn(in, size, rows));
+      byte flags = in.readByte();
+      byte[] marks = (flags & MARKED) == 0 ? null : readMarks(in, size);
+      columns.add(
+          (flags & OBJECTS) == 0
+              ? new LongColumn(in.readPacked(size), marks)
+              : new ObjectColumn(readObjects(in, size), marks));
     }
     return new Batch(columns, weights);
-  }
-
-  private static Column readColumn(WireReader in, int size, int @Nullable [] rows) {
-    byte flags = in.readByte();
-    byte[] marks = readMarks(in, flags, size, rows);
-    return (flags & OBJECTS) == 0
-        ? new LongColumn(in.readPacked(size, rows), marks)
-        : new ObjectColumn(readObjects(in, size, rows), marks);
   }
 
   /** How many cells and weights a batch has, from its first few bytes. */
@@ -176,24 +131,8 @@ public final class BatchCodec {
         : new BigDecimal(unscaled, scale);
   }
 
-  private static byte @Nullable [] readMarks(
-      WireReader in, byte flags, int size, int @Nullable [] rows) {
-    byte[] marks;
-    if ((flags & PACKED_MARKS) != 0) {
-      long[] wide = in.readPacked(size, rows);
-      marks = new byte[wide.length];
-      for (int row = 0; row < marks.length; row++) {
-        marks[row] = (byte) wide[row];
-      }
-    } else if ((flags & MARKED) != 0) {
-      marks =
-          rows == null ? in.readRaw(size) : Marks.gather(in.readRaw(size), rows, 0, rows.length);
-    } else {
-      marks = null;
-    }
-    if (marks == null) {
-      return null;
-    }
+  private static byte[] readMarks(WireReader in, int size) {
+    byte[] marks = in.readRaw(size);
     for (byte mark : marks) {
       if (!Marks.isKnown(mark)) {
         throw new MalformedException("unknown mark " + mark);
@@ -232,7 +171,7 @@ public final class BatchCodec {
     for (int entry = 1; entry <= count; entry++) {
       writeCell(entries[entry], out);
     }
-    out.writePacked(codes, values.length);
+    out.writePacked(codes, 0, values.length);
   }
 
   @SuppressWarnings("ReferenceEquality") // Repeats are mostly one object.
@@ -240,12 +179,12 @@ public final class BatchCodec {
     return entry == cell || (cell != null && cell.equals(entry));
   }
 
-  private static @Nullable Object[] readObjects(WireReader in, int size, int @Nullable [] rows) {
+  private static @Nullable Object[] readObjects(WireReader in, int size) {
     @Nullable Object[] dictionary = new Object[in.readCount()];
     for (int i = 0; i < dictionary.length; i++) {
       dictionary[i] = readCell(in);
     }
-    long[] codes = in.readPacked(size, rows);
+    long[] codes = in.readPacked(size);
     @Nullable Object[] values = new Object[codes.length];
     for (int row = 0; row < codes.length; row++) {
       if (codes[row] < 0 || codes[row] >= dictionary.length) {

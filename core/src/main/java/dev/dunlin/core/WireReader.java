@@ -39,6 +39,16 @@ public final class WireReader {
     return new WireReader(bytes, at, end - at);
   }
 
+  /** Passes over some bytes, and gives a reader of those alone. */
+  public WireReader readPart(int length) {
+    return new WireReader(bytes, take(length), length);
+  }
+
+  public WireReader skip(int length) {
+    take(length);
+    return this;
+  }
+
   public int remaining() {
     return end - at;
   }
@@ -139,55 +149,21 @@ public final class WireReader {
 
   /** Reads packed values. Equal values take no bytes, so the caller must bound the count. */
   public long[] readPacked(int count) {
-    return readPacked(count, null);
-  }
-
-  /** The same, but only those at some places if any are given. The others cost nothing. */
-  public long[] readPacked(int count, int @Nullable [] places) {
-    long[] values = new long[places == null ? count : places.length];
-    if (count == 0) {
-      return values;
-    }
-    long least = readLong();
-    int width = readByte();
-    if (width < 0 || (width > WireWriter.PACKED_BITS_MAX && width != Long.SIZE)) {
-      throw new MalformedException("packed numbers have a width of " + width);
-    }
-    if (width == 0) {
-      Arrays.fill(values, least);
-      return values;
-    }
-    long step = readLong();
-    long bit = (long) Byte.SIZE * take(Math.ceilDiv((long) count * width, Byte.SIZE));
-    long mask = -1L >>> (Long.SIZE - width);
-    if (places != null) {
-      for (int i = 0; i < places.length; i++) {
-        values[i] = least + (bitsAt(bit + (long) places[i] * width) & mask) * step;
-      }
-      return values;
-    }
-    // All but the last few can be read as whole words, with no look at where the array ends.
-    int safe = Math.clamp(((long) Byte.SIZE * (bytes.length - Long.BYTES) - bit) / width, 0, count);
-    for (int i = 0; i < safe; i++, bit += width) {
-      long word = (long) WireWriter.LONGS.get(bytes, (int) (bit >>> 3));
-      values[i] = least + ((word >>> (bit & 7)) & mask) * step;
-    }
-    for (int i = safe; i < count; i++, bit += width) {
-      values[i] = least + (bitsAt(bit) & mask) * step;
-    }
+    long[] values = new long[count];
+    viewPacked(count).copyTo(0, count, values, 0);
     return values;
   }
 
-  private long bitsAt(long bit) {
-    return wordAt((int) (bit >>> 3)) >>> (bit & 7);
-  }
-
-  /** Eight bytes, or as many as there are. */
-  private long wordAt(int from) {
-    if (from <= bytes.length - Long.BYTES) {
-      return (long) WireWriter.LONGS.get(bytes, from);
+  /** Passes over packed values, and gives a way to read them where they lie. */
+  public PackedLongs viewPacked(int count) {
+    long least = count == 0 ? 0 : readLong();
+    int width = count == 0 ? 0 : readByte();
+    if (width < 0 || (width > WireWriter.PACKED_BITS_MAX && width != Long.SIZE)) {
+      throw new MalformedException("packed numbers have a width of " + width);
     }
-    return (long) WireWriter.LONGS.get(Arrays.copyOfRange(bytes, from, from + Long.BYTES), 0);
+    long step = width == 0 ? 0 : readLong();
+    return new PackedLongs(
+        bytes, take(Math.ceilDiv((long) count * width, Byte.SIZE)), least, step, width);
   }
 
   private boolean isAsciiAt(String text, int from, int length) {

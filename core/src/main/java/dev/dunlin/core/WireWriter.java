@@ -141,7 +141,7 @@ public final class WireWriter {
    * steps in the fewest bits. Not the count. Starts of minutes, say, then take a few bits each.
    */
   public WireWriter writePacked(long[] values) {
-    return writePacked(values, values.length);
+    return writePacked(values, 0, values.length);
   }
 
   /** At least so many numbers of any value, to work in until the next call. */
@@ -155,14 +155,15 @@ public final class WireWriter {
     return numbers;
   }
 
-  /** Packs only the first {@code count} values. */
-  WireWriter writePacked(long[] values, int count) {
+  /** Packs only the {@code count} values from one place on. */
+  public WireWriter writePacked(long[] values, int from, int count) {
     if (count == 0) {
       return this;
     }
-    long least = values[0];
+    int end = from + count;
+    long least = values[from];
     long most = least;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < end; i++) {
       least = Math.min(least, values[i]);
       most = Math.max(most, values[i]);
     }
@@ -170,7 +171,7 @@ public final class WireWriter {
     if (least == most) {
       return writeByte(0);
     }
-    long step = most - least > 0 ? commonStep(values, count, least, most - least) : 1;
+    long step = most - least > 0 ? commonStep(values, from, end, least, most - least) : 1;
     int width = Long.SIZE - Long.numberOfLeadingZeros((most - least) / step);
     width = width > PACKED_BITS_MAX ? Long.SIZE : width;
     writeByte(width).writeLong(step);
@@ -181,7 +182,7 @@ public final class WireWriter {
     int at = size;
     long pending = 0;
     int pendingBits = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < end; i++) {
       long steps = ((values[i] - least) >>> shift) * inverse;
       pending |= steps << pendingBits;
       pendingBits += width;
@@ -199,12 +200,12 @@ public final class WireWriter {
   }
 
   /** The greatest common divisor of the excesses, of which {@code range} is the largest. */
-  private static long commonStep(long[] values, int count, long least, long range) {
+  private static long commonStep(long[] values, int from, int end, long least, long range) {
     long step = range;
-    for (int i = 0; i < count && step > 1; ) {
+    for (int i = from; i < end && step > 1; ) {
       long rest = (values[i] - least) % step;
       if (rest == 0) {
-        i = skipMultiples(values, i + 1, count, least, step);
+        i = skipMultiples(values, i + 1, end, least, step);
       }
       while (rest != 0) {
         long next = step % rest;
@@ -219,17 +220,17 @@ public final class WireWriter {
    * The first value from {@code from} on whose excess is no multiple of the step. It needs no
    * division for each.
    */
-  private static int skipMultiples(long[] values, int from, int count, long least, long step) {
+  private static int skipMultiples(long[] values, int from, int end, long least, long step) {
     int shift = Long.numberOfTrailingZeros(step);
     long inverse = inverseOf(step >>> shift);
     long quotientMax = Long.MAX_VALUE / step;
-    for (int i = from; i < count; i++) {
+    for (int i = from; i < end; i++) {
       long quotient = Long.rotateRight((values[i] - least) * inverse, shift);
       if (quotient < 0 || quotient > quotientMax) {
         return i;
       }
     }
-    return count;
+    return end;
   }
 
   /**

@@ -30,6 +30,7 @@ public final class Directory {
     WEIGHT(RunInfo::weight),
     EARLIEST(run -> run.times().earliest()),
     LATEST(run -> run.times().latest()),
+    MEDIAN_TIME(RunInfo::medianTime),
     DISCARDED_BEFORE(RunInfo::discardedBefore),
     TAG(run -> tagOf(run.layout()).orElse(0));
 
@@ -110,6 +111,14 @@ public final class Directory {
     return get(Field.LATEST, place);
   }
 
+  int timeColumn(int place) {
+    return layouts.get((int) layoutPlaces[place]).timeColumn();
+  }
+
+  long medianTime(int place) {
+    return get(Field.MEDIAN_TIME, place);
+  }
+
   double negativeShare(int place) {
     return (double) get(Field.NEGATIVE_ROWS, place)
         / (double) Math.max(1, get(Field.ROW_COUNT, place));
@@ -137,6 +146,7 @@ public final class Directory {
         get(Field.NEGATIVE_ROWS, place),
         get(Field.WEIGHT, place),
         new TimeRange(get(Field.EARLIEST, place), get(Field.LATEST, place)),
+        get(Field.MEDIAN_TIME, place),
         discardedBefore(place));
   }
 
@@ -169,7 +179,7 @@ public final class Directory {
         : layout;
   }
 
-  private static void writeLayout(Layout layout, WireWriter out) {
+  static void writeLayout(Layout layout, WireWriter out) {
     out.writeInts(layout.key()).writeInt(layout.sumCount());
     switch (layout.placement()) {
       case Placement.Everywhere _ -> out.writeByte(0);
@@ -179,7 +189,7 @@ public final class Directory {
     out.writeInt(layout.timeColumn()).writeEnum(layout.lookups());
   }
 
-  private static Layout readLayout(WireReader in) {
+  static Layout readLayout(WireReader in) {
     return new Layout(
         in.readInts(),
         in.readInt(),

@@ -12,7 +12,13 @@ public record EncodedRun(RunInfo info, Bytes bytes) {
   public static EncodedRun of(long store, Layout layout, Batch rows, SegmentSettings settings) {
     List<byte[]> parts = new ArrayList<>();
     RunWriter writer = new RunWriter(store, layout, settings, parts::add);
-    writer.add(SortedRows.of(rows, layout));
+    Gathering all = new Gathering(layout, TimeRange.ALL);
+    all.add(rows);
+    try (RowBuffer sorted = all.sort(0, Positions.END)) {
+      if (sorted != null) {
+        writer.add(sorted);
+      }
+    }
     return join(writer.finish(Long.MIN_VALUE), parts);
   }
 

@@ -29,6 +29,10 @@ final class HashChains {
     return size;
   }
 
+  long hashOf(int row) {
+    return hashes[row];
+  }
+
   /** The rows get the next numbers. */
   void add(long[] more) {
     int linked = size;

@@ -2,6 +2,7 @@ package dev.dunlin.segment;
 
 import dev.dunlin.core.Batch;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyCursor {
   private final Supplier<Sources> sources;
+  private final Function<Targets, Lookup> lookups;
   private final SegmentSettings settings;
   private Targets left;
 
   /** The scan of a key that has too many rows for one step. */
   private @Nullable RowCursor crowd;
 
-  KeyCursor(Supplier<Sources> sources, Targets keys, SegmentSettings settings) {
+  KeyCursor(
+      Supplier<Sources> sources,
+      Function<Targets, Lookup> lookups,
+      Targets keys,
+      SegmentSettings settings) {
+    this.lookups = lookups;
     this.sources = sources;
     this.settings = settings;
     left = keys;
@@ -28,7 +35,7 @@ public final class KeyCursor {
     if (crowd != null) {
       crowd = crowd.advance(out) ? crowd : null;
     } else if (left.size() > 0) {
-      int readCount = new Lookup(sources.get(), left, settings).readFirst(out);
+      int readCount = lookups.apply(left).readFirst(out);
       if (readCount == 0) {
         crowd = Lookup.cursor(sources, left, 0, settings);
       }

@@ -1,11 +1,9 @@
 package dev.dunlin.segment;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Folding;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -17,6 +15,9 @@ import java.util.function.Supplier;
 final class Lookup {
   /** A target whose blocks hold more rows than this many steps of a scan is scanned by itself. */
   private static final int SLICE_STEPS = 4;
+
+  /** A block that is only held counts as this part of its rows. */
+  private static final int HELD_BLOCK_PART = 8;
 
   private final Sources sources;
   private final Targets targets;
@@ -41,6 +42,21 @@ final class Lookup {
         inRecents.put(recent, hits);
       }
     }
+  }
+
+  /** About how many targets no source has. */
+  int absentCount() {
+    int count = 0;
+    for (long cost : costs) {
+      count += cost == 0 ? 1 : 0;
+    }
+    for (Hits hits : inRecents.values()) {
+      for (int i = 0; i < hits.ranks.size(); i++) {
+        int rank = hits.ranks.get(i);
+        count -= costs[rank] == 0 && (i == 0 || hits.ranks.get(i - 1) != rank) ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   void read(Consumer<Batch> out) {
@@ -96,31 +112,30 @@ final class Lookup {
       int from = run.firstBlock(start);
       int to = run.endBlock(start + targets.span());
       hits.add(passed[i], from, to);
-      // One block is cheap to hold, since only the rows that match are kept.
-      costs[passed[i]] += 1 + (long) (to - from - 1) * settings.blockRows();
+      // A block is held as bytes, and only the rows that match are decoded.
+      costs[passed[i]] +=
+          Math.ceilDiv(settings.blockRows(), HELD_BLOCK_PART)
+              + (long) (to - from - 1) * settings.blockRows();
     }
     inRuns.put(run, hits);
   }
 
   private void readSlice(int fromRank, int toRank, Consumer<Batch> out) {
-    List<Batch> parts = new ArrayList<>();
+    Gathering parts = new Gathering(sources.layout(), sources.times());
     inRuns.forEach((run, hits) -> readBlocks(run, hits, fromRank, toRank, parts));
     inRecents.forEach((recent, hits) -> {
       int from = hits.skipTo(fromRank);
       recent.gather(Arrays.copyOfRange(hits.froms.buffer, from, hits.skipTo(toRank)), parts::add);
     });
-    if (!parts.isEmpty()) {
-      Layout layout = sources.layout();
-      Batch rows =
-          Folding.fold(layout.select(Batch.concat(parts), sources.times()), layout.sumCount());
-      if (!rows.isEmpty()) {
-        out.accept(rows);
-      }
+    Batch rows = parts.toBatch(0, Positions.END);
+    if (rows != null) {
+      out.accept(rows);
     }
   }
 
   /** Targets whose blocks overlap are read together, so that no block is read twice. */
-  private void readBlocks(Run run, Hits hits, int fromRank, int toRank, List<Batch> parts) {
+  private void readBlocks(Run run, Hits hits, int fromRank, int toRank, Gathering parts) {
+    IntArrayList rows = new IntArrayList();
     int next = hits.skipTo(fromRank);
     for (int end = hits.skipTo(toRank); next < end; ) {
       int first = next++;
@@ -132,8 +147,11 @@ final class Lookup {
       run.read(
           hits.froms.get(first),
           hits.tos.get(next - 1),
-          block -> targets.select(block, firstRank, endRank),
-          parts::add);
+          block -> {
+            rows.clear();
+            targets.select(block, firstRank, endRank, rows);
+            parts.add(run, block, rows.buffer, rows.size());
+          });
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.dunlin.segment;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -41,13 +40,35 @@ public record Manifest(
         .toArray();
   }
 
-  /** The layout of a store's newest run. */
   public Optional<Layout> layoutOf(long store) {
-    List<Layout> layouts = new ArrayList<>();
-    for (Segment segment : segments) {
-      segment.forEachRun(store, place -> layouts.add(segment.directory().run(place).layout()));
+    for (Segment segment : segments.reversed()) {
+      Directory runs = segment.directory();
+      int last = runs.placeOf(store + 1) - 1;
+      if (last >= 0 && runs.store(last) == store) {
+        return Optional.of(runs.run(last).layout());
+      }
     }
-    return layouts.reversed().stream().findFirst();
+    return Optional.empty();
+  }
+
+  /** Hears of a run, by its segment's place in the manifest and its own in the directory. */
+  interface RunVisitor {
+    /** {@code floors} are those that the later segments record for its store. */
+    void accept(int segment, int place, RunInfo info, List<Floor> floors);
+  }
+
+  /** Visits a store's runs from the newest segment back to one. */
+  void forEachRun(long store, int oldest, RunVisitor visitor) {
+    List<Floor> floors = List.of();
+    for (int segment = segments.size() - 1; segment >= oldest; segment--) {
+      Directory runs = segments.get(segment).directory();
+      List<Floor> later = floors;
+      for (int at = runs.placeOf(store); at < runs.size() && runs.store(at) == store; at++) {
+        RunInfo info = runs.run(at);
+        visitor.accept(segment, at, info, later);
+        floors = Floor.with(floors, info);
+      }
+    }
   }
 
   /** Gives all of one store's rows, those of a split's other half too. */

@@ -31,8 +31,16 @@ final class Memtable {
   private final class Encoding {
     final List<byte[]> parts = new ArrayList<>();
     final RunWriter writer = new RunWriter(store, layout, settings, parts::add);
-    final @Nullable SortedRows rows = recent == null ? null : SortedRows.of(recent.all(), layout);
+    final @Nullable RowBuffer rows;
     int done;
+
+    Encoding() {
+      Gathering all = new Gathering(layout, TimeRange.ALL);
+      if (recent != null) {
+        recent.forEachBatch(all::add);
+      }
+      rows = all.sort(0, Positions.END);
+    }
   }
 
   Memtable(long store, Layout layout, SegmentSettings settings) {
@@ -111,7 +119,7 @@ final class Memtable {
       encoding = new Encoding();
       workRows += rowCount;
     }
-    SortedRows rows = encoding.rows;
+    RowBuffer rows = encoding.rows;
     while (rows != null && encoding.done < rows.size()) {
       if (workRows >= budgetRows) {
         return workRows;
@@ -119,6 +127,9 @@ final class Memtable {
       int from = encoding.done;
       encoding.done = encoding.writer.addBlock(rows, from);
       workRows += encoding.done - from;
+    }
+    if (rows != null) {
+      rows.close();
     }
     encoded = EncodedRun.join(encoding.writer.finish(discardedBefore), encoding.parts);
     encoding = null;

@@ -1,6 +1,7 @@
 package dev.dunlin.segment;
 
-import com.carrotsearch.hppc.LongLongHashMap;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -36,6 +37,9 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
    */
   private static final double GARBAGE_SHARE_MIN = 0.4;
 
+  /** Garbage under this part of all segments can wait for the merges by size. */
+  private static final int GARBAGE_PART_MIN = 32;
+
   /** Past this many times the fan-in, segments are merged whatever their sizes. */
   private static final int CROWDED_FACTOR = 5;
 
@@ -52,7 +56,8 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   }
 
   /**
-   * @param deadBytes of the runs that a merge would drop unread
+   * @param deadBytes of the runs that a merge would drop unread, and most of those that it would
+   *     halve
    * @param retractionBytes of the rows that take back others
    */
   private record Usage(long bytes, long deadBytes, double retractionBytes, boolean isUntidy) {}
@@ -121,6 +126,10 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   private Optional<Choice> forGarbage(List<Usage> usages, IntPredicate isFree) {
     Choice best = null;
     double bestShare = GARBAGE_SHARE_MIN;
+    double least =
+        (double)
+            Math.max(
+                garbageBytesMin, usages.stream().mapToLong(Usage::bytes).sum() / GARBAGE_PART_MIN);
     for (int from = 0; from < usages.size(); from++) {
       double total = 0;
       double garbage = 0;
@@ -129,7 +138,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
         total += (double) usage.bytes();
         garbage +=
             (double) usage.deadBytes() + (from == 0 && to > 1 ? 2 * usage.retractionBytes() : 0);
-        if (garbage >= (double) garbageBytesMin && garbage / total > bestShare) {
+        if (garbage >= least && garbage / total > bestShare) {
           best = new Choice(from, to, true);
           bestShare = garbage / total;
         }
@@ -146,21 +155,24 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   }
 
   private List<Usage> usages(Manifest manifest, LongPredicate isLive) {
-    LongLongHashMap discardedBefore = new LongLongHashMap();
-    for (Segment segment : manifest.segments()) {
+    LongObjectHashMap<List<Floor>> floors = new LongObjectHashMap<>();
+    List<Usage> usages = new ArrayList<>();
+    for (Segment segment : manifest.segments().reversed()) {
+      usages.add(usage(segment, isLive, floors));
       Directory runs = segment.directory();
       for (int place = 0; place < runs.size(); place++) {
-        long time = runs.discardedBefore(place);
-        if (time > Long.MIN_VALUE
-            && time > discardedBefore.getOrDefault(runs.store(place), Long.MIN_VALUE)) {
-          discardedBefore.put(runs.store(place), time);
+        if (runs.discardedBefore(place) > Long.MIN_VALUE) {
+          long store = runs.store(place);
+          floors.put(store, Floor.with(floors.getOrDefault(store, List.of()), runs.run(place)));
         }
       }
     }
-    return manifest.segments().stream().map(each -> usage(each, isLive, discardedBefore)).toList();
+    return new ArrayList<>(usages.reversed());
   }
 
-  private Usage usage(Segment segment, LongPredicate isLive, LongLongHashMap discardedBefore) {
+  /** {@code floors} are those of the later segments, by store. */
+  private Usage usage(
+      Segment segment, LongPredicate isLive, LongObjectHashMap<List<Floor>> floors) {
     Directory runs = segment.directory();
     long deadBytes = 0;
     double retractionBytes = 0;
@@ -168,11 +180,18 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     for (int place = 0; place < runs.size(); place++) {
       long store = runs.store(place);
       long length = runs.offset(place + 1) - runs.offset(place);
-      if (!isLive.test(store)
-          || runs.latest(place) < discardedBefore.getOrDefault(store, Long.MIN_VALUE)) {
+      long floor = Long.MIN_VALUE;
+      for (Floor each : floors.getOrDefault(store, List.of())) {
+        floor = each.column() == runs.timeColumn(place) ? each.time() : floor;
+      }
+      if (!isLive.test(store) || runs.latest(place) < floor) {
         deadBytes += length;
       } else {
-        retractionBytes += (double) length * runs.negativeShare(place);
+        if (floor == Long.MIN_VALUE) {
+          retractionBytes += (double) length * runs.negativeShare(place);
+        } else if (runs.medianTime(place) < floor) {
+          deadBytes += length - length / 4;
+        }
         isUntidy |= place >= 2 * fanIn && runs.store(place - 2 * fanIn) == store;
       }
     }

@@ -40,26 +40,31 @@ final class OpenSegments {
     manifest = next;
   }
 
-  /** Those that have rows. */
+  /** Those that may have rows which count. */
   List<Run> runsOf(long store) {
     List<Run> known = byStore.get(store);
     if (known != null) {
       return known;
     }
     List<Run> runs = new ArrayList<>();
-    for (Segment segment : manifest.segments()) {
-      segment.forEachRun(store, place -> runs.add(open(segment, place)));
-    }
-    runs.removeIf(run -> run.info.rowCount() == 0);
+    manifest.forEachRun(
+        store,
+        0,
+        (segment, place, info, floors) -> {
+          Run run = open(manifest.segments().get(segment), place, info);
+          if (run.setFloors(floors)) {
+            runs.add(run);
+          }
+        });
     byStore.put(store, runs);
     return runs;
   }
 
-  private Run open(Segment segment, int place) {
+  private Run open(Segment segment, int place, RunInfo info) {
     IntObjectHashMap<Run> runs = opened.computeIfAbsent(segment, _ -> new IntObjectHashMap<>());
     Run run = runs.get(place);
     if (run == null) {
-      run = segment.open(place, shardHolds, cache);
+      run = segment.open(place, info, shardHolds, cache);
       runs.put(place, run);
     }
     return run;

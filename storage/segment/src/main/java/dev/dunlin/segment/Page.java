@@ -15,7 +15,7 @@ import java.nio.LongBuffer;
 @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares the arrays.
 record Page(long[] firsts, long[] offsets, long[] filter) {
   /** In every page but a run's last. It is part of the stored format. */
-  static final int BLOCKS = 32;
+  static final int BLOCKS = 16;
 
   private static final int OVERHEAD_BYTES = 80;
 

@@ -16,6 +16,7 @@ final class PageCache {
   private final SequencedSet<Run> holders = new LinkedHashSet<>();
   private volatile long bytesMax;
   private long bytes;
+  private long filterBytes;
 
   PageCache(long bytesMax) {
     this.bytesMax = bytesMax;
@@ -30,6 +31,16 @@ final class PageCache {
     return bytes;
   }
 
+  /** {@link KeyFilter Key filters} may take half, since each spares many pages from being asked. */
+  boolean hasRoomForFilters(long moreBytes) {
+    return filterBytes + moreBytes <= bytesMax / 2;
+  }
+
+  void filtersChanged(long byBytes) {
+    filterBytes += byBytes;
+    bytes += byBytes;
+  }
+
   void changed(Run run, long byBytes) {
     bytes += byBytes;
     if (run.cachedBytes() == 0) {
@@ -41,13 +52,13 @@ final class PageCache {
 
   void makeRoom() {
     long limit = bytesMax;
-    if (bytes <= limit) {
+    if (bytes <= limit || holders.isEmpty()) {
       return;
     }
     long goal = limit - limit / FREED_PART;
     List<Run> largestFirst = new ArrayList<>(holders);
     largestFirst.sort(Comparator.comparingLong(run -> -run.info.rowCount()));
-    for (int place = 0; bytes > goal; place++) {
+    for (int place = 0; bytes > goal && place < largestFirst.size(); place++) {
       largestFirst.get(place).evict(bytes - goal);
     }
   }

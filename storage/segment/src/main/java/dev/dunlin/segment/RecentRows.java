@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +47,18 @@ final class RecentRows {
     entries.add(new Entry(epoch, rows, start, start + rows.size(), weight, times));
   }
 
-  Batch all() {
-    return Batch.concat(entries.stream().map(Entry::rows).toList());
+  void forEachBatch(Consumer<Batch> out) {
+    entries.forEach(entry -> out.accept(entry.rows()));
+  }
+
+  /** Of all versions' rows at the positions from one up to another. */
+  void readKeyHashes(long from, long to, LongConsumer out) {
+    IntArrayList rows = new IntArrayList();
+    HashChains index = byKey();
+    index.between(from >>> Positions.ROW_BITS, (to - 1) >>> Positions.ROW_BITS, rows);
+    for (int i = 0; i < rows.size(); i++) {
+      out.accept(index.hashOf(rows.get(i)));
+    }
   }
 
   // What follows takes a version that has at least the first entry.

@@ -37,10 +37,10 @@ public final class RowCursor {
     }
     Sources now = sources.get();
     long to = from + Math.min(left, now.stepEnd(from, stepRows) - from);
-    SortedRows rows = now.read(from, to);
+    Batch rows = now.gather(from, to).toBatch(from, to);
     left -= to - from;
     from = to % Positions.END;
-    Batch selected = rows == null ? null : select.apply(rows.slice(0, rows.size()));
+    Batch selected = rows == null ? null : select.apply(rows);
     if (selected != null && !selected.isEmpty()) {
       out.accept(selected);
     }

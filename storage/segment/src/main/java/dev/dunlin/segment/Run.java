@@ -1,22 +1,27 @@
 package dev.dunlin.segment;
 
 import com.carrotsearch.hppc.LongArrayList;
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchCodec;
-import dev.dunlin.core.WireReader;
+import dev.dunlin.core.Hashing;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one run, and keeps the parts of its index that it has needed. One thread uses it. */
 final class Run {
+  /** Takes a block's rows from one up to another. */
+  interface Rows {
+    void accept(Block block, int from, int to);
+  }
+
   final RunInfo info;
 
   private final ByteSource source;
   private final long offset;
   private final @Nullable LongPredicate shardHolds;
   private final PageCache cache;
+  private final Shape shape;
+  private List<Floor> floors = List.of();
   private @Nullable Footer footer;
   private @Nullable PageFinder finder;
   private @Nullable Page[] pages = new Page[0];
@@ -24,7 +29,6 @@ final class Run {
   /** Those of the pages, where they are quickest to reach, and last one that rules nothing out. */
   private long[] @Nullable [] filters = new long[0][];
 
-  private int[] filterLengths = new int[0];
   private long cachedBytes;
   private int evictionHand;
 
@@ -42,6 +46,51 @@ final class Run {
     this.offset = offset;
     this.shardHolds = shardHolds;
     this.cache = cache;
+    shape = Shape.of(info.layout());
+  }
+
+  /** Takes the floors of the later segments, and says whether any of its rows may still count. */
+  boolean setFloors(List<Floor> later) {
+    if (later.isEmpty()) {
+      floors = later;
+      return info.rowCount() > 0;
+    }
+    floors = later.stream().filter(floor -> floor.coversAny(info)).toList();
+    return info.rowCount() > 0 && floors.stream().noneMatch(floor -> floor.coversAll(info));
+  }
+
+  /** Those that may cover some of its rows. */
+  List<Floor> floors() {
+    return floors;
+  }
+
+  /** Whether no row of it is discarded, or another shard's. */
+  boolean countsAllRows() {
+    return floors.isEmpty() && shardHolds == null;
+  }
+
+  /** Rows that take back discarded ones are discarded too, though they are still counted. */
+  long estimatedWeight() {
+    return info.weight() + (floors.isEmpty() ? 0 : info.negativeRows());
+  }
+
+  /** Moves the shard's own among the first rows of an array to its start, and counts them. */
+  int keepOwn(Block block, int[] rows, int count) {
+    if (shardHolds == null || !(info.layout().placement() instanceof Placement.ByHash placement)) {
+      return count;
+    }
+    long seed = placement.tag().isPresent() ? Hashing.combine(0, placement.tag().getAsLong()) : 0;
+    int[] columns = placement.columns().stream().mapToInt(Integer::intValue).toArray();
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = rows[i];
+      kept += shardHolds.test(block.hash(seed, columns, rows[i])) ? 1 : 0;
+    }
+    return kept;
+  }
+
+  int pageCount() {
+    return footer().firsts().length;
   }
 
   int blockCount() {
@@ -52,11 +101,9 @@ final class Run {
   int filter(Targets targets, int[] passed) {
     PageFinder finder = finder();
     long[] starts = targets.starts();
-    BloomFilter.Probes probes = targets.probes(info.layout());
+    long[] probes = targets.probes(info.layout());
     long span = targets.span();
-    // Finding the pages comes first, for all targets. That leaves a loop in which nothing waits for
-    // the
-    // cache miss before it.
+    // Finding all pages first leaves a loop in which nothing waits for the cache miss before it.
     for (int rank = 0; rank < starts.length; rank++) {
       int page = finder.pageOf(starts[rank]);
       passed[rank] = finder.endOf(page) < starts[rank] + span ? pages.length : page;
@@ -69,9 +116,7 @@ final class Run {
         words = load(number).filter();
       }
       passed[count] = rank;
-      count +=
-          probes.mayBeIn(
-              words, BloomFilter.lineOf(probes.probes[rank], filterLengths[number]), rank);
+      count += BloomFilter.mayHave(words, probes[rank]);
     }
     return count;
   }
@@ -96,14 +141,29 @@ final class Run {
         : page((int) block / Page.BLOCKS).firsts()[(int) block % Page.BLOCKS];
   }
 
-  /** Decodes some neighbouring blocks, with one read for each page. */
-  void read(
-      int fromBlock,
-      int toBlock,
-      Function<WireReader, @Nullable Batch> decoder,
-      Consumer<Batch> out) {
+  /** Gives the blocks that have the positions from one up to another, each with those rows. */
+  void readRange(long from, long to, Rows out) {
+    int first = firstBlock(from);
+    int end = endBlock(to);
+    int[] next = {first};
+    read(
+        first,
+        end,
+        block -> {
+          int number = next[0]++;
+          int fromRow = number == first && from > 0 ? block.firstAtOrAfter(from, 0) : 0;
+          int toRow =
+              number == end - 1 && to < Positions.END
+                  ? block.firstAtOrAfter(to, fromRow)
+                  : block.rowCount;
+          out.accept(block, fromRow, toRow);
+        });
+  }
+
+  /** Gives some neighbouring blocks, with one read for each page. */
+  void read(int fromBlock, int toBlock, Consumer<Block> out) {
     if (blockCount() == 1) {
-      give(decoder.apply(onlyBlock()), out);
+      out.accept(onlyBlock());
       return;
     }
     for (int block = fromBlock; block < toBlock; ) {
@@ -116,9 +176,35 @@ final class Run {
       for (int each = from; each < to; each++, block++) {
         int at = (int) (offsets[each] - offsets[from]);
         int length = (int) (offsets[each + 1] - offsets[each]);
-        give(decoder.apply(Checksummed.verify(source, bytes, at, length)), out);
+        out.accept(new Block(Checksummed.verify(source, bytes, at, length), shape));
       }
     }
+  }
+
+  /**
+   * The checked bytes of a page's blocks and of the page itself. The last is followed by the
+   * footer.
+   */
+  byte[] readPage(int number) {
+    LongArrayList bounds = new LongArrayList();
+    if (blockCount() == 1) {
+      bounds.add(0);
+    } else {
+      bounds.add(page(number).offsets());
+      bounds.add(footer().offsets()[number] + footer().lengths()[number]);
+    }
+    if (number == pageCount() - 1) {
+      bounds.add(info.length());
+    }
+    long start = bounds.get(0);
+    byte[] bytes =
+        Checksummed.fetch(
+            source, offset + start, Math.toIntExact(bounds.get(bounds.size() - 1) - start));
+    for (int part = 1; part < bounds.size(); part++) {
+      int at = (int) (bounds.get(part - 1) - start);
+      Checksummed.verify(source, bytes, at, (int) (bounds.get(part) - start) - at);
+    }
+    return bytes;
   }
 
   long cachedBytes() {
@@ -140,14 +226,8 @@ final class Run {
     }
   }
 
-  private void give(@Nullable Batch rows, Consumer<Batch> out) {
-    if (rows != null) {
-      out.accept(shardHolds == null ? rows : info.layout().placement().select(rows, shardHolds));
-    }
-  }
-
-  private WireReader onlyBlock() {
-    return Checksummed.read(source, offset, Math.toIntExact(info.length()));
+  private Block onlyBlock() {
+    return new Block(Checksummed.read(source, offset, Math.toIntExact(info.length())), shape);
   }
 
   private Footer footer() {
@@ -159,8 +239,7 @@ final class Run {
               : Footer.read(Checksummed.read(source, offset + info.length() - length, length));
       pages = new Page[footer.firsts().length];
       filters = new long[pages.length + 1][];
-      filterLengths = new int[pages.length + 1];
-      keepFilter(pages.length, BloomFilter.FULL);
+      filters[pages.length] = BloomFilter.FULL;
     }
     return footer;
   }
@@ -187,24 +266,25 @@ final class Run {
                     source, offset + footer().offsets()[number], (int) footer().lengths()[number]));
     cache.makeRoom();
     pages[number] = page;
-    keepFilter(number, page.filter());
+    filters[number] = page.filter();
     cachedBytes += page.heapBytes();
     cache.changed(this, page.heapBytes());
     return page;
-  }
-
-  private void keepFilter(int number, long[] words) {
-    filters[number] = words;
-    filterLengths[number] = words.length;
   }
 
   /**
    * Thousands of small stores write a run at every cut, so those do not pay for a stored filter.
    */
   private Page pageOfOnlyBlock() {
-    SortedRows rows = SortedRows.of(BatchCodec.read(onlyBlock()), info.layout());
-    LongArrayList probes = new LongArrayList(rows.size());
-    RunWriter.addProbes(rows, 0, rows.size(), info.layout(), probes);
+    Block block = onlyBlock();
+    LongArrayList probes = new LongArrayList(block.rowCount);
+    for (int row = 0; row < block.rowCount; row++) {
+      long keyHash = block.keyHash(row);
+      probes.add(BloomFilter.probeOfKey(keyHash));
+      if (info.layout().lookups() == Layout.Lookups.ROWS) {
+        probes.add(BloomFilter.probeOfRow(keyHash, block.position(row)));
+      }
+    }
     return new Page(new long[0], new long[0], BloomFilter.of(probes.buffer, probes.size()));
   }
 }

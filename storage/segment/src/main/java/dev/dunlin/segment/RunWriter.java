@@ -1,14 +1,14 @@
 package dev.dunlin.segment;
 
 import com.carrotsearch.hppc.LongArrayList;
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchCodec;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.WireWriter;
 import java.util.function.Consumer;
 
 /** Encodes a run as its rows come, in memory that hardly grows with it. */
 final class RunWriter {
+  private static final int SAMPLES_FROM_A_BLOCK = 5;
+  private static final int SAMPLES_MAX = 45;
+
   private final long store;
   private final Layout layout;
   private final SegmentSettings settings;
@@ -17,11 +17,12 @@ final class RunWriter {
   // Of the open page.
   private final LongArrayList blockFirsts = new LongArrayList();
   private final LongArrayList blockOffsets = new LongArrayList();
-  private final LongArrayList probes = new LongArrayList();
+  private final LongArrayList probes = new LongArrayList(0);
 
   private final LongArrayList pageFirsts = new LongArrayList();
   private final LongArrayList pageOffsets = new LongArrayList();
   private final LongArrayList pageLengths = new LongArrayList();
+  private final LongArrayList sampledTimes = new LongArrayList(SAMPLES_FROM_A_BLOCK);
   private int blockCount;
   private long length;
   private long rowCount;
@@ -36,47 +37,68 @@ final class RunWriter {
     this.out = out;
   }
 
-  /** Lists what a filter is to know of some rows. */
-  static void addProbes(SortedRows rows, int from, int to, Layout layout, LongArrayList probes) {
-    long[] hashes = rows.keyHashes();
-    for (int row = from; row < to; row++) {
-      if (row == from || hashes[row] != hashes[row - 1]) {
-        probes.add(BloomFilter.probeOfKey(hashes[row]));
-      }
-      if (layout.lookups() == Layout.Lookups.ROWS) {
-        probes.add(BloomFilter.probeOfRow(hashes[row], rows.positions()[row]));
-      }
-    }
-  }
-
-  void add(SortedRows rows) {
+  void add(RowBuffer rows) {
     for (int from = 0; from < rows.size(); ) {
       from = addBlock(rows, from);
     }
   }
 
   /** Writes one block, of rows that follow all earlier ones, and says where it ends among them. */
-  int addBlock(SortedRows rows, int from) {
+  int addBlock(RowBuffer rows, int from) {
     if (blockFirsts.size() == Page.BLOCKS) {
       endPage();
     }
-    Batch most = rows.slice(from, Math.min(rows.size(), from + settings.blockRows()));
-    long bytesMax = (long) settings.blockRows() * SegmentSettings.ROW_BYTES;
-    Batch block = most.slice(0, RowBytes.endOfRun(most, 0, bytesMax));
-    blockFirsts.add(rows.positions()[from]);
+    int to = rows.endOfBlock(from, settings.blockRows(), settings.blockBytes());
+    long[] cells = rows.cells();
+    blockFirsts.add(cells[rows.at(RowBuffer.POSITIONS) + from]);
     blockOffsets.add(length);
     blockCount++;
-    write(to -> BatchCodec.writeCompact(block, to));
+    write(into -> rows.writeBlock(from, to, into));
     if (layout.lookups() != Layout.Lookups.NONE) {
-      addProbes(rows, from, from + block.size(), layout, probes);
+      addProbes(rows, from, to);
     }
-    rowCount += block.size();
-    for (long each : block.weights()) {
-      weight += each;
-      negativeRows += each >>> (Long.SIZE - 1);
+    rowCount += to - from;
+    for (int row = from, at = rows.weightsAt(); row < to; row++) {
+      weight += cells[at + row];
+      negativeRows += cells[at + row] >>> (Long.SIZE - 1);
     }
-    times = times.union(layout.times(block));
-    return from + block.size();
+    noteTimes(rows, from, to);
+    return to;
+  }
+
+  private void addProbes(RowBuffer rows, int from, int to) {
+    long[] cells = rows.cells();
+    int at = rows.at(RowBuffer.KEY_HASHES);
+    probes.ensureCapacity(probes.size() + to - from);
+    for (int row = from; row < to; row++) {
+      if (row == from || cells[at + row] != cells[at + row - 1]) {
+        probes.add(BloomFilter.probeOfKey(cells[at + row]));
+      }
+      if (layout.lookups() == Layout.Lookups.ROWS) {
+        probes.add(
+            BloomFilter.probeOfRow(cells[at + row], cells[rows.at(RowBuffer.POSITIONS) + row]));
+      }
+    }
+  }
+
+  private void noteTimes(RowBuffer rows, int from, int to) {
+    int column = layout.timeColumn();
+    if (column == Layout.NO_TIME) {
+      times = TimeRange.ALL;
+      return;
+    }
+    long earliest = times.earliest();
+    long latest = times.latest();
+    for (int row = from; row < to; row++) {
+      long time = rows.time(column, row);
+      earliest = Math.min(earliest, time);
+      latest = Math.max(latest, time);
+    }
+    times = new TimeRange(earliest, latest);
+    int stride = Math.ceilDiv(to - from, SAMPLES_FROM_A_BLOCK);
+    for (int row = from; row < to && sampledTimes.size() < SAMPLES_MAX; row += stride) {
+      sampledTimes.add(rows.time(column, row));
+    }
   }
 
   RunInfo finish(long discardedBefore) {
@@ -97,6 +119,7 @@ final class RunWriter {
         negativeRows,
         weight,
         times,
+        sampledTimes.isEmpty() ? 0 : sampledTimes.sort().get(sampledTimes.size() / 2),
         discardedBefore);
   }
 

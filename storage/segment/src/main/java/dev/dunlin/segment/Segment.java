@@ -51,8 +51,11 @@ public record Segment(ByteSource bytes, Directory directory, boolean isMixed) {
     }
   }
 
-  Run open(int place, LongPredicate shardHolds, PageCache cache) {
-    return new Run(
-        directory.run(place), bytes, directory.offset(place), isMixed ? shardHolds : null, cache);
+  Segment withBytes(ByteSource others) {
+    return new Segment(others, directory, isMixed);
+  }
+
+  Run open(int place, RunInfo info, LongPredicate shardHolds, PageCache cache) {
+    return new Run(info, bytes, directory.offset(place), isMixed ? shardHolds : null, cache);
   }
 }

@@ -3,12 +3,12 @@ package dev.dunlin.segment;
 /**
  * The sizes of a state tree's parts. Nodes need not agree on them.
  *
- * @param blockRows the most rows in a block, which is what a lookup decodes
+ * @param blockRows the most rows in a block, which is what a lookup reads
  * @param memtableRows a store's recent rows are sorted and encoded once there are this many
  * @param stepRows about how many rows one step of a scan takes
  */
 public record SegmentSettings(int blockRows, int memtableRows, int stepRows) {
-  public static final SegmentSettings DEFAULT = new SegmentSettings(128, 1 << 16, 1 << 13);
+  public static final SegmentSettings DEFAULT = new SegmentSettings(256, 1 << 16, 1 << 13);
 
   /** So small that a few hundred rows reach every limit. For simulations. */
   public static final SegmentSettings TINY = new SegmentSettings(3, 48, 24);
@@ -18,6 +18,11 @@ public record SegmentSettings(int blockRows, int memtableRows, int stepRows) {
 
   /** One memtable may take this part of the heap. */
   private static final int MEMTABLE_PART = 256;
+
+  /** A block of wide rows ends sooner, at about this length. */
+  long blockBytes() {
+    return (long) blockRows * ROW_BYTES / 2;
+  }
 
   public long memtableBytes() {
     return (long) memtableRows * ROW_BYTES;

@@ -35,21 +35,22 @@ public final class Snapshot {
 
   /**
    * Gives the rows of some keys, which are distinct, in no order. A key's rows come in one batch,
-   * unless it has tens of thousands. A key that was never added costs a cache miss for each run.
+   * unless it has tens of thousands. A key that was never added costs about one cache miss, once
+   * such keys are common enough for a {@link KeyFilter}.
    */
   public void get(List<Column> keys, int size, Consumer<Batch> out) {
-    look(Targets.keys(rows.layout(), keys, size), out);
+    look(Targets.keys(rows.layout(), keys, size, this::screen), out);
   }
 
   /** The same for every key that has one of some distinct hashes. */
   public void getByHash(long[] keyHashes, Consumer<Batch> out) {
-    look(Targets.hashes(rows.layout(), keyHashes), out);
+    look(Targets.hashes(rows.layout(), keyHashes, this::screen), out);
   }
 
   /** The stored weight of each of these rows, which are distinct. Their own weights are ignored. */
   public long[] weights(Batch wanted) {
     List<Batch> parts = new ArrayList<>(List.of(wanted));
-    look(Targets.rows(rows.layout(), wanted), parts::add);
+    look(Targets.rows(rows.layout(), wanted, this::screen), parts::add);
     long[] weights = new long[wanted.size()];
     if (parts.size() > 1) {
       Batch all = Batch.concat(parts);
@@ -79,29 +80,37 @@ public final class Snapshot {
 
   /** As {@link #get}, in steps. */
   public KeyCursor cursor(List<Column> keys, int size) {
-    return new KeyCursor(this::sources, Targets.keys(rows.layout(), keys, size), rows.settings());
+    return new KeyCursor(
+        this::sources,
+        this::lookup,
+        Targets.keys(rows.layout(), keys, size, this::screen),
+        rows.settings());
   }
 
   /** The rows of one key, which is the only row of these columns, in steps. */
   public RowCursor cursor(List<Column> key) {
-    return Lookup.cursor(this::sources, Targets.keys(rows.layout(), key, 1), 0, rows.settings());
+    return Lookup.cursor(
+        this::sources,
+        Targets.keys(rows.layout(), key, 1, Targets.Screen.NONE),
+        0,
+        rows.settings());
   }
 
   /** At least as many rows as a scan would give. */
   public long rowCount() {
-    return sum(RunInfo::rowCount, recent -> recent.rowCount(version));
+    return sources().rowCount();
   }
 
   /** What a scan would take, counted in rows. A wide row in a file counts as several. */
   public long scanCostRows() {
     return sum(
-        run -> Math.max(run.rowCount(), run.length() / SegmentSettings.ROW_BYTES),
+        run -> Math.max(run.info.rowCount(), run.info.length() / SegmentSettings.ROW_BYTES),
         recent -> recent.rowCount(version));
   }
 
   /** The sum of all weights. It counts discarded rows, and a split's other half, until merges. */
   public long estimatedWeight() {
-    return sum(RunInfo::weight, recent -> recent.weight(version));
+    return sum(Run::estimatedWeight, recent -> recent.weight(version));
   }
 
   /** Bounds of the rows' times, which may be loose. {@link TimeRange#NONE} if there are no rows. */
@@ -118,11 +127,11 @@ public final class Snapshot {
     return all;
   }
 
-  private long sum(ToLongFunction<RunInfo> ofRun, ToLongFunction<RecentRows> ofRecent) {
+  private long sum(ToLongFunction<Run> ofRun, ToLongFunction<RecentRows> ofRecent) {
     Sources sources = sources();
     long sum = 0;
     for (Run run : sources.runs()) {
-      sum += ofRun.applyAsLong(run.info);
+      sum += ofRun.applyAsLong(run);
     }
     for (RecentRows recent : sources.recents()) {
       sum += ofRecent.applyAsLong(recent);
@@ -132,8 +141,22 @@ public final class Snapshot {
 
   private void look(Targets targets, Consumer<Batch> out) {
     if (targets.size() > 0) {
-      new Lookup(sources(), targets, rows.settings()).read(out);
+      lookup(targets).read(out);
     }
+  }
+
+  private int[] screen(long[] keyHashes) {
+    KeyFilter filter = rows.keyFilter();
+    filter.tend(() -> rows.sources(Long.MAX_VALUE, TimeRange.ALL));
+    return filter.mayHave(keyHashes);
+  }
+
+  private Lookup lookup(Targets targets) {
+    Sources sources = sources();
+    Lookup lookup = new Lookup(sources, targets, rows.settings());
+    // A row that is absent may have a key that is not.
+    rows.keyFilter().noteLookup(sources, targets.areRows() ? 0 : lookup.absentCount());
+    return lookup;
   }
 
   private Sources sources() {

@@ -1,14 +1,8 @@
 package dev.dunlin.segment;
 
 import dev.dunlin.core.Arc;
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchCodec;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.WireReader;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
 /** The runs and recent rows that add up to a store at one version, within some times. */
 record Sources(
@@ -43,35 +37,56 @@ record Sources(
     return Math.clamp(end, from + 1, Positions.END);
   }
 
-  /** The rows at the positions from one up to another, if any block may have some. */
-  @Nullable SortedRows read(long from, long to) {
-    List<Batch> parts = new ArrayList<>();
-    runs.forEach(run -> run.read(run.firstBlock(from), run.endBlock(to), this::decode, parts::add));
-    recents.forEach(
-        recent -> recent.read(from, to, version, layout.timeColumn(), times, parts::add));
-    return parts.isEmpty()
-        ? null
-        : SortedRows.between(layout.select(Batch.concat(parts), times), layout, from, to);
+  /** At least as many rows as they add up to. */
+  long rowCount() {
+    long count = 0;
+    for (Run run : runs) {
+      count += run.info.rowCount();
+    }
+    for (RecentRows recent : recents) {
+      count += recent.rowCount(version);
+    }
+    return count;
   }
 
-  /** Decodes those rows of a block that are within the times, if there are any. */
-  private @Nullable Batch decode(WireReader block) {
-    if (times.equals(TimeRange.ALL)) {
-      return BatchCodec.read(block);
+  /** About how many rows are in the blocks that lie wholly between two positions. */
+  long innerRowCount(long from, long to) {
+    long count = 0;
+    for (Run run : runs) {
+      count +=
+          Math.max(0, run.firstBlock(to) - run.firstBlock(from) - 1L)
+              * run.info.rowCount()
+              / run.blockCount();
     }
-    LongColumn stored =
-        (LongColumn) BatchCodec.readColumns(block.fork(), List.of(layout.timeColumn())).getFirst();
-    int[] rows = new int[stored.size()];
-    int count = 0;
-    for (int row = 0; row < rows.length; row++) {
-      rows[count] = row;
-      count += times.holds(Layout.timeAt(stored, row)) ? 1 : 0;
+    return count;
+  }
+
+  /** Has at least the rows at the positions from one up to another. */
+  Gathering gather(long from, long to) {
+    Gathering rows = new Gathering(layout, times);
+    for (Run run : runs) {
+      run.readRange(from, to, (block, fromRow, toRow) -> rows.add(run, block, fromRow, toRow));
     }
-    if (count == 0) {
-      return null;
+    for (RecentRows recent : recents) {
+      recent.read(from, to, version, layout.timeColumn(), times, rows::add);
     }
-    return count == rows.length
-        ? BatchCodec.read(block)
-        : BatchCodec.readRows(block, Arrays.copyOf(rows, count));
+    return rows;
+  }
+
+  /**
+   * Gives each key's hash at least once, whether or not its rows have cancelled or are discarded.
+   */
+  void readKeyHashes(long from, long to, LongConsumer out) {
+    for (Run run : runs) {
+      run.readRange(
+          from,
+          to,
+          (block, fromRow, toRow) -> {
+            for (int row = fromRow; row < toRow; row++) {
+              out.accept(block.keyHash(row));
+            }
+          });
+    }
+    recents.forEach(recent -> recent.readKeyHashes(from, to, out));
   }
 }

@@ -24,6 +24,9 @@ public final class StateTree {
   /** What a step of encoding costs before its first row, counted in rows. */
   private static final int STEP_COST_ROWS = 32;
 
+  /** How often it looks for the key filters of stores that are gone. */
+  private static final int SWITCHES_BETWEEN_SWEEPS = 16;
+
   /** The runs of the epochs {@code (after, through]}, in the order of their stores. */
   public record Checkpoint(long after, long through, List<EncodedRun> runs) {}
 
@@ -56,7 +59,9 @@ public final class StateTree {
   private final Deque<Manifest> offered = new ArrayDeque<>();
   private final List<Generation> generations = new ArrayList<>(List.of(new Generation(0)));
   private final LongObjectHashMap<List<Memtable>> memtablesByStore = new LongObjectHashMap<>();
+  private final LongObjectHashMap<KeyFilter> keyFilters = new LongObjectHashMap<>();
   private final Deque<Due> due = new ArrayDeque<>();
+  private long switchCount;
   private long readableFrom;
   private long memtableBytes;
   private long dueBytes;
@@ -76,6 +81,7 @@ public final class StateTree {
     generations.getFirst().memtables.forEach(this::remove);
     due.clear();
     dueBytes = 0;
+    dropKeyFilters(_ -> true);
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
     readableFrom = manifest.cut();
@@ -196,6 +202,10 @@ public final class StateTree {
     }
     while (!offered.isEmpty() && offered.getFirst().cut() <= settled) {
       files.switchTo(offered.removeFirst());
+      if (++switchCount % SWITCHES_BETWEEN_SWEEPS == 0) {
+        dropKeyFilters(store ->
+            !memtablesByStore.containsKey(store) && files.manifest().layoutOf(store).isEmpty());
+      }
     }
     while (generations.getFirst().through <= files.manifest().cut()) {
       generations.removeFirst().memtables.forEach(this::remove);
@@ -220,12 +230,17 @@ public final class StateTree {
   public void close() {
     offered.forEach(manifest -> manifest.release().run());
     offered.clear();
+    dropKeyFilters(_ -> true);
     files.switchTo(Manifest.EMPTY);
   }
 
   void add(long store, Layout layout, long epoch, Batch rows, boolean keepsVersions) {
     Memtable memtable = memtable(store, layout, epoch);
     memtableBytes += memtable.add(epoch, rows, keepsVersions);
+    KeyFilter filter = keyFilters.get(store);
+    if (filter != null && filter.isInUse()) {
+      filter.add(layout.keyHashes(rows));
+    }
     if (memtable.isFull()) {
       Generation generation = generationOf(epoch);
       generation.open.remove(store);
@@ -250,6 +265,23 @@ public final class StateTree {
       memtablesByStore.get(store).add(memtable);
     }
     return memtable;
+  }
+
+  KeyFilter keyFilter(long store) {
+    KeyFilter filter = keyFilters.get(store);
+    if (filter == null) {
+      filter = new KeyFilter(cache, settings);
+      keyFilters.put(store, filter);
+    }
+    return filter;
+  }
+
+  private void dropKeyFilters(LongPredicate ofStore) {
+    for (long store : keyFilters.keys().toArray()) {
+      if (ofStore.test(store)) {
+        keyFilters.remove(store).clear();
+      }
+    }
   }
 
   long discardedBefore(long store) {

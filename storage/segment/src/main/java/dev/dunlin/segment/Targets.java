@@ -2,14 +2,13 @@ package dev.dunlin.segment;
 
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.WireReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys, or whole rows, that one lookup wants. Each has a <em>rank</em>, by its position. */
@@ -27,40 +26,66 @@ final class Targets {
   private final int[] order;
   private final long[] starts;
   private final long[] keyHashes;
-  private BloomFilter.@Nullable Probes keyProbes;
-  private BloomFilter.@Nullable Probes rowProbes;
+  private long @Nullable [] keyProbes;
+  private long @Nullable [] rowProbes;
 
+  /** {@code wanted} are places among the cells and hashes, and {@code positions} are theirs. */
   private Targets(
       Layout layout,
       boolean areRows,
       List<Column> cells,
       List<Integer> columns,
       long[] hashes,
+      int[] wanted,
       long[] positions) {
     this.layout = layout;
     this.areRows = areRows;
     this.cells = cells;
     this.columns = columns;
-    order = Positions.order(positions);
-    starts = new LongColumn(positions).gather(order, 0, order.length).values();
-    keyHashes = new LongColumn(hashes).gather(order, 0, order.length).values();
+    int count = wanted.length;
+    long[] sorted = Arrays.copyOf(positions, 2 * count);
+    int[] places = new PositionSort().sort(sorted, 0, count, count);
+    starts = Arrays.copyOf(sorted, count);
+    order = new int[count];
+    keyHashes = new long[count];
+    for (int rank = 0; rank < count; rank++) {
+      order[rank] = wanted[places[rank]];
+      keyHashes[rank] = hashes[order[rank]];
+    }
   }
 
-  static Targets keys(Layout layout, List<Column> keys, int size) {
-    long[] hashes = Hashing.hash(keys, size);
-    return new Targets(layout, false, keys, layout.key(), hashes, firsts(hashes));
+  /** Lists the places of the key hashes that may be stored, in order. */
+  interface Screen {
+    Screen NONE = hashes -> IntStream.range(0, hashes.length).toArray();
+
+    int[] mayHave(long[] keyHashes);
+  }
+
+  static Targets keys(Layout layout, List<Column> keys, int size, Screen screen) {
+    return keys(layout, keys, Hashing.hash(keys, size), screen);
   }
 
   /** Every key that has one of some distinct hashes. */
-  static Targets hashes(Layout layout, long[] keyHashes) {
-    return new Targets(layout, false, List.of(), layout.key(), keyHashes, firsts(keyHashes));
+  static Targets hashes(Layout layout, long[] keyHashes, Screen screen) {
+    return keys(layout, List.of(), keyHashes, screen);
   }
 
-  static Targets rows(Layout layout, Batch rows) {
+  static Targets rows(Layout layout, Batch rows, Screen screen) {
     long[] hashes = layout.keyHashes(rows);
+    int[] wanted = screen.mayHave(hashes);
+    long[] positions =
+        new LongColumn(layout.positions(rows, hashes)).gather(wanted, 0, wanted.length).values();
     List<Integer> identity = layout.identity(rows.width());
-    return new Targets(
-        layout, true, rows.columns(identity), identity, hashes, layout.positions(rows, hashes));
+    return new Targets(layout, true, rows.columns(identity), identity, hashes, wanted, positions);
+  }
+
+  private static Targets keys(Layout layout, List<Column> keys, long[] hashes, Screen screen) {
+    int[] wanted = screen.mayHave(hashes);
+    long[] firsts = new long[wanted.length];
+    for (int i = 0; i < firsts.length; i++) {
+      firsts[i] = Positions.first(hashes[wanted[i]]);
+    }
+    return new Targets(layout, false, keys, layout.key(), hashes, wanted, firsts);
   }
 
   /** The keys from a rank on. */
@@ -68,7 +93,8 @@ final class Targets {
     return keys(
         layout,
         cells.stream().map(column -> column.gather(order, rank, size())).toList(),
-        size() - rank);
+        size() - rank,
+        Screen.NONE);
   }
 
   int size() {
@@ -94,7 +120,7 @@ final class Targets {
   }
 
   /** What to ask the filters of a run that was written with some layout. */
-  BloomFilter.Probes probes(Layout written) {
+  long[] probes(Layout written) {
     if (areRows && written.lookups() == Layout.Lookups.ROWS) {
       if (rowProbes == null) {
         rowProbes = probes(rank -> BloomFilter.probeOfRow(keyHashes[rank], starts[rank]));
@@ -107,37 +133,47 @@ final class Targets {
     return keyProbes;
   }
 
-  private BloomFilter.Probes probes(IntToLongFunction ofRank) {
+  private long[] probes(IntToLongFunction ofRank) {
     long[] probes = new long[size()];
     Arrays.setAll(probes, ofRank);
-    return new BloomFilter.Probes(probes);
+    return probes;
   }
 
   boolean matches(int rank, Batch stored, int row) {
     return matches(rank, stored.columns(columns), row);
   }
 
-  /** Decodes those rows of a block that the targets in a range of ranks want, if there are any. */
-  @Nullable Batch select(WireReader block, int fromRank, int toRank) {
-    if (columns.isEmpty()) {
-      return BatchCodec.read(block);
-    }
-    List<Column> stored = BatchCodec.readColumns(block.fork(), columns);
-    long[] positions = positionsOf(stored);
-    IntArrayList picked = new IntArrayList();
-    int next = fromRank;
-    for (int row = 0; row < positions.length && next < toRank; row++) {
-      while (next < toRank && starts[next] < positions[row]) {
-        next++;
+  /** Lists, in order, the rows of a block that the targets in a range of ranks want. */
+  void select(Block block, int fromRank, int toRank, IntArrayList rows) {
+    int row = 0;
+    for (int rank = fromRank; rank < toRank && row < block.rowCount; ) {
+      int endRank = rank + 1;
+      while (endRank < toRank && starts[endRank] == starts[rank]) {
+        endRank++;
       }
-      for (int rank = next; rank < toRank && starts[rank] == positions[row]; rank++) {
-        if (matches(rank, stored, row)) {
-          picked.add(row);
-          break;
+      row = block.firstAtOrAfter(starts[rank], row);
+      for (; row < block.rowCount && block.isBefore(row, starts[rank] + span()); row++) {
+        for (int each = rank; each < endRank; each++) {
+          if (matches(each, block, row)) {
+            rows.add(row);
+            break;
+          }
         }
       }
+      rank = endRank;
     }
-    return picked.isEmpty() ? null : BatchCodec.readRows(block, picked.toArray());
+  }
+
+  private boolean matches(int rank, Block block, int row) {
+    if (cells.size() < columns.size()) {
+      return block.keyHash(row) == keyHashes[rank];
+    }
+    for (int i = 0; i < cells.size(); i++) {
+      if (!block.sameCell(columns.get(i), row, cells.get(i), order[rank])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean matches(int rank, List<Column> stored, int row) {
@@ -152,24 +188,5 @@ final class Targets {
       }
     }
     return true;
-  }
-
-  /** What {@link #starts} would be for some stored cells. */
-  private long[] positionsOf(List<Column> stored) {
-    int size = stored.getFirst().size();
-    if (!areRows) {
-      return firsts(Hashing.hash(stored, size));
-    }
-    Batch rows = new Batch(stored, new long[size]);
-    Layout withoutSums = layout.withSums(0);
-    return withoutSums.positions(rows, withoutSums.keyHashes(rows));
-  }
-
-  private static long[] firsts(long[] hashes) {
-    long[] firsts = new long[hashes.length];
-    for (int row = 0; row < firsts.length; row++) {
-      firsts[row] = Positions.first(hashes[row]);
-    }
-    return firsts;
   }
 }

@@ -97,6 +97,99 @@ class StateTreeTest {
     }
   }
 
+  @Test
+  void aFloorHidesOnlyEarlierSegmentsAndMergesKeepThatTrue() {
+    Layout layout = Layout.keyed(List.of(1)).withTime(0);
+    List<Segment> saved = new ArrayList<>();
+    StateTree writer = new StateTree(_ -> true, SETTINGS);
+    // The first rows have no time column yet. Epoch 4 adds rows from under the floor again.
+    writer.open(1, layout.withTime(Layout.NO_TIME)).add(1, timed(0, 40, 1));
+    saved.add(save(writer, 1));
+    writer.open(1, layout).add(2, timed(40, 100, 1));
+    saved.add(save(writer, 2));
+    writer.open(1, layout).add(3, timed(0, 60, -1));
+    saved.add(save(writer, 3));
+    writer.open(1, layout).discardBefore(4, 60);
+    writer.open(1, layout).add(4, timed(10, 20, 1));
+    saved.add(save(writer, 4));
+    writer.open(1, layout.withTime(1)).add(5, timed(100, 110, 1));
+    saved.add(save(writer, 5));
+    List<Long> expected =
+        LongStream.concat(LongStream.range(10, 20), LongStream.range(60, 110)).boxed().toList();
+
+    for (int from = 0; from < saved.size(); from++) {
+      for (int to = from + 1; to <= saved.size(); to++) {
+        List<Segment> segments = new ArrayList<>(saved);
+        Merge merge =
+            new Merge(
+                new Manifest(5, saved, () -> {}),
+                new MergePolicy.Choice(from, to),
+                _ -> true,
+                _ -> true,
+                SETTINGS);
+        segments.subList(from, to).clear();
+        segments.add(from, Segment.inMemory(merge));
+        StateTree reader = new StateTree(_ -> true, SETTINGS);
+        reader.startFrom(new Manifest(5, segments, () -> {}));
+        Snapshot rows = reader.open(1, layout).latest();
+
+        assertThat(times(out -> rows.scan(Arc.WHOLE, out))).isEqualTo(expected);
+        assertThat(times(out -> rows.get(List.of(timed(0, 110, 1).column(1)), 110, out)))
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void absentKeysStopReachingTheRunsAndPresentOnesAreStillFound() {
+    Layout layout = Layout.keyed(List.of(1));
+    StateTree tree = new StateTree(_ -> true, SETTINGS);
+    RowSet rows = tree.open(1, layout);
+    List<Segment> segments = new ArrayList<>();
+    for (int epoch = 1; epoch <= 40; epoch++) {
+      for (long first = 100L * epoch; first < 100L * (epoch + 1); first += 5) {
+        Batch next = timed(first, first + 5, 1);
+        assertThat(times(out -> rows.latest().get(List.of(next.column(1)), 5, out))).isEmpty();
+        rows.add(epoch, next);
+      }
+      segments.add(save(tree, epoch));
+      tree.offer(new Manifest(epoch, List.copyOf(segments), () -> {}));
+      tree.forgetBefore(epoch);
+    }
+
+    assertThat(rows.keyFilter().mayHave(layout.keyHashes(timed(-1000, 0, 1)))).hasSizeLessThan(30);
+    assertThat(times(out -> rows.latest().get(List.of(timed(0, 5000, 1).column(1)), 5000, out)))
+        .hasSize(4000);
+    tree.limitCache(100);
+    rows.latest().get(List.of(timed(0, 1, 1).column(1)), 1, _ -> {});
+    assertThat(rows.keyFilter().isInUse()).isFalse();
+  }
+
+  /** Rows whose time and key are the numbers from one up to another. */
+  private static Batch timed(long from, long to, long weight) {
+    BatchBuilder rows = new BatchBuilder(TYPES, 0);
+    LongStream.range(from, to).forEach(time -> rows.add(weight, time, time, "t", 0L));
+    return rows.build();
+  }
+
+  private static List<Long> times(Consumer<Consumer<Batch>> read) {
+    List<Long> times = new ArrayList<>();
+    read.accept(rows -> {
+      assertThat(rows.weights()).containsOnly(1);
+      IntStream.range(0, rows.size()).forEach(row -> times.add((Long) rows.column(0).cell(row)));
+    });
+    return times.stream().sorted().toList();
+  }
+
+  private static Segment save(StateTree tree, long cut) {
+    tree.cutAt(cut);
+    tree.seal(cut);
+    while (tree.hasWork()) {
+      tree.advance();
+    }
+    return Segment.inMemory(tree.takeCheckpoints().getFirst().runs());
+  }
+
   private static long merge(List<Segment> segments) {
     return MemorySegments.mergeAll(
         segments, new MergePolicy(10, 256, 512), _ -> true, _ -> true, SegmentSettings.DEFAULT);

@@ -1,0 +1,143 @@
+package dev.dunlin.segment;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.ObjectColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes which rows of batches and blocks a read wants, and then decodes, sorts and folds them all
+ * at once. It leaves out those of other times, and those that a run no longer counts.
+ */
+final class Gathering {
+  /** The rows of a block from one up to another, or only the listed ones. */
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares the array.
+  private record Part(Block block, int from, int to, int @Nullable [] rows) {}
+
+  private final Layout layout;
+  private final TimeRange times;
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<Part> parts = new ArrayList<>();
+  private int rowCount;
+  private long[] blockTimes = {};
+
+  Gathering(Layout layout, TimeRange times) {
+    this.layout = layout;
+    this.times = times;
+  }
+
+  void add(Batch rows) {
+    Batch selected = layout.select(rows, times);
+    if (!selected.isEmpty()) {
+      batches.add(selected);
+      rowCount += selected.size();
+    }
+  }
+
+  /** Takes a block's rows from one up to another. */
+  void add(Run run, Block block, int from, int to) {
+    if (run.countsAllRows() && !cutsThrough(run)) {
+      add(new Part(block, from, to, null), to - from);
+      return;
+    }
+    int[] rows = new int[to - from];
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = from + i;
+    }
+    add(run, block, rows, rows.length);
+  }
+
+  /** Takes the first {@code count} of some rows, which are in order. It may change the array. */
+  void add(Run run, Block block, int[] rows, int count) {
+    if (count == 0) {
+      return;
+    }
+    int kept = cutsThrough(run) ? within(block, layout.timeColumn(), times, rows, count) : count;
+    for (Floor floor : run.floors()) {
+      kept = within(block, floor.column(), TimeRange.since(floor.time()), rows, kept);
+    }
+    kept = run.keepOwn(block, rows, kept);
+    boolean isRange = kept > 0 && rows[kept - 1] - rows[0] == kept - 1;
+    add(
+        isRange
+            ? new Part(block, rows[0], rows[0] + kept, null)
+            : new Part(block, 0, 0, Arrays.copyOf(rows, kept)),
+        kept);
+  }
+
+  /** The rows at the positions from one up to another, if it has taken any. To be closed. */
+  @Nullable RowBuffer sort(long from, long to) {
+    if (rowCount == 0) {
+      return null;
+    }
+    int width = batches.isEmpty() ? parts.getFirst().block().width() : batches.getFirst().width();
+    boolean[] hasCodes = new boolean[width];
+    boolean[] hasMarks = new boolean[width];
+    for (Batch batch : batches) {
+      for (int column = 0; column < width; column++) {
+        hasCodes[column] = batch.column(column) instanceof ObjectColumn;
+        hasMarks[column] |= batch.column(column).marks() != null;
+      }
+    }
+    for (Part part : parts) {
+      for (int column = 0; column < width; column++) {
+        hasCodes[column] = part.block().column(column).hasCodes;
+        hasMarks[column] |= part.block().column(column).marks != null;
+      }
+    }
+    RowBuffer buffer = new RowBuffer(rowCount, hasCodes, hasMarks);
+    for (Part part : parts) {
+      int[] rows = part.rows();
+      if (rows == null) {
+        buffer.add(part.block(), part.from(), part.to());
+      } else {
+        buffer.add(part.block(), rows);
+      }
+    }
+    batches.forEach(buffer::add);
+    Sorting.sort(buffer, Shape.of(layout), from, to);
+    return buffer;
+  }
+
+  /** The same as a batch, unless no row is left. */
+  @Nullable Batch toBatch(long from, long to) {
+    try (RowBuffer rows = sort(from, to)) {
+      return rows == null || rows.size() == 0 ? null : rows.toBatch();
+    }
+  }
+
+  private void add(Part part, int count) {
+    if (count > 0) {
+      parts.add(part);
+      rowCount += count;
+    }
+  }
+
+  /** Whether the run may have rows outside the wanted times. */
+  private boolean cutsThrough(Run run) {
+    if (times.equals(TimeRange.ALL)) {
+      return false;
+    }
+    TimeRange stored = run.info.timesIn(layout.timeColumn());
+    return !times.holds(stored.earliest()) || !times.holds(stored.latest());
+  }
+
+  private int within(Block block, int column, TimeRange range, int[] rows, int count) {
+    if (count == 0) {
+      return 0;
+    }
+    int first = rows[0];
+    if (blockTimes.length <= rows[count - 1] - first) {
+      blockTimes = new long[Math.min(block.rowCount, 2 * (rows[count - 1] - first + 1))];
+    }
+    block.copyTimes(column, first, rows[count - 1] + 1, blockTimes);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = rows[i];
+      kept += range.holds(blockTimes[rows[i] - first]) ? 1 : 0;
+    }
+    return kept;
+  }
+}

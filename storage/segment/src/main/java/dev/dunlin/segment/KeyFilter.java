@@ -1,0 +1,212 @@
+package dev.dunlin.segment;
+
+import com.carrotsearch.hppc.LongArrayList;
+import dev.dunlin.core.Arc;
+import java.util.Arrays;
+import java.util.function.Supplier;
+
+/**
+ * One Bloom filter over all keys of a store, in its runs and its memtables. With it, a key that is
+ * new costs about one cache miss, and not one for each run.
+ *
+ * <p>It is only a cache, and is never stored. It has a <em>part</em> for each even arc of the
+ * circle. A part rules nothing out until it is built, which reads that arc's keys from every run.
+ * When the parts are full, a new pass builds them again, larger and without the keys that are gone.
+ *
+ * <p>Lookups earn it credit, by the runs' filters that they asked in vain or were spared. Building
+ * and added rows spend that. So only a store that is often asked for absent keys ever gets one.
+ */
+@SuppressWarnings("ReferenceEquality") // Arrays that are shared are told by their identity.
+final class KeyFilter {
+  /** Credit is counted in rows that could be read for a part. Asking one run costs this many. */
+  private static final int PROBE_COST = 2;
+
+  /** The cost of turning to a run at all, and of reading a block of it. */
+  private static final int RUN_COST = 16;
+
+  private static final int BLOCK_COST = 200;
+  private static final int ADDED_ROW_COST = 1;
+
+  /** With this few runs, it saves nothing. */
+  private static final int FREE_RUNS = 2;
+
+  /** A part is built with room for as many keys again. */
+  private static final int GROWTH = 2;
+
+  /** How many times its even share of the rows a part may have. A crowded key can give it more. */
+  private static final int UNEVENNESS_MAX = 8;
+
+  private static final long[][] NO_PARTS = {BloomFilter.FULL};
+
+  private final PageCache cache;
+  private final int partRows;
+
+  /** Neighbours share one array if it is from a pass that had fewer parts. */
+  private long[][] parts = NO_PARTS;
+
+  private int shift = Integer.SIZE;
+
+  /** How many parts the present pass has built. */
+  private int builtCount;
+
+  /** How many more keys those have room for. */
+  private long room;
+
+  private long heapBytes;
+  private long credit;
+
+  // What the last lookup that reached the runs saw of them.
+  private int runCount;
+  private long rowCount;
+
+  KeyFilter(PageCache cache, SegmentSettings settings) {
+    this.cache = cache;
+    partRows = 4 * settings.stepRows();
+  }
+
+  /** Whether it rules anything out, and so must hear of every added row. */
+  boolean isInUse() {
+    return parts != NO_PARTS;
+  }
+
+  /** Lists the places of the hashes that the store may have, in order. */
+  int[] mayHave(long[] keyHashes) {
+    int[] places = new int[keyHashes.length];
+    int count = 0;
+    for (int place = 0; place < keyHashes.length; place++) {
+      long hash = keyHashes[place];
+      places[count] = place;
+      count += BloomFilter.mayHave(parts[partOf(hash)], BloomFilter.probeOfKey(hash));
+    }
+    if (count == places.length) {
+      return places;
+    }
+    earn(places.length - count);
+    return Arrays.copyOf(places, count);
+  }
+
+  void add(long[] keyHashes) {
+    for (long hash : keyHashes) {
+      int part = partOf(hash);
+      if (BloomFilter.add(parts[part], BloomFilter.probeOfKey(hash)) && part < builtCount) {
+        room--;
+      }
+    }
+    credit -= (long) ADDED_ROW_COST * keyHashes.length;
+    if (credit < -creditMax()) {
+      clear();
+    }
+  }
+
+  /** A lookup has asked all of some sources for keys of which some were in none. */
+  void noteLookup(Sources sources, int absentCount) {
+    runCount = sources.runs().size();
+    rowCount = sources.rowCount();
+    if (absentCount > 0) {
+      earn(absentCount);
+    }
+  }
+
+  /** Builds a part if one is due and paid for. The sources are those of the latest version. */
+  void tend(Supplier<Sources> latest) {
+    if (isInUse() && !cache.hasRoomForFilters(0)) {
+      clear();
+    }
+    boolean isPassOver = builtCount == parts.length;
+    if ((isPassOver && room > 0)
+        || credit <= (long) BLOCK_COST * runCount + Math.min(rowCount, partRows)) {
+      return;
+    }
+    if (!cache.hasRoomForFilters(BloomFilter.bytesFor(GROWTH * Math.min(rowCount, partRows)))) {
+      return;
+    }
+    Sources sources = latest.get();
+    rowCount = sources.rowCount();
+    if (isPassOver || !isInUse()) {
+      startPass();
+    }
+    build(sources);
+  }
+
+  void clear() {
+    cache.filtersChanged(-heapBytes);
+    heapBytes = 0;
+    parts = NO_PARTS;
+    shift = Integer.SIZE;
+    builtCount = 0;
+    room = 0;
+    credit = 0;
+  }
+
+  private void earn(int absentCount) {
+    long each = RUN_COST + (long) PROBE_COST * absentCount;
+    credit = Math.min(creditMax(), credit + each * Math.max(0, runCount - FREE_RUNS));
+  }
+
+  /** Enough for a whole pass, so that a lull in lookups neither drops it nor keeps it for long. */
+  private long creditMax() {
+    return Math.max(rowCount, heapBytes / 3) + 2L * partRows + 2L * BLOCK_COST * runCount;
+  }
+
+  private void startPass() {
+    int factor = 1;
+    while ((long) parts.length * factor * partRows < rowCount) {
+      factor *= 2;
+    }
+    long[][] finer = new long[parts.length * factor][];
+    for (int part = 0; part < finer.length; part++) {
+      finer[part] = parts[part / factor];
+    }
+    parts = finer;
+    shift = Integer.SIZE - Integer.numberOfTrailingZeros(finer.length);
+    builtCount = 0;
+    room = 0;
+  }
+
+  private void build(Sources sources) {
+    int part = builtCount++;
+    long from = ((long) part << shift) * Positions.KEY_SPAN;
+    long to = ((part + 1L) << shift) * Positions.KEY_SPAN;
+    long[] words = BloomFilter.FULL;
+    long rowsMax = (long) UNEVENNESS_MAX * Math.max(partRows, rowCount / parts.length);
+    if (sources.innerRowCount(from, to) <= rowsMax) {
+      LongArrayList probes = new LongArrayList((int) Math.min(rowsMax, rowCount / parts.length));
+      sources.readKeyHashes(from, to, hash -> probes.add(BloomFilter.probeOfKey(hash)));
+      credit -= probes.size();
+      words = filterOf(probes);
+    }
+    credit -= (long) BLOCK_COST * sources.runs().size();
+    long[] old = parts[part];
+    parts[part] = words;
+    boolean isOldShared = part + 1 < parts.length && parts[part + 1] == old;
+
+    long moreBytes = bytesOf(words) - (isOldShared ? 0 : bytesOf(old));
+    heapBytes += moreBytes;
+    cache.filtersChanged(moreBytes);
+  }
+
+  /** A key may be in many runs, so the first try also counts the distinct ones. */
+  private long[] filterOf(LongArrayList probes) {
+    for (int expected = probes.size(); ; ) {
+      long capacity = (long) GROWTH * expected + partRows / BLOCK_COST + 1;
+      long[] words = BloomFilter.empty(capacity);
+      int distinctCount = 0;
+      for (int i = 0; i < probes.size(); i++) {
+        distinctCount += BloomFilter.add(words, probes.buffer[i]) ? 1 : 0;
+      }
+      if (distinctCount >= expected - expected / 4) {
+        room += capacity - distinctCount;
+        return words;
+      }
+      expected = distinctCount;
+    }
+  }
+
+  private static long bytesOf(long[] words) {
+    return words == BloomFilter.FULL ? 0 : (long) Long.BYTES * words.length;
+  }
+
+  private int partOf(long keyHash) {
+    return (int) ((keyHash & (Arc.TURN - 1)) >>> shift);
+  }
+}
