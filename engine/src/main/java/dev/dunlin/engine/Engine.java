@@ -17,8 +17,8 @@ import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
-import dev.dunlin.engine.resident.WarmUp;
 import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.shadow.Shadows;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.Sentry;
@@ -71,7 +71,7 @@ public final class Engine {
   private final Keeper keeper;
   private final Residents residents;
   private final Headroom headroom;
-  private final WarmUp warmUp;
+  private final Shadows shadows;
   private final Sentry membership;
   private final List<Early> early = new ArrayList<>();
   private long earlyBytes;
@@ -123,7 +123,7 @@ public final class Engine {
             environment.hub(),
             workerTimes.workers(),
             environment.memory());
-    warmUp = new WarmUp(residents, keeper, log, environment.hub());
+    shadows = new Shadows(environment, residents, new FromShadows());
     headroom = new Headroom(environment, residents);
   }
 
@@ -215,8 +215,8 @@ public final class Engine {
   /** The first roster whose messages of some kind still count. */
   private static long oldestHeard(Envelope envelope, Roster roster) {
     return switch (envelope) {
-      // The log knows each shard's term.
-      case LOG -> 0;
+      // The log knows each shard's term, and a shadow knows its stream.
+      case LOG, SHADOW -> 0;
       case TREE, ROUTED, BROADCAST -> roster.routing();
       // Replicas only tell each other again what they have, and copies go on where they were.
       case CHECKPOINT, MEMBERSHIP -> roster.number();
@@ -240,6 +240,8 @@ public final class Engine {
     }
     if (envelope == Envelope.CHECKPOINT) {
       keeper.receive(sender, from, in);
+    } else if (envelope == Envelope.SHADOW) {
+      shadows.receive(from, in, why -> hangUp(sender, why));
     } else if (envelope == Envelope.LOG) {
       log.receive(from, in);
       if (run != null) {
@@ -302,6 +304,7 @@ public final class Engine {
     seat = null;
     custody = null;
     residents.suspend();
+    shadows.suspend();
     log.suspend();
     keeper.suspend();
     stoodDownUnder = rosterNumber;
@@ -326,8 +329,9 @@ public final class Engine {
 
   private void takeSeat(Seat next) {
     seat = next;
-    custody = new Custody(next, log, residents, warmUp, membership);
+    custody = new Custody(next, log, residents, shadows, membership);
     residents.adopt(next.ring, next.self);
+    shadows.adopt(next.ring, next.self);
     headroom.review();
     if (run != null) {
       run.epochs().adopt(next.roster);
@@ -365,7 +369,7 @@ public final class Engine {
     workerTimes.tick(seat == null ? List.of() : seat.ring.ownedBy(seat.self));
     gateway.events().tick();
     standDownIfCutOff();
-    warmUp.tick();
+    shadows.tick();
     if (custody != null) {
       custody.tick();
     }
@@ -428,6 +432,20 @@ public final class Engine {
     @Override
     public void log(String line) {
       environment.observer().log(line);
+    }
+  }
+
+  private final class FromShadows implements Shadows.Outbox {
+    @Override
+    public byte[] seal(Consumer<WireWriter> body) {
+      return Envelope.SHADOW.seal(0, body);
+    }
+
+    @Override
+    public void send(NodeId to, byte[] message) {
+      if (seat != null && seat.roster.member(to).filter(Member::isUp).isPresent()) {
+        seat.send(to, message);
+      }
     }
   }
 

@@ -16,7 +16,8 @@ enum Envelope {
   CHECKPOINT(3),
   TREE(4),
   ROUTED(5),
-  BROADCAST(6);
+  BROADCAST(6),
+  SHADOW(7);
 
   private static final List<Envelope> ALL = List.of(values());
   private static final byte[] NO_CHECKSUM = new byte[Integer.BYTES];

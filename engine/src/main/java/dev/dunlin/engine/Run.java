@@ -26,6 +26,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.Headroom;
+import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
@@ -145,7 +146,7 @@ final class Run implements Cluster, Residents.Listener {
         }
         spread(ask, whole);
       }
-      case MEMBERSHIP, LOG, CHECKPOINT ->
+      case MEMBERSHIP, LOG, CHECKPOINT, SHADOW ->
           throw new IllegalArgumentException("not for a run: " + envelope);
     }
   }
@@ -362,8 +363,8 @@ final class Run implements Cluster, Residents.Listener {
     public void deliver(int route, long epoch, Trees.Delivery delivery) {
       if (route >= 0 || Routes.isOfSwitch(route)) {
         int index = 0;
-        for (ShardWorker worker : residents.ownedWorkers()) {
-          worker.deliver(route, epoch, delivery.byShard().get(index++));
+        for (Resident resident : residents.owned()) {
+          resident.deliver(route, epoch, delivery.byShard().get(index++));
         }
       } else if (route == Routes.BARRIER) {
         epochs.allClosed(epoch, delivery.forNode());

@@ -196,25 +196,6 @@ public final class InputLog {
         () -> reading(shard).readable());
   }
 
-  /**
-   * Up to so many whole epochs after one, as any holder has them. They may not be committed. There
-   * are none if its copy lacks that epoch's close.
-   */
-  public List<Entry> tail(ShardId shard, long afterEpoch, int epochsMax) {
-    List<Entry> entries = new ArrayList<>();
-    History history = storage.history(shard.number());
-    if (history.closeUpTo(afterEpoch, history.last()).epoch() == afterEpoch) {
-      long last = history.closeUpTo(afterEpoch + epochsMax, history.last()).index();
-      Lookahead reader =
-          new Lookahead(
-              new Cursor(storage, shard.number(), afterEpoch, 0, last, false), () -> last);
-      for (Entry entry = reader.next(); entry != null; entry = reader.next()) {
-        entries.add(entry);
-      }
-    }
-    return entries;
-  }
-
   public void pop(ShardId shard) {
     reading(shard).pop();
   }

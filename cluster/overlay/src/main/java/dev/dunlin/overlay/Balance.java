@@ -18,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  * owner only once the successor is ready.
  */
 final class Balance {
-  /**
-   * Every version waits while a new owner replays. So one roster gives a node one shard, or one for
-   * each this many that it has.
-   */
-  private static final int OWNED_FOR_EACH_MOVE = 8;
-
   private final Draft draft;
   private final Set<Facts.Replica> warm;
   private final Set<NodeId> interrupted;
@@ -32,9 +26,6 @@ final class Balance {
 
   /** The takers that are not slow. */
   private final List<NodeId> heirs;
-
-  /** How many more shards this roster may give each node. */
-  private final Map<NodeId, Integer> movesLeft = new HashMap<>();
 
   /** What each node will own once the moves under way are done. */
   private final Map<NodeId, Integer> willOwn;
@@ -53,8 +44,6 @@ final class Balance {
     totalWeight = draft.totalWeight();
     willOwn = draft.owned();
     heirs = takers.stream().filter(node -> !draft.isSlow(node)).toList();
-    draft.groups.forEach(group -> movesLeft.merge(group.owner(), 1, Integer::sum));
-    movesLeft.replaceAll((_, owned) -> Math.max(1, owned / OWNED_FOR_EACH_MOVE));
   }
 
   /** Returns the groups whose owner is to change. */
@@ -63,6 +52,7 @@ final class Balance {
       return moving;
     }
     List<Draft.Group> free = draft.groups.stream().filter(group -> !group.splitting).toList();
+    free.forEach(this::bringBackFormer);
     free.forEach(this::goOnWithMove);
     free.forEach(this::moveOwnerWithinGroup);
     free.forEach(this::moveOwnerElsewhere);
@@ -97,6 +87,22 @@ final class Balance {
         && (taker + group.weight - 1L) * nodes < total;
   }
 
+  /**
+   * A node that has just returned lacks only what was saved in its absence, so it is complete far
+   * sooner than a stand-in that is still copying. A former that balancing has moved stays out.
+   */
+  private void bringBackFormer(Draft.Group group) {
+    for (NodeId former : List.copyOf(group.formers)) {
+      if (interrupted.contains(former) && takers.contains(former) && !group.complete.isEmpty()) {
+        group.followers().stream()
+            .filter(standIn -> !group.complete.contains(standIn) && !interrupted.contains(standIn))
+            .filter(standIn -> keepsMachinesApart(group, standIn, former))
+            .findFirst()
+            .ifPresent(standIn -> draft.replace(group, standIn, former));
+      }
+    }
+  }
+
   private void goOnWithMove(Draft.Group group) {
     NodeId heir = group.successor;
     if (heir == null) {
@@ -104,10 +110,7 @@ final class Balance {
     }
     if (gains(group, heir)) {
       plan(group, heir);
-      // A slow owner holds the versions up for longer than any replay does.
-      if (isReady(group, heir)
-          && (movesLeft.getOrDefault(heir, 1) > 0 || draft.isSlow(group.owner()))) {
-        movesLeft.put(heir, movesLeft.getOrDefault(heir, 1) - 1);
+      if (isReady(group, heir)) {
         group.makeOwner(heir);
       }
     } else if (!draft.wantsStandby() || draft.isLeaving(heir)) {

@@ -199,12 +199,13 @@ class PlacementTest {
     }
     for (int failed : List.of(0, 1, 3, 4)) {
       Ring ring = new Ring(next(roster, Set.of(new NodeId(failed)), List.of()));
-      assertThat(ring.ownedBy(returned)).hasSizeLessThanOrEqualTo(3);
+      assertThat(ring.ownedBy(returned))
+          .hasSizeLessThanOrEqualTo(new Ring(roster).ownedBy(returned).size() + 2);
     }
   }
 
   @Test
-  void aNodeThatReturnsGetsItsShardsOneAtATime() {
+  void aNodeThatReturnsGetsAllShardsWhoseShadowsAreReadyInOneRoster() {
     NodeId returned = new NodeId(2);
     Roster roster = settle(next(founded(5, 8, 5, false), Set.of(returned), List.of()));
     roster = next(roster, Set.of(), List.of(start(2, 5)));
@@ -214,7 +215,18 @@ class PlacementTest {
         step = Placement.next(step.get(), reports(step.get()))) {
       owned.add(new Ring(step.get()).ownedBy(returned).size());
     }
-    assertThat(owned.stream().distinct()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+    assertThat(owned.stream().distinct()).containsExactly(0, 8);
+  }
+
+  @Test
+  void aNodeThatReturnsTakesItsPlacesBackFromStandInsThatAreStillCopying() {
+    NodeId returned = new NodeId(2);
+    Roster before = founded(5, 4, 5, false);
+    Roster after = next(next(before, Set.of(returned), List.of()), Set.of(), List.of(start(2, 5)));
+    assertThat(new Ring(after).keptBy(returned).stream().map(Shard::id))
+        .containsExactlyElementsOf(
+            new Ring(before).keptBy(returned).stream().map(Shard::id).toList());
+    assertEven(settle(after));
   }
 
   @Test

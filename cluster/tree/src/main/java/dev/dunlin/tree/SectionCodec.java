@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The binary form of a section. */
-final class SectionCodec {
+public final class SectionCodec {
   private static final byte BY_KEY = 0;
   private static final byte EVERY_SHARD = 1;
   private static final byte EVERY_NODE = 2;
@@ -18,7 +18,7 @@ final class SectionCodec {
 
   private SectionCodec() {}
 
-  static void write(Section section, WireWriter out) {
+  public static void write(Section section, WireWriter out) {
     out.writeInt(section.lane());
     switch (section.target()) {
       case Section.ByKey key -> out.writeByte(BY_KEY).writeInts(key.columns());
@@ -31,7 +31,7 @@ final class SectionCodec {
   }
 
   /** Reads a count, and then that many sections. */
-  static List<Section> readAll(WireReader in) {
+  public static List<Section> readAll(WireReader in) {
     int count = in.readCount();
     if (count == 0) {
       return List.of();

@@ -97,7 +97,6 @@ public final class Epochs {
   /** Takes a later roster of the same routing term. */
   public void adopt(Roster roster) {
     nodesUp = roster.members().stream().filter(Member::isUp).count();
-    pace.setRearranging(roster.isRearranging());
     // A group may have changed. The checkpoints say again what each has.
     storedCuts.clear();
   }
@@ -240,6 +239,7 @@ public final class Epochs {
     if (replay.areAllConnected()) {
       trim();
     }
+    pace.setRearranging(residents.isCutAwaited());
     if (hasCaughtUp()) {
       closer.callForCutIfDue();
     }
@@ -288,7 +288,7 @@ public final class Epochs {
         barrier != null;
         barrier = earlyBarriers.remove(ledger.current())) {
       Rules before = ledger.rules();
-      ledger.close(barrier.notices());
+      residents.closeEpoch(barrier.notices());
       if (!ledger.rules().equals(before)) {
         pace.wantAtOnce(ledger.current());
       }

@@ -39,7 +39,7 @@ final class Loader {
 
   /**
    * Brings the ledger past a safe cut, and an owned resident up to it unless it is there already. A
-   * successor needs only the ledger, since opening a shard takes next to no time.
+   * shadow is opened once, and then runs on from its owner's steps.
    */
   void loadTo(Resident resident, long cut) {
     resident.loadTarget = Math.max(resident.loadTarget, cut);
@@ -49,7 +49,9 @@ final class Loader {
     long target = resident.loadTarget;
     if (ledger.current() <= target) {
       loadNotices(resident, target);
-    } else if (!resident.isOwned || resident.finished() >= target) {
+    } else if (resident.isOwned
+        ? resident.finished() >= target
+        : !resident.isShadow || resident.hasRun()) {
       resident.hasCaughtUp = true;
       listener.loaded(resident);
     } else if (resident.hasRun()) {

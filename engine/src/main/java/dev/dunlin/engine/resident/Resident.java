@@ -1,7 +1,9 @@
 package dev.dunlin.engine.resident;
 
 import dev.dunlin.checkpoint.Sieve;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.Ledger;
@@ -25,10 +27,18 @@ public final class Resident {
   final Shard range;
   final Executor thread;
   private final ShardWorker worker;
+  private final Residents.Tap tap;
+
+  /** Of a shadow. The owned shards have one between them. */
+  final Horizon horizon = new Horizon();
 
   private final Deque<StateTree.Checkpoint> unsaved = new ArrayDeque<>();
   volatile boolean abandoned;
   boolean isOwned;
+
+  /** Whether it is to be opened and run though it is not owned. */
+  boolean isShadow;
+
   boolean loading;
   long loadTarget;
   boolean hasCaughtUp;
@@ -38,7 +48,8 @@ public final class Resident {
   private long finished;
   private long savedThrough;
 
-  Resident(Shard range, Executor thread, ShardWorker worker) {
+  Resident(Shard range, Executor thread, ShardWorker worker, Residents.Tap tap) {
+    this.tap = tap;
     this.range = range;
     this.thread = thread;
     this.worker = worker;
@@ -80,6 +91,7 @@ public final class Resident {
   public void take(byte[] command, Rules rules, boolean replayed) {
     hasRun = true;
     inputsTaken++;
+    tap.took(this, new Step.Input(closed + 1, new Bytes(command)));
     if (Command.isOfPiece(command)) {
       worker.apply(command, closed + 1, rules, replayed);
     } else if (Command.isTick(command)) {
@@ -95,9 +107,19 @@ public final class Resident {
     hasRun = true;
     inputsTaken = 0;
     worker.close(++closed, rules, isCut);
+    tap.took(this, new Step.Close(closed, isCut));
   }
 
-  boolean hasRun() {
+  /** Takes a route's rows. Those that are sent again for a finished epoch may lack some. */
+  public void deliver(int route, long epoch, List<Section> sections) {
+    worker.deliver(route, epoch, sections);
+    if (epoch > finished) {
+      tap.took(this, new Step.Delivery(epoch, route, sections));
+    }
+  }
+
+  /** Whether it has been opened, or has begun from epoch 0. */
+  public boolean hasRun() {
     return hasRun;
   }
 
@@ -110,6 +132,7 @@ public final class Resident {
 
   void finish(long epoch) {
     finished = epoch;
+    tap.took(this, new Step.Finish(epoch));
   }
 
   void cut(StateTree.Checkpoint checkpoint) {
@@ -138,6 +161,10 @@ public final class Resident {
 
   void safe(long cut) {
     worker.safe(cut);
+    // Only a shadow has such deltas. It would save the others if it became the owner.
+    while (isShadow && !unsaved.isEmpty() && unsaved.getFirst().through() <= cut) {
+      savedThrough = unsaved.removeFirst().through();
+    }
   }
 
   void abandon() {

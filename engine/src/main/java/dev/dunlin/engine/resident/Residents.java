@@ -3,6 +3,7 @@ package dev.dunlin.engine.resident;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
@@ -50,6 +51,14 @@ public final class Residents {
   /** With more epochs unfinished, a node has no time for the shards that it keeps warm. */
   private static final int SLACK_EPOCHS_MAX = 4;
 
+  /** Whoever streams the owned shards' steps to their shadows. */
+  public interface Tap {
+    void took(Resident resident, Step step);
+
+    /** Whether some shadow cannot be opened until a later cut is safe. */
+    boolean awaitsCutAfter(long safeCut);
+  }
+
   private final Ledger ledger;
   private final Lifetimes lifetimes;
   private final Archive archive;
@@ -66,6 +75,8 @@ public final class Residents {
   private List<Resident> owned = List.of();
   private List<ShardWorker> ownedWorkers = List.of();
   private @Nullable Listener listener;
+  private @Nullable Tap tap;
+  private Runnable shadowsCanGoOn = () -> {};
   private int history;
 
   public Residents(
@@ -84,6 +95,25 @@ public final class Residents {
     this.threads = threads.stream().map(WorkerThread::new).toList();
     loader = new Loader(ledger, archive, hub, new FromLoader());
     warm = new WarmReplicas(loader);
+  }
+
+  /** {@code canGoOn} hears when a shadow has opened or finished an epoch, or a barrier has come. */
+  public void watch(Tap steps, Runnable canGoOn) {
+    tap = steps;
+    shadowsCanGoOn = canGoOn;
+  }
+
+  /** Every shard has closed the current epoch, with these notices. */
+  public void closeEpoch(List<Bytes> notices) {
+    Step barrier = new Step.Barrier(ledger.current(), notices);
+    ledger.close(notices);
+    owned.forEach(resident -> requireNonNull(tap).took(resident, barrier));
+    shadowsCanGoOn.run();
+  }
+
+  /** Whether a shadow of an owned shard waits for the next safe cut. */
+  public boolean isCutAwaited() {
+    return requireNonNull(tap).awaitsCutAfter(ledger.safeCut());
   }
 
   public Ledger ledger() {
@@ -121,6 +151,7 @@ public final class Residents {
 
   void setTight(boolean tight) {
     horizon.setTight(tight);
+    residents.values().forEach(resident -> resident.horizon.setTight(tight));
   }
 
   public boolean owns(ShardId shard) {
@@ -143,6 +174,7 @@ public final class Residents {
   /** Keeps what is still of use under a new roster, and makes room for what is new. */
   public void adopt(Ring ring, NodeId self) {
     listener = null;
+    boolean keepsHistory = history == ring.roster().histories().current();
     long sharedEpoch = enter(ring.roster().histories());
     shards.clear();
     for (Shard shard : ring.keptBy(self)) {
@@ -160,7 +192,9 @@ public final class Residents {
           boolean useless =
               shard == null
                   || resident.closed() > sharedEpoch
-                  || (resident.hasRun() && !shard.owner().equals(self));
+                  || (resident.isOwned && !shard.owner().equals(self))
+                  || (resident.isShadow
+                      && (!keepsHistory || !resident.worker().overruns().isEmpty()));
           if (useless) {
             resident.abandon();
           }
@@ -172,7 +206,7 @@ public final class Residents {
         .filter(id -> !residents.containsKey(id))
         .forEach(this::renew);
     listOwned();
-    warm.keep(toKeepWarm(ring, self), shard -> newResident(shard, new FromWorker()));
+    warm.keep(toKeepWarm(ring, self), this::newResident);
   }
 
   /** A node that owns no shard hears of no cuts, and one that is still copying cannot open them. */
@@ -214,12 +248,41 @@ public final class Residents {
     listener = runner;
   }
 
-  /** Keeps the ledger at the newest safe cut, for a successor or a half. */
+  /** Keeps the ledger, and a successor or a half, at the newest safe cut. */
   public void follow(ShardId shard, long safeCut) {
-    loader.loadTo(resident(shard), safeCut);
+    Resident resident = resident(shard);
+    loader.loadTo(resident, safeCut);
+    if (resident.hasRun() && ledger.current() > safeCut) {
+      if (owned.isEmpty()) {
+        ledger.markSafe(safeCut);
+      }
+      resident.safe(safeCut);
+      ledger
+          .rulesAt(safeCut)
+          .ifPresent(rules ->
+              loader.open(resident, safeCut, resident.sieve(rules), resident.worker()::offer));
+    }
   }
 
-  public boolean isWarm(ShardId shard) {
+  /** A successor or half with no state. If it has been opened, another takes its place. */
+  public Resident unopened(ShardId shard) {
+    Resident old = resident(shard);
+    if (old.isShadow) {
+      loader.loadTo(renew(shard), old.loadTarget);
+      listOwned();
+    }
+    return resident(shard);
+  }
+
+  /** Opens a successor or a half as a shadow, at its load target or a later cut. */
+  public void open(Resident resident) {
+    resident.isShadow = true;
+    listOwned();
+    loader.loadTo(resident, resident.loadTarget);
+  }
+
+  /** Whether the ledger has been brought to a safe cut for a successor or a half. */
+  public boolean hasCatalog(ShardId shard) {
     return resident(shard).hasCaughtUp;
   }
 
@@ -280,12 +343,16 @@ public final class Residents {
 
   private void listOwned() {
     owned = ownedIds.stream().map(this::resident).toList();
-    residents.values().forEach(resident -> resident.isOwned = owned.contains(resident));
-
-    cacheBudget.shareAmong(owned.size());
-
+    for (Resident resident : residents.values()) {
+      resident.isOwned = owned.contains(resident);
+      resident.isShadow &= !resident.isOwned;
+    }
     ownedWorkers = owned.stream().map(Resident::worker).toList();
-    ownedWorkers.forEach(worker -> worker.limitDifferences(memory.answerBytesMax(), owned.size()));
+    List<Resident> running =
+        residents.values().stream().filter(each -> each.isOwned || each.isShadow).toList();
+    cacheBudget.shareAmong(running.size());
+    int sharers = Math.max(1, owned.size());
+    running.forEach(each -> each.worker().limitDifferences(memory.answerBytesMax(), sharers));
   }
 
   /** Makes a resident that has not been opened, in place of any that there is. */
@@ -294,22 +361,22 @@ public final class Residents {
     if (old != null) {
       old.abandon();
     }
-    Resident resident =
-        warm.take(id)
-            .orElseGet(() -> newResident(requireNonNull(shards.get(id)), new FromWorker()));
+    Resident resident = warm.take(id).orElseGet(() -> newResident(requireNonNull(shards.get(id))));
     residents.put(id, resident);
     return resident;
   }
 
   /** A shard with no state yet, on the worker with the least to do. */
-  Resident newResident(Shard shard, ShardWorker.Hub events) {
+  private Resident newResident(Shard shard) {
     WorkerThread thread = Collections.min(threads, Comparator.comparingDouble(this::loadOf));
     ToHub toHub = new ToHub();
     toHub.resident =
         new Resident(
             shard,
             thread,
-            new ShardWorker(shard, thread, cacheBudget, archive.segmentSettings(), toHub, events));
+            new ShardWorker(
+                shard, thread, cacheBudget, archive.segmentSettings(), toHub, new FromWorker()),
+            requireNonNull(tap));
     return toHub.resident;
   }
 
@@ -322,17 +389,8 @@ public final class Residents {
     return warmLoad
         + residents.values().stream()
             .filter(resident -> resident.thread.equals(thread))
-            .map(resident -> requireNonNull(shards.get(resident.id())))
-            .mapToDouble(this::loadOf)
+            .mapToDouble(resident -> resident.range.share())
             .sum();
-  }
-
-  /** Halves will do the work of the shard that is splitting. A successor only loads. */
-  private double loadOf(Shard shard) {
-    boolean willRun =
-        !ownedIds.isEmpty()
-            && shard.owner().equals(requireNonNull(shards.get(ownedIds.getFirst())).owner());
-    return shard.splitting() ? 0 : shard.share() / (willRun ? 1 : 4);
   }
 
   private void moveHorizon() {
@@ -349,6 +407,7 @@ public final class Residents {
   private final class FromLoader implements Loader.Listener {
     @Override
     public void loaded(Resident resident) {
+      shadowsCanGoOn.run();
       if (listener != null) {
         listener.queueTurn();
       }
@@ -391,7 +450,15 @@ public final class Residents {
 
     @Override
     public void finished(ShardId shard, long epoch) {
-      resident(shard).finish(epoch);
+      Resident resident = resident(shard);
+      resident.finish(epoch);
+      if (resident.isShadow) {
+        if (resident.horizon.note(epoch, hub.nowMillis())) {
+          resident.worker().forget(resident.horizon.readable());
+        }
+        shadowsCanGoOn.run();
+        return;
+      }
       warm.setSlack(ledger.current() - Residents.this.finished() <= SLACK_EPOCHS_MAX);
       moveHorizon();
       if (listener != null) {
@@ -404,7 +471,10 @@ public final class Residents {
       if (warm.drop(shard)) {
         return;
       }
-      archive.damaged(shard, why);
+      // Nobody has relied on a shadow, so no term need end with it.
+      if (resident(shard).isOwned) {
+        archive.damaged(shard, why);
+      }
       renew(shard);
       listOwned();
     }

@@ -168,29 +168,28 @@ public final class Checkpoints {
    */
   public void open(ShardId shard, long cut, Sieve sieve, Reader<Manifest> reader) {
     loadFiles();
-    Replica replica = replicas.get(shard);
-    if (replica == null) {
-      reader.gone();
-    } else {
-      replica.read(new Reading<>(shard, cut, tiling -> replica.open(cut, tiling, sieve), reader));
-    }
+    nearestReplica(shard)
+        .ifPresentOrElse(
+            replica ->
+                replica.read(
+                    new Reading<>(
+                        shard, cut, tiling -> replica.open(shard, cut, tiling, sieve), reader)),
+            reader::gone);
   }
 
-  /**
-   * The same for all rows of some small stores, which need not be folded. A half that is yet to be
-   * split off gets those of the whole.
-   */
+  /** The same for all rows of some small stores, which need not be folded. */
   public void read(
       ShardId shard, long cut, LongPredicate stores, Reader<SortedMap<Long, List<Batch>>> reader) {
     loadFiles();
     Reading<?> reading =
         new Reading<>(
             shard, cut, tiling -> Optional.of(rowsOf(shard, cut, tiling, stores)), reader);
-    shard.lineage().stream()
-        .map(replicas::get)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .ifPresentOrElse(replica -> replica.read(reading), reader::gone);
+    nearestReplica(shard).ifPresentOrElse(replica -> replica.read(reading), reader::gone);
+  }
+
+  /** A half that is yet to be split off reads the files of the whole. */
+  private Optional<Replica> nearestReplica(ShardId shard) {
+    return shard.lineage().stream().map(replicas::get).filter(Objects::nonNull).findFirst();
   }
 
   private SortedMap<Long, List<Batch>> rowsOf(

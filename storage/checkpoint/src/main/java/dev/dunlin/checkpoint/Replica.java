@@ -167,12 +167,13 @@ final class Replica {
   }
 
   /** Gives nothing while some of the deltas are still to be converted from format 4. */
-  Optional<Manifest> open(long cut, List<Delta> tiling, Sieve sieve) {
+  Optional<Manifest> open(ShardId reader, long cut, List<Delta> tiling, Sieve sieve) {
     List<Delta> old = Format4.nextInputs(tiling);
     if (old.isEmpty()) {
-      return Optional.of(host.open.open(id, cut, tiling));
+      return Optional.of(host.open.open(reader, cut, tiling));
     }
-    if (!isMigrating) {
+    // A half's sieve would drop the other half's rows.
+    if (!isMigrating && reader.equals(id)) {
       new Compaction(
               host, this, old, cut, new Format4(host, old, sieve), host.loop, new Migration(old))
           .start();

@@ -1,0 +1,137 @@
+package dev.dunlin.engine.shadow;
+
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.resident.Resident;
+import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.resident.Step;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Streams the steps of this node's shards to their shadows. Nothing here ever waits for a shadow,
+ * and a stream may end at any time: the shadow then starts over. Used on the hub.
+ */
+final class Mirrors implements Residents.Tap {
+  /** A shadow that the roster allows: its range and node, and the owned shard that it copies. */
+  private record Allowed(Shard range, NodeId node, ShardId source) {}
+
+  private record Stream(Allowed shadow, Resident source, Mirror mirror) {}
+
+  private final Environment environment;
+  private final Residents residents;
+  private final Shadows.Post post;
+  private final Map<ShardId, Allowed> allowed = new HashMap<>();
+  private final Map<ShardId, Stream> streams = new TreeMap<>();
+  private boolean flushQueued;
+
+  Mirrors(Environment environment, Residents residents, Shadows.Post post) {
+    this.environment = environment;
+    this.residents = residents;
+    this.post = post;
+  }
+
+  /** A stream goes on through any roster that leaves its two ends as they are. */
+  void adopt(Ring ring, NodeId self) {
+    allowed.clear();
+    for (Shard shard : ring.ownedBy(self)) {
+      shard
+          .successor()
+          .ifPresent(node -> allowed.put(shard.id(), new Allowed(shard, node, shard.id())));
+      if (shard.splitting()) {
+        shard.halves().forEach(half -> allowed.put(half.id(), new Allowed(half, self, shard.id())));
+      }
+    }
+    streams
+        .values()
+        .removeIf(stream -> !isAllowed(stream.shadow().range().id(), stream.shadow().node()));
+  }
+
+  void suspend() {
+    allowed.clear();
+    streams.clear();
+  }
+
+  void receive(NodeId from, ShadowMessage.Request request) {
+    Allowed shadow = allowed.get(request.shard());
+    if (shadow == null || !shadow.node().equals(from)) {
+      return;
+    }
+    Resident source = residents.resident(shadow.source());
+    Stream old = streams.get(request.shard());
+    if (old != null && old.source().equals(source) && old.mirror().attempt == request.attempt()) {
+      return;
+    }
+    // One that has not run may yet be opened at some cut, and so skip epochs.
+    if (source.hasRun() && !isCongested()) {
+      Mirror mirror =
+          new Mirror(
+              shadow.range(), request.attempt(), environment.random().nextLong(), source.closed());
+      streams.put(request.shard(), new Stream(shadow, source, mirror));
+    }
+  }
+
+  @Override
+  public void took(Resident resident, Step step) {
+    for (Stream stream : streams.values()) {
+      if (stream.source().equals(resident)) {
+        stream.mirror().add(step);
+        queueFlush();
+      }
+    }
+  }
+
+  @Override
+  public boolean awaitsCutAfter(long safeCut) {
+    for (Stream stream : streams.values()) {
+      if (stream.mirror().after > safeCut) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isAllowed(ShardId shard, NodeId node) {
+    Allowed shadow = allowed.get(shard);
+    return shadow != null && shadow.node().equals(node);
+  }
+
+  private boolean isCongested() {
+    return environment.network().waitingBytes() >= environment.memory().congestedBytes();
+  }
+
+  private void queueFlush() {
+    if (!flushQueued) {
+      flushQueued = true;
+      environment.hub().execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushQueued = false;
+    if (isCongested()) {
+      // A link that overflows loses the live work's messages too.
+      streams.clear();
+    }
+    for (Stream stream : List.copyOf(streams.values())) {
+      if (stream.mirror().hasSteps()) {
+        send(stream.shadow(), stream.mirror());
+      }
+    }
+  }
+
+  private void send(Allowed shadow, Mirror mirror) {
+    ShadowMessage.Frame frame = mirror.takeFrame();
+    boolean isWhole = shadow.range().id().equals(shadow.source());
+    environment
+        .offload()
+        .run(
+            frame.steps().stream().mapToLong(Step::bytes).sum(),
+            () -> post.prepare(shadow.node(), isWhole ? frame : mirror.narrow(frame)));
+  }
+}

@@ -1,0 +1,156 @@
+package dev.dunlin.engine.shadow;
+
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A node's part in planned moves and splits: the {@link Shadow}s that it runs, and the {@link
+ * Mirrors} that feed those of its own shards. Both outlive rosters. Used on the hub.
+ */
+public final class Shadows {
+  /** What the shadows ask of their node. */
+  public interface Outbox {
+    /** Makes a message of what the writer writes. Any thread may call. */
+    byte[] seal(Consumer<WireWriter> body);
+
+    /** It may drop a message for a node that is no longer a member. */
+    void send(NodeId to, byte[] message);
+  }
+
+  interface Post {
+    /** Encodes a message, on any thread, and returns what sends it on the hub. */
+    Runnable prepare(NodeId to, ShadowMessage message);
+  }
+
+  /** A catch-up takes a whole worker, and a new process needs cores for its compiler too. */
+  private static final int WORKERS_FOR_EACH_CATCH_UP = 8;
+
+  private record Running(Shadow shadow, Ring ring, NodeId owner, boolean isOwnerSlow) {}
+
+  private final Environment environment;
+  private final Residents residents;
+  private final Outbox out;
+  private final Mirrors mirrors;
+  private Map<ShardId, Running> running = new TreeMap<>();
+  private boolean advanceQueued;
+  private volatile Optional<NodeId> self = Optional.empty();
+
+  public Shadows(Environment environment, Residents residents, Outbox out) {
+    this.environment = environment;
+    this.residents = residents;
+    this.out = out;
+    mirrors = new Mirrors(environment, residents, this::prepare);
+    residents.watch(mirrors, this::queueAdvance);
+  }
+
+  /** What a node runs as shadows of a shard: the shard itself, its halves, or nothing. */
+  public static List<ShardId> partsOf(Shard shard, NodeId node) {
+    if (shard.splitting() && shard.owner().equals(node)) {
+      return shard.id().halves();
+    }
+    return shard.successor().equals(Optional.of(node)) ? List.of(shard.id()) : List.of();
+  }
+
+  /** Call once the residents have the roster. */
+  public void adopt(Ring ring, NodeId node) {
+    self = Optional.of(node);
+    mirrors.adopt(ring, node);
+    Map<ShardId, Running> before = running;
+    running = new TreeMap<>();
+    for (Shard shard : ring.keptBy(node)) {
+      boolean isOwnerSlow = ring.roster().member(shard.owner()).filter(Member::slow).isPresent();
+      for (ShardId part : partsOf(shard, node)) {
+        Running old = before.get(part);
+        Shadow shadow =
+            old == null ? new Shadow(part, environment, residents, this::prepare) : old.shadow();
+        running.put(part, new Running(shadow, ring, shard.owner(), isOwnerSlow));
+      }
+    }
+  }
+
+  /** The node is out of the roster. */
+  public void suspend() {
+    mirrors.suspend();
+    running = new TreeMap<>();
+  }
+
+  /** Whether waiting longer would not make a shadow's takeover smoother. */
+  public boolean isReady(ShardId part) {
+    Running one = running.get(part);
+    return one != null && one.shadow().isReady(one.isOwnerSlow());
+  }
+
+  public void tick() {
+    advance();
+    running.values().forEach(one -> one.shadow().tick(one.owner()));
+  }
+
+  /** {@code malformed} hears, on the hub, if the message cannot be read. */
+  public void receive(NodeId from, WireReader in, Consumer<MalformedException> malformed) {
+    environment
+        .offload()
+        .run(
+            in.remaining(),
+            () -> {
+              try {
+                ShadowMessage message = ShadowMessage.read(in);
+                return () -> receive(from, message);
+              } catch (MalformedException why) {
+                return () -> malformed.accept(why);
+              }
+            });
+  }
+
+  private void receive(NodeId from, ShadowMessage message) {
+    switch (message) {
+      case ShadowMessage.Request request -> mirrors.receive(from, request);
+      case ShadowMessage.Frame frame -> {
+        Running one = running.get(frame.shard());
+        if (one != null) {
+          one.shadow().receive(frame, environment.memory().recentBytesMax() / running.size());
+          queueAdvance();
+        }
+      }
+    }
+  }
+
+  private void queueAdvance() {
+    if (!advanceQueued && !running.isEmpty()) {
+      advanceQueued = true;
+      environment.hub().execute(this::advance);
+    }
+  }
+
+  private void advance() {
+    advanceQueued = false;
+    long openingsLeft =
+        Math.max(1, environment.workers().size() / WORKERS_FOR_EACH_CATCH_UP)
+            - running.values().stream().filter(one -> one.shadow().isCatchingUp()).count();
+    for (Running one : running.values()) {
+      boolean wasCatchingUp = one.shadow().isCatchingUp();
+      one.shadow().advance(one.ring(), openingsLeft > 0);
+      openingsLeft -= !wasCatchingUp && one.shadow().isCatchingUp() ? 1 : 0;
+    }
+  }
+
+  private Runnable prepare(NodeId to, ShadowMessage message) {
+    if (self.equals(Optional.of(to))) {
+      return () -> environment.hub().execute(() -> receive(to, message));
+    }
+    byte[] sealed = out.seal(message::write);
+    return () -> out.send(to, sealed);
+  }
+}
