@@ -18,6 +18,7 @@ import dev.dunlin.engine.build.Foreman;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.epoch.Pace;
 import dev.dunlin.engine.epoch.Straggling;
+import dev.dunlin.engine.epoch.Timeline;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.message.BuildOrder;
@@ -100,7 +101,8 @@ final class Run implements Cluster, Residents.Listener {
             new Pace(settings, seat.roster, hub),
             environment.calendar(),
             headroom,
-            straggling);
+            straggling,
+            new Timeline(seat.roster.number(), hub, observer::log));
     requests = new Requests(seat.self, grid, environment, residents, epochs, gateway, this);
     boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     foreman =

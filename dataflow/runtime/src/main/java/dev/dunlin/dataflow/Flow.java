@@ -56,6 +56,7 @@ final class Flow implements ShardFlow {
   private long lastOpened;
   private long finishedCut;
   private int turn;
+  private boolean isHurried;
   private boolean hasStageFinished;
   private long cacheBytes;
 
@@ -139,7 +140,8 @@ final class Flow implements ShardFlow {
   @Override
   public boolean advance() {
     // Waiting input must not pile up behind a shard that is never idle.
-    long budgetRows = TURN_ROWS - (backlog.isOverdue() ? backlog.advance(TURN_ROWS / 2) : 0);
+    long budgetRows =
+        TURN_ROWS - (!isHurried && backlog.isOverdue() ? backlog.advance(TURN_ROWS / 2) : 0);
     int idle = 0;
     while (!open.isEmpty() && budgetRows > 0) {
       if (!isCurrent(open.getFirst())) {
@@ -147,7 +149,7 @@ final class Flow implements ShardFlow {
       } else if (idle == cursors.size()) {
         break;
       }
-      turn = (turn + 1) % cursors.size();
+      turn = isHurried && idle == 0 ? oldestWithWork() : (turn + 1) % cursors.size();
       Cursor cursor = cursors.get(turn);
       StagePass pass = cursor.pass == null ? begin(cursor) : cursor.pass;
       if (pass == null) {
@@ -163,12 +165,17 @@ final class Flow implements ShardFlow {
     }
     overruns.publish(plan);
     publishProgress();
-    if (backlog.hasWorkThrough(finishedCut)) {
+    if (!isHurried && backlog.hasWorkThrough(finishedCut)) {
       // A checkpoint waits for these rows, so they cannot wait for a pause.
       backlog.advance(budgetRows);
       return true;
     }
     return budgetRows <= 0;
+  }
+
+  @Override
+  public void setHurried(boolean hurried) {
+    isHurried = hurried;
   }
 
   @Override
@@ -365,6 +372,23 @@ final class Flow implements ShardFlow {
       progress = new Progress(plan, byStage);
     }
     hasStageFinished = false;
+  }
+
+  /** The place of the stage that is furthest behind and has its input, or else any. */
+  private int oldestWithWork() {
+    int oldest = 0;
+    long oldestEpoch = Long.MAX_VALUE;
+    for (int place = 0; place < cursors.size(); place++) {
+      Cursor cursor = cursors.get(place);
+      Epoch epoch = cursor.epoch < oldestEpoch ? findEpoch(cursor.epoch) : null;
+      if (epoch != null
+          && isCurrent(epoch)
+          && (cursor.pass != null || epoch.delivered[cursor.stage.number()] != null)) {
+        oldest = place;
+        oldestEpoch = cursor.epoch;
+      }
+    }
+    return oldest;
   }
 
   private @Nullable StagePass begin(Cursor cursor) {

@@ -79,6 +79,12 @@ public interface ShardFlow {
   /** Works for about a millisecond's worth of rows, and says whether there is more to do now. */
   boolean advance();
 
+  /**
+   * While it is hurried, {@link #advance} takes the oldest epochs first, and leaves all that no
+   * version waits for to {@link #sweep}.
+   */
+  void setHurried(boolean hurried);
+
   /** Whether there is work that no version waits for, such as input to views that nobody reads. */
   boolean needsSweeping();
 

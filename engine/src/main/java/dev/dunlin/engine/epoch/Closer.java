@@ -22,7 +22,7 @@ public final class Closer {
   private static final long TRICKLE_MILLIS = 500;
 
   /** Epochs that may be closed and unfinished at once. Past it, the open epoch grows. */
-  private static final int UNFINISHED_MAX = 3;
+  static final int UNFINISHED_MAX = 3;
 
   private final Ring ring;
   private final Residents residents;

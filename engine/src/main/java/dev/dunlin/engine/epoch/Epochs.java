@@ -54,6 +54,7 @@ public final class Epochs {
   private final Pace pace;
   private final Headroom headroom;
   private final Straggling straggling;
+  private final Timeline timeline;
   private final InstantSource calendar;
   private final Expiry expiry;
   private final Handshake handshake;
@@ -77,7 +78,9 @@ public final class Epochs {
       Pace pace,
       InstantSource calendar,
       Headroom headroom,
-      Straggling straggling) {
+      Straggling straggling,
+      Timeline timeline) {
+    this.timeline = timeline;
     this.straggling = straggling;
     this.ring = ring;
     this.residents = residents;
@@ -222,6 +225,7 @@ public final class Epochs {
   /** Does all that can be done now, and says when to call again if nothing else happens. */
   public long advance() {
     handshake.advance();
+    noteProgress();
     if (replay == null) {
       return Long.MAX_VALUE;
     }
@@ -244,6 +248,22 @@ public final class Epochs {
       closer.callForCutIfDue();
     }
     return closer.closeIfDue(finished());
+  }
+
+  private void noteProgress() {
+    if (timeline.isOver()) {
+      return;
+    }
+    timeline.note(Timeline.Step.LOGS, log.isOpen());
+    if (start != null && replay != null) {
+      timeline.note(Timeline.Step.HANDSHAKE, true);
+      timeline.note(Timeline.Step.STATE, replay.areAllConnected());
+      timeline.note(Timeline.Step.REPLAY, residents.finished() >= start.newestFinished());
+      timeline.note(Timeline.Step.NEW_VERSION, hasCaughtUp());
+      if (hasCaughtUp() && ledger.current() - residents.finished() <= Closer.UNFINISHED_MAX) {
+        timeline.end(replay.repeatedEpochs());
+      }
+    }
   }
 
   private void resumeAt(ResumePoint found) {

@@ -38,6 +38,7 @@ final class Replay {
   private final Handshake handshake;
   private final ResumePoint start;
   private final Set<ShardId> connected = new HashSet<>();
+  private long repeatedEpochs;
 
   Replay(
       Ring ring,
@@ -62,6 +63,11 @@ final class Replay {
     return connected.size() == residents.owned().size();
   }
 
+  /** The most epochs that a shard here has had to run again. */
+  long repeatedEpochs() {
+    return repeatedEpochs;
+  }
+
   boolean isConnected(ShardId shard) {
     return connected.contains(shard);
   }
@@ -79,6 +85,7 @@ final class Replay {
     residents.restore(start.safeCut());
     for (Resident resident : residents.owned()) {
       if (residents.isRestored(resident, start.safeCut()) && connected.add(resident.id())) {
+        repeatedEpochs = Math.max(repeatedEpochs, start.firstLive() - 2 - resident.closed());
         log.seek(resident.id(), resident.closed(), resident.inputsTaken());
         resident.worker().connect(trunk, ring, start.neededAfter().values(), start.firstLive());
       }

@@ -73,6 +73,9 @@ public final class ShardWorker {
     void whenClear(Runnable task);
   }
 
+  /** A shard that is catching up may hold as much of recent changes as this many memtables. */
+  private static final int CATCH_UP_MEMTABLES_MAX = 16;
+
   private final Shard shard;
   private final Turns turns;
   private final Hub hub;
@@ -93,6 +96,7 @@ public final class ShardWorker {
   private final Switches switches = new Switches(flow);
   private final CacheBudget.Account caches;
   private final CacheWarmer warmer;
+  private final CatchUp catchUp;
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Answers answers;
@@ -131,6 +135,7 @@ public final class ShardWorker {
     tables = new Tables(shard, state);
     caches = budget.open(state, flow);
     warmer = new CacheWarmer(shard, state, flow, caches, settings, turns);
+    catchUp = new CatchUp(CATCH_UP_MEMTABLES_MAX * settings.memtableBytes());
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new History(shard.id(), state);
     outputs = new Outputs(history);
@@ -202,6 +207,7 @@ public final class ShardWorker {
     turns.submit(() -> {
       questions.dropAll();
       sender.connect(next);
+      catchUp.begin(firstFeedEpoch);
     });
   }
 
@@ -391,6 +397,8 @@ public final class ShardWorker {
     advanceQueued = true;
     turns.addSlice(() -> {
       advanceQueued = false;
+      catchUp.review(openEpoch - 1, flowed, footprint.recentBytes());
+      flow.setHurried(catchUp.isOn());
       boolean flows = flow.advance();
       if (switches.advance(sender::exchange) || flows) {
         queueAdvance();
@@ -411,8 +419,11 @@ public final class ShardWorker {
 
   private void sweep() {
     sweepQueued = false;
-    flow.sweep();
-    queueSweep();
+    if (!putsChoresOff()) {
+      flow.sweep();
+      queueSweep();
+      queueTidy();
+    }
   }
 
   /** Encodes what is kept for recovery, after the rows themselves have gone on. */
@@ -425,10 +436,18 @@ public final class ShardWorker {
 
   private void tidy() {
     tidyQueued = false;
+    if (putsChoresOff()) {
+      return;
+    }
     sent.advance();
     state.advance();
     reportCheckpoints();
     queueTidy();
+  }
+
+  /** The slice that is queued will queue the chores again. */
+  private boolean putsChoresOff() {
+    return advanceQueued && catchUp.isOn();
   }
 
   private void reportCheckpoints() {
