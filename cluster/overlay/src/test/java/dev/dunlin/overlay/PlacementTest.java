@@ -186,6 +186,10 @@ class PlacementTest {
       assertThat(roster.members())
           .allMatch(member ->
               ring.ownedBy(member.id()).size() <= Math.ceilDiv(nodes * shardsPerNode, nodes - 1));
+      // Only the expected heirs have warm caches.
+      assertThat(Heirs.of(roster, failed.id()))
+          .hasSize(shardsPerNode)
+          .allSatisfy((shard, heir) -> assertThat(ring.shard(shard).owner()).isEqualTo(heir));
     }
   }
 

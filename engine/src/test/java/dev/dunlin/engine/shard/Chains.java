@@ -1,6 +1,9 @@
 package dev.dunlin.engine.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.dunlin.core.Batch;
+import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Merge;
@@ -8,9 +11,9 @@ import dev.dunlin.segment.MergePolicy;
 import dev.dunlin.segment.Segment;
 import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -20,8 +23,9 @@ final class Chains {
   private Chains() {}
 
   /** As saved, or with some neighbours merged. */
-  static Manifest open(Collection<Segment> chain, long cut, LongPredicate isLive, Random random) {
-    List<Segment> segments = new ArrayList<>(chain);
+  static Manifest open(
+      NavigableMap<Long, Segment> chain, long cut, LongPredicate isLive, Random random) {
+    List<Segment> segments = new ArrayList<>(chain.headMap(cut, true).values());
     for (int left = segments.isEmpty() ? 0 : random.nextInt(3); left > 0; left--) {
       int from = random.nextInt(segments.size());
       int to = random.nextInt(from, segments.size()) + 1;
@@ -35,7 +39,27 @@ final class Chains {
       segments.subList(from, to).clear();
       segments.add(from, Segment.inMemory(merge));
     }
-    return new Manifest(cut, segments, () -> {});
+    List<Increment> increments = new ArrayList<>(asSaved(chain, cut).increments());
+    int mergedCount = increments.size();
+    for (Segment segment : segments.reversed()) {
+      if (!segment.equals(increments.get(mergedCount - 1).segment())) {
+        break;
+      }
+      mergedCount--;
+    }
+    return new Manifest(
+        cut, segments, increments.subList(mergedCount, increments.size()), () -> {});
+  }
+
+  static Manifest asSaved(NavigableMap<Long, Segment> chain, long cut) {
+    List<Increment> increments = new ArrayList<>();
+    chain
+        .headMap(cut, true)
+        .forEach((through, segment) ->
+            increments.add(
+                new Increment(requireNonNullElse(chain.lowerKey(through), 0L), through, segment)));
+    return new Manifest(
+        cut, increments.stream().map(Increment::segment).toList(), increments, () -> {});
   }
 
   /** What each live store but the history adds up to, unless that is nothing. */

@@ -23,6 +23,7 @@ import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Segment;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
@@ -186,7 +187,7 @@ final class Incarnation implements ShardWorker.Hub {
           }
         });
     if (random.nextBoolean()) {
-      worker.offer(Chains.open(chain.headMap(through, true).values(), through, isLive, random));
+      worker.offer(Chains.open(chain, through, isLive, random));
     }
   }
 
@@ -203,6 +204,20 @@ final class Incarnation implements ShardWorker.Hub {
     }
   }
 
+  /**
+   * Follows some of the cuts before this one, as a warm replica does. The last may be under way.
+   */
+  void warmBefore(long cut, LongPredicate follows) {
+    for (long earlier : chain.headMap(cut, false).keySet()) {
+      if (follows.test(earlier)) {
+        worker.warm(Chains.asSaved(chain, earlier), rules(earlier), () -> {});
+        for (int tasks = random.nextInt(200); tasks > 0; tasks--) {
+          runTask();
+        }
+      }
+    }
+  }
+
   /** Opens at a cut. Some history may have expired. */
   void restore(long cut) {
     if (cut == 0) {
@@ -210,20 +225,20 @@ final class Incarnation implements ShardWorker.Hub {
     }
     long expiredThrough = random.nextInt(3) == 0 ? random.nextLong(cut + 1) : 0;
     observations.changesForgotten.merge(index, expiredThrough, Math::max);
-    worker.open(
-        Chains.open(
-            chain.headMap(cut, true).values(),
-            cut,
-            store -> Store.isLive(store, rules(cut)),
-            random),
-        rules(cut),
-        () -> {});
-    loaded = cut;
-    closed = cut;
-    finished = cut;
-    runAllTasks();
+    open(
+        random.nextInt(4) == 0
+            ? Chains.open(chain, cut, store -> Store.isLive(store, rules(cut)), random)
+            : Chains.asSaved(chain, cut));
     worker.forgetChanges(expiredThrough);
     askAbout(cut, 3);
+    runAllTasks();
+  }
+
+  void open(Manifest manifest) {
+    worker.open(manifest, rules(manifest.cut()), () -> {});
+    loaded = manifest.cut();
+    closed = loaded;
+    finished = loaded;
     runAllTasks();
   }
 

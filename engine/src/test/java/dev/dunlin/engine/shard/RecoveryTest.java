@@ -141,6 +141,33 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void aWarmHeirReadsFarLessThanAColdOne() {
+    Script script = scriptWithTable();
+    RelationId table = RandomPlans.TABLES.getFirst();
+    Rel scan = new Rel.Scan(table, RandomPlans.TABLE_TYPES);
+    script.createView(new Rel.Aggregate(scan, List.of(new Expr.Input(1, Type.BIGINT)), List.of()));
+    script.notice(new Command.Watch(Script.GATEWAY, 0, new RelationId(2), Command.Interest.KEEP));
+    script.closeEpoch();
+    for (long epoch = 0; epoch < 12; epoch++) {
+      BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
+      for (long group = 0; group < 300; group++) {
+        rows.add(1, 300 * epoch + group, group, 0L, "a");
+      }
+      script.write(new WriteId("p", epoch), table, false, new Mutation.Put(rows.build()));
+      if (epoch < 8) {
+        script.notice(new Command.Cut());
+      }
+      script.closeEpoch();
+    }
+    Observations observations = new Observations();
+    ScriptedRun run = new ScriptedRun(script, new Random(1), observations);
+    run.runCalmly();
+    observations.stopRecording();
+    long coldReads = run.readsOfHeir(1, false);
+    assertThat(run.readsOfHeir(1, true)).isLessThan(coldReads / 4);
+  }
+
   private static Script scriptWithTable() {
     Script script = new Script(3);
     script.createTable("t");

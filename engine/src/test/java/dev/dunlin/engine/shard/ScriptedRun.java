@@ -80,6 +80,32 @@ final class ScriptedRun {
     settle(script.epochCount());
   }
 
+  /** After a calm run, loses one shard. Says how often its heir reads a file in the replay. */
+  long readsOfHeir(int index, boolean isWarm) {
+    long[] reads = {0};
+    NavigableMap<Long, Segment> chain = new TreeMap<>(chains.get(index));
+    chain.replaceAll((_, segment) ->
+        new Segment(
+            (offset, length) -> {
+              reads[0]++;
+              return segment.bytes().read(offset, length);
+            },
+            segment.directory(),
+            false));
+    Incarnation heir = new Incarnation(script, index, random, observations, chain);
+    if (isWarm) {
+      heir.warmBefore(chain.lastKey(), _ -> true);
+    }
+    heir.open(Chains.asSaved(chain, chain.lastKey()));
+    reads[0] = 0;
+    exchange.end();
+    connected.clear();
+    shards.set(index, heir);
+    exchange = newExchange();
+    settle(script.epochCount());
+    return reads[0];
+  }
+
   private void settle(long lastEpoch) {
     boolean moved = true;
     while (moved) {
@@ -143,6 +169,9 @@ final class ScriptedRun {
     for (int index = 0; index < shards.size(); index++) {
       if (random.nextInt(shardsPerLoss) == 0) {
         shards.set(index, new Incarnation(script, index, random, observations, chains.get(index)));
+        if (random.nextBoolean()) {
+          shards.get(index).warmBefore(safeCut, _ -> random.nextInt(4) > 0);
+        }
         shards.get(index).restore(safeCut);
       }
     }
