@@ -19,7 +19,7 @@ final class Background implements AutoCloseable {
 
   private final StatementMemory memory;
   private final ExecutorService threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("background-", 0).factory());
+      Executors.newCachedThreadPool(Priority.EPOCHS.threads("background-"));
   private final Executor guarded;
   private final Queue<Task> waiting =
       new PriorityQueue<>(

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
@@ -24,6 +25,7 @@ final class Linux {
 
   private static final long MADV_POPULATE_WRITE = 23;
   private static final long SCHED_ATTR_BYTES = 48;
+  private static final long SCHED_NICE_OFFSET = 16;
   private static final long SCHED_RUNTIME_OFFSET = 24;
   private static final long THIS_THREAD = 0;
 
@@ -35,13 +37,16 @@ final class Linux {
   }
 
   /**
-   * Sets the calling thread's time slice. From Linux 6.12 on, a thread that wakes need not wait for
-   * one with a longer slice than its own. Their shares of the processor stay the same.
+   * Makes the calling thread nicer than the process's first by so much, and sets its time slice.
+   * From Linux 6.12 on, a thread that wakes need not wait for one with a longer slice than its own.
    */
-  static void setTimeSlice(Duration slice) {
+  static void giveWay(int niceness, Duration slice) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
-      if (call(SCHED_GETATTR, THIS_THREAD, attributes.address(), SCHED_ATTR_BYTES)) {
+      long process = ProcessHandle.current().pid();
+      if (call(SCHED_GETATTR, process, attributes.address(), SCHED_ATTR_BYTES)) {
+        attributes.set(
+            JAVA_INT, SCHED_NICE_OFFSET, attributes.get(JAVA_INT, SCHED_NICE_OFFSET) + niceness);
         attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, slice.toNanos());
         var _ = call(SCHED_SETATTR, THIS_THREAD, attributes.address(), 0);
       }

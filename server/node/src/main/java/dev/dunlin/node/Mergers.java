@@ -14,8 +14,7 @@ final class Mergers implements Executor, AutoCloseable {
   Mergers(int cores, Guard guard) {
     pool =
         Executors.newFixedThreadPool(
-            Math.ceilDiv(cores, CORES_FOR_EACH_THREAD),
-            Thread.ofPlatform().daemon().name("merger-", 0).factory());
+            Math.ceilDiv(cores, CORES_FOR_EACH_THREAD), Priority.SLACK.threads("merger-"));
     guarded = guard.over(pool);
   }
 

@@ -19,8 +19,6 @@ import java.util.stream.Stream;
  * one-off queries.
  */
 final class Workers implements AutoCloseable {
-  /** Just over the longest that Linux gives a thread by default. */
-  private static final Duration TIME_SLICE = Duration.ofMillis(4);
 
   /** The parts of the heap that one-off queries share, and that a view may fill in a burst. */
   private static final int STATEMENT_PART = 4;
@@ -55,7 +53,7 @@ final class Workers implements AutoCloseable {
     background = new Background(Math.ceilDiv(cores, 2), memory, guard);
     ThreadFactory threads =
         hosted(
-            patient("worker-"),
+            Priority.EPOCHS.threads("worker-"),
             () -> {
               WorkerHost host =
                   new WorkerHost(memory, background, heapBytes / VIEW_PART / cores, suspects);
@@ -99,16 +97,6 @@ final class Workers implements AutoCloseable {
 
   private static ThreadFactory hosted(ThreadFactory threads, Supplier<MeterHost> hosts) {
     return work -> threads.newThread(() -> hosts.get().during(work));
-  }
-
-  /** All workers start on an epoch at once, and the hub, the disks and the clients must get by. */
-  private static ThreadFactory patient(String name) {
-    ThreadFactory threads = Thread.ofPlatform().daemon().name(name, 0).factory();
-    return work ->
-        threads.newThread(() -> {
-          Linux.setTimeSlice(TIME_SLICE);
-          work.run();
-        });
   }
 
   List<Executor> forShards() {
