@@ -98,7 +98,10 @@ final class Epoch {
       if (--upstreamLeft[next] == 0) {
         Outbox outbox = outboxes[next];
         outboxes[next] = null;
-        shard.send(Stage.routeInto(next), number, outbox == null ? List.of() : outbox.sections());
+        shard.send(
+            Stage.routeInto(next),
+            number,
+            outbox == null ? List.of() : Bundles.pack(outbox.sections(), plan));
       }
     }
     shard.stageFinished(stage.number(), number);

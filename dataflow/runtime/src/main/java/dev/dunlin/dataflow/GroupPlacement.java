@@ -1,11 +1,13 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.CallShape;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.AggregateCall;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -30,12 +32,23 @@ final class GroupPlacement {
 
   /** Some places in the aggregate's key, or {@link #SCATTERED}. */
   static List<Integer> choose(Step.Aggregate aggregate, Lineage lineage) {
-    if (aggregate.input().size() > 1 || lineage.amplified()) {
+    Arm first = aggregate.input().getFirst();
+    if (lineage.amplified()
+        || aggregate.input().stream().anyMatch(arm -> arm.source() != first.source())) {
       return SCATTERED;
     }
-    List<Expr> key = aggregate.input().getFirst().columns();
+    List<Expr> key = first.columns();
+    // All arms must be in one shuffle, so only the cells that they compute alike can place a group.
+    IntPredicate isAlike =
+        place ->
+            aggregate.input().stream()
+                .allMatch(arm -> arm.columns().get(place).equals(key.get(place)));
     List<Integer> places =
-        IntStream.range(0, key.size()).filter(place -> !isWindow(key.get(place))).boxed().toList();
+        IntStream.range(0, key.size())
+            .filter(isAlike)
+            .filter(place -> !isWindow(key.get(place)))
+            .boxed()
+            .toList();
     boolean hasIdentifier =
         places.stream().anyMatch(place -> IDENTIFIERS.contains(key.get(place).type().kind()));
     // Sums fold on the way, so even a hot key burdens no root. Single values do not fold, and those

@@ -7,6 +7,7 @@ import dev.dunlin.core.Folding;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.join.Arrangement;
 import dev.dunlin.operators.join.Iterators;
 import dev.dunlin.operators.join.JoinSpec;
@@ -21,6 +22,8 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +68,8 @@ final class JoinHolder implements Multiplier {
       List<Arrangement> arrangements,
       JoinState state,
       List<Integer> shown,
-      List<Type> resultTypes) {}
+      List<Type> resultTypes,
+      Map<Integer, LatestTimes> latestTimes) {}
 
   JoinHolder(Running running, ShardFlow.Shard shard) {
     this.running = running;
@@ -85,6 +89,32 @@ final class JoinHolder implements Multiplier {
     Sides now = sides();
     return Iterators.map(
         now.stores().getFirst().get(keys, size, version), rows -> result(now, rows));
+  }
+
+  /**
+   * Of an arrangement: the latest times in one of the columns that it gives, once it stores that.
+   */
+  @Nullable LatestTimes latestTimes(int column) {
+    Sides now = sides();
+    JoinStores stores = now.stores().getFirst();
+    if (stores.omitted.get(column)) {
+      return null;
+    }
+    return now.latestTimes()
+        .computeIfAbsent(
+            column,
+            _ ->
+                new LatestTimes(
+                    stores,
+                    stores.placesOf(step.leftKey()),
+                    stores.placesOf(List.of(column)).getFirst()));
+  }
+
+  /** Of some changes of its arrangement, those that it must take. Most have no partner here. */
+  Batch wantedOf(Batch arranged) {
+    return input.isEmpty() && sides != null && !begun
+        ? sides().state().withLeftPartners(arranged)
+        : arranged;
   }
 
   @Override
@@ -120,6 +150,7 @@ final class JoinHolder implements Multiplier {
   @Override
   public BooleanSupplier warm(Warming.Added added) {
     Sides now = sides();
+    now.latestTimes().clear();
     List<BooleanSupplier> steps = new ArrayList<>();
     for (int side = 0; side < JoinLayout.SIDES; side++) {
       JoinStores stores = now.stores().get(side);
@@ -143,7 +174,14 @@ final class JoinHolder implements Multiplier {
 
   @Override
   public long bytes() {
-    return sides == null ? 0 : sides.arrangements().stream().mapToLong(Arrangement::bytes).sum();
+    if (sides == null) {
+      return 0;
+    }
+    long bytes = sides.arrangements().getFirst().bytes() + sides.arrangements().getLast().bytes();
+    for (LatestTimes times : sides.latestTimes().values()) {
+      bytes += times.bytes();
+    }
+    return bytes;
   }
 
   @Override
@@ -245,6 +283,7 @@ final class JoinHolder implements Multiplier {
               ? added.rows()
               : stores.add(epoch, added.part(), added.rows());
       now.state().stored(epoch, side == 0, rows);
+      now.latestTimes().values().forEach(times -> times.add(epoch, rows));
       changes.get(side).add(rows);
       count(side, added.part(), rows, stores);
     }
@@ -316,33 +355,33 @@ final class JoinHolder implements Multiplier {
     right.omitted.stream().forEach(column -> present.clear(leftWidth + column));
     List<Integer> leftKey = left.placesOf(step.leftKey());
     List<Integer> rightKey = right.placesOf(step.rightKey());
+    Expr condition = Renumbering.onto(present, step.condition());
     JoinSpec spec =
         new JoinSpec(
-            step.kind(),
-            left.types,
-            right.types,
-            leftKey,
-            rightKey,
-            step.nullsMatch(),
-            Renumbering.onto(present, step.condition()));
+            step.kind(), left.types, right.types, leftKey, rightKey, step.nullsMatch(), condition);
+    ArrangedRows shared =
+        arrangement == null
+            ? null
+            : new ArrangedRows(
+                arrangement, JoinInputs.arms(step, JoinInputs.current(join, 1)).getFirst());
     List<Arrangement> arrangements =
         List.of(
             new Arrangement(left.types, leftKey, left, true),
-            arrangement == null
-                ? new Arrangement(right.types, rightKey, right, true)
-                // A cache for each of its readers would undo the sharing.
-                : new Arrangement(
-                    right.types,
-                    rightKey,
-                    new ArrangedRows(
-                        arrangement, JoinInputs.arms(step, JoinInputs.current(join, 1)).getFirst()),
-                    false));
+            // A cache for each reader of an arrangement would undo the sharing.
+            new Arrangement(
+                right.types, rightKey, shared == null ? right : shared, shared == null));
+    JoinState state =
+        new JoinState(spec, arrangements.getFirst(), arrangements.getLast(), lineage.multiplies());
+    if (shared != null) {
+      shared.reach(condition, left.types.size(), leftKey).ifPresent(state::limitTo);
+    }
     return new Sides(
         join.inlets().size(),
         List.of(left, right),
         arrangements,
-        new JoinState(spec, arrangements.getFirst(), arrangements.getLast(), lineage.multiplies()),
+        state,
         present.get(0, step.types().size()).stream().boxed().toList(),
-        step.types());
+        step.types(),
+        new TreeMap<>());
   }
 }

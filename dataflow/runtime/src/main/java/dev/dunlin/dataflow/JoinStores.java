@@ -73,9 +73,13 @@ final class JoinStores implements StoredRows {
 
   /** Stores what came through an inlet, with no read, and gives it as the side's rows. */
   Batch add(long epoch, int number, Batch rows) {
-    Part part = parts.stream().filter(each -> each.number() == number).findFirst().orElseThrow();
-    part.rows().add(epoch, rows);
-    return padded(rows, part.places(), types);
+    for (Part part : parts) {
+      if (part.number() == number) {
+        part.rows().add(epoch, rows);
+        return padded(rows, part.places(), types);
+      }
+    }
+    throw new IllegalArgumentException("no inlet has part " + number);
   }
 
   /** About how many rows another owner has added to this side. */

@@ -136,6 +136,11 @@ public final class KeySamples {
     if (!(section.target() instanceof Section.ByKey(List<Integer> routing))) {
       return;
     }
+    if (Bundles.hasLane(section.lane())) {
+      Section own = section.withRows(section.rows().slice(row, row + 1));
+      keep(route, epoch, Bundles.unpack(List.of(own)).getFirst(), 0, rowCount, plan);
+      return;
+    }
     Inlet inlet = plan.inletsByLane().find(section.lane());
     // A key stays hot when its join is spread, though it then routes nothing.
     List<Integer> columns =

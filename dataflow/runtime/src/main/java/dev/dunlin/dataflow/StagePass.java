@@ -397,8 +397,10 @@ final class StagePass {
       return;
     }
     if (inlet instanceof Inlet.JoinSide side && side.stage() == stage.number()) {
-      if (!halts.has(side.join())) {
-        add(operators.get(side.join()), side.part(), rows);
+      Running reader = operators.get(side.join());
+      Batch wanted = ((JoinHolder) reader.holder).wantedOf(rows);
+      if (!wanted.isEmpty() && !halts.has(side.join())) {
+        add(reader, side.part(), wanted);
       }
     } else if (fuse == null && inlet instanceof Inlet.Rows kept) {
       inPlace.add(kept, rows);

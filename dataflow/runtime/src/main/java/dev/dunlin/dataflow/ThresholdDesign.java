@@ -70,7 +70,9 @@ final class ThresholdDesign {
     List<Member> candidates = new ArrayList<>();
     bounded.forEach((number, floors) -> {
       Operator operator = nodes.get(number).operator();
-      if (!operator.isSplit() && operator.canMove(nodes)) {
+      if (!operator.isSplit()
+          && operator.canMove(nodes)
+          && operator.step().inputs().getFirst().size() == 1) {
         member(operator, floors).ifPresent(candidates::add);
       }
     });

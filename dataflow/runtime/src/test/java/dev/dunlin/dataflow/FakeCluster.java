@@ -209,11 +209,13 @@ final class FakeCluster {
 
   private void exchange(Slot slot, List<List<Section>> bySender) {
     Collections.shuffle(bySender, random);
-    Map<Integer, List<Section>> byLane = new LinkedHashMap<>();
+    Map<List<Object>, List<Section>> byLane = new LinkedHashMap<>();
     bySender.stream()
         .flatMap(List::stream)
-        .forEach(
-            section -> byLane.computeIfAbsent(section.lane(), _ -> new ArrayList<>()).add(section));
+        .forEach(section ->
+            byLane
+                .computeIfAbsent(List.of(section.lane(), section.target()), _ -> new ArrayList<>())
+                .add(section));
     List<List<Section>> byShard =
         shards.stream().<List<Section>>map(_ -> new ArrayList<>()).toList();
     for (List<Section> lane : byLane.values()) {

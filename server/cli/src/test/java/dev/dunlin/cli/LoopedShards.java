@@ -35,11 +35,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The flows of some shards, which hand each other their rows with no log, table or link. */
@@ -96,6 +96,8 @@ final class LoopedShards {
   /** Runs one epoch to its end. */
   void run(Table table, Batch changes) {
     epoch++;
+    // A join that multiplies is always built in steps.
+    planner.plan().scans().forEach(scan -> planner.moveCursor(scan.operator(), scan.end()));
     RelationId id = catalog.find(table.sqlName()).orElseThrow().id();
     Buckets owners = split(changes, List.of(0));
     for (int index = 0; index < shards.size(); index++) {
@@ -157,10 +159,12 @@ final class LoopedShards {
   }
 
   private void exchange(int route, List<List<Section>> bySender) {
-    Map<Integer, List<Section>> byLane = new TreeMap<>();
+    Map<List<Object>, List<Section>> byLane = new LinkedHashMap<>();
     for (List<Section> sections : bySender) {
-      sections.forEach(
-          section -> byLane.computeIfAbsent(section.lane(), _ -> new ArrayList<>()).add(section));
+      sections.forEach(section ->
+          byLane
+              .computeIfAbsent(List.of(section.lane(), section.target()), _ -> new ArrayList<>())
+              .add(section));
     }
     List<List<Section>> byShard =
         shards.stream().<List<Section>>map(_ -> new ArrayList<>()).toList();

@@ -149,9 +149,26 @@ public final class Arrangement {
 
   /** Sets of rows that together have each row of these keys once, and maybe those of others. */
   Iterator<Partners> find(List<Column> keys, int size) {
+    if (size == 0) {
+      return Collections.emptyIterator();
+    }
     Batch missing = missing(keys, size);
     Iterator<Partners> read = Iterators.map(get(missing), rows -> new IndexedBatch(rows, key));
     return cache == null ? read : Iterators.concat(List.<Partners>of(cache).iterator(), read);
+  }
+
+  /** Those of the other side's rows that may have a partner here, as far as the cache can tell. */
+  Batch withPartners(Batch others, List<Integer> otherKey) {
+    if (cache == null || !cached.isWhole() || !waiting.isEmpty()) {
+      return others;
+    }
+    account((long) CHANGES_PER_READ * others.size());
+    int[] heads = cache.heads(others.columns(otherKey), others.size());
+    return others.where(row -> heads[row] != Partners.NONE);
+  }
+
+  long version() {
+    return cacheVersion;
   }
 
   /** The rows of some keys, which need not be distinct. */

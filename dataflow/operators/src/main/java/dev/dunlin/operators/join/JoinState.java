@@ -30,9 +30,15 @@ public final class JoinState {
   private final boolean triesAllPairs;
   private final Deque<Task> tasks = new ArrayDeque<>(0);
   private List<Batch> changes = List.of();
+  private Reach reach = (rows, _) -> rows;
   private long epoch;
   private long pairsTried;
   private long pairsGained;
+
+  /** Rules out left rows that can match no right row of a version, to spare the read. */
+  public interface Reach {
+    Batch mayMatch(Batch leftRows, long version);
+  }
 
   /** Work that is done a slice at a time. What it puts in front of itself is done first. */
   private interface Task {
@@ -48,6 +54,17 @@ public final class JoinState {
     this.left = left;
     this.right = right;
     this.triesAllPairs = triesAllPairs;
+  }
+
+  public void limitTo(Reach known) {
+    reach = known;
+  }
+
+  /** Of some right changes, those that may matter in an epoch that has no left ones. */
+  public Batch withLeftPartners(Batch rightChanges) {
+    return spec.right.standsAlone()
+        ? rightChanges
+        : left.withPartners(rightChanges, spec.right.key());
   }
 
   /** Tells the caches of some of an epoch's changes, which have been stored. */
@@ -227,7 +244,7 @@ public final class JoinState {
   }
 
   private Probe probe(JoinSide side, Batch rows) {
-    Batch keyed = side.matchable(rows);
+    Batch keyed = side.matchable(side.isLeft() ? reach.mayMatch(rows, right.version()) : rows);
     return new Probe(
         spec,
         side,

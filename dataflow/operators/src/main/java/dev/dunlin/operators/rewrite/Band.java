@@ -16,13 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a join's conditions say of two times or whole numbers: {@code right - left} lies from {@code
  * low} to {@code high}. Both expressions are over the two sides' columns together.
  */
-record Band(Expr left, Expr right, long low, long high) {
+public record Band(Expr left, Expr right, long low, long high) {
   private static final long UNBOUNDED = 1L << 60;
 
   /**
@@ -80,6 +81,16 @@ record Band(Expr left, Expr right, long low, long high) {
     return bands.values().stream()
         .filter(band -> band.low > -UNBOUNDED && band.high < UNBOUNDED)
         .min(Comparator.comparingLong(Band::width));
+  }
+
+  /** The bounds from below that the conjuncts set on one right column by one left column. */
+  public static Stream<Band> lowerBounds(List<Expr> conjuncts, int leftWidth) {
+    return conjuncts.stream()
+        .flatMap(conjunct -> Stream.ofNullable(half(conjunct, leftWidth)))
+        .filter(half ->
+            half.low > -UNBOUNDED
+                && half.left instanceof Expr.Input
+                && half.right instanceof Expr.Input);
   }
 
   long width() {

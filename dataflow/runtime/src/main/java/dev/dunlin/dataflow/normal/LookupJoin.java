@@ -116,7 +116,7 @@ final class LookupJoin {
     return when(failed, Ops.FALSE, condition);
   }
 
-  private static Expr when(Expr condition, Expr then, Expr otherwise) {
+  static Expr when(Expr condition, Expr then, Expr otherwise) {
     return new Expr.Call(Ops.CASE, List.of(condition, then, otherwise), then.type());
   }
 }

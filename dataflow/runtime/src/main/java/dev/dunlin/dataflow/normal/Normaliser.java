@@ -71,7 +71,11 @@ public final class Normaliser {
     return switch (rel) {
       case Rel.Filter filter ->
           arms(filter.input(), Step.concat(Ops.conjuncts(filter.condition()), conditions));
-      case Rel.Join join -> List.of(join(join, conditions));
+      case Rel.Join join ->
+          GroupJoin.of(join)
+              .filter(_ -> planVersion > Relation.View.FIRST_PLAN_VERSION)
+              .map(groups -> arms(groups, conditions))
+              .orElseGet(() -> List.of(join(join, conditions)));
       case Rel.Scan scan -> Arm.filter(bounded(operators.read(scan)), conditions);
       case Rel.Values values ->
           List.of(operators.share(new Step.Constants(values)).filter(conditions));

@@ -1,0 +1,100 @@
+package dev.dunlin.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.normal.Step;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Joins that no other view has. Every version is compared with a recomputation. */
+class UnlikeJoinsTest {
+  private static final List<String> GROUPS =
+      List.of(
+          "SELECT a AS k, s, count(*) AS n, sum(b) AS x FROM %s GROUP BY 1, 2",
+          "SELECT a AS k, s, max(id) AS n, count(DISTINCT b) AS x FROM %s WHERE id > 3 GROUP BY s, a",
+          "SELECT a AS k, s, count(b) AS n, 6 / count(*) FILTER (WHERE b > 1) AS x FROM %s GROUP BY 1, 2",
+          "SELECT a AS k, s, min(b) AS n, sum(1) AS x FROM %s GROUP BY 1, 2 HAVING count(*) < 3");
+
+  private static final List<String> JOINS =
+      List.of(
+          "SELECT l.*, r.x AS y FROM (%s) l JOIN (%s) r USING (k, s)",
+          "SELECT l.*, r.x AS y FROM (%s) l JOIN (%s) r ON l.s = r.s AND l.k = r.k AND l.n < r.n",
+          "SELECT l.*, r.k AS j, r.n AS m FROM (%s) l LEFT JOIN (%s) r ON l.k = r.k AND l.s = r.s AND l.n <> r.n",
+          "SELECT r.*, l.x AS y FROM (%s) l RIGHT JOIN (%s) r ON l.k IS NOT DISTINCT FROM r.k AND l.s = r.s",
+          "SELECT l.*, r.k AS j, r.x AS y FROM (%s) l FULL JOIN (%s) r ON l.k = r.k AND l.s = r.s",
+          "SELECT k, s, l.n FROM (%s) l FULL JOIN (%s) r USING (k, s) WHERE r.n IS NULL",
+          "SELECT * FROM (%s) l WHERE EXISTS (SELECT 1 FROM (%s) r WHERE (r.k, r.s) = (l.k, l.s))",
+          "SELECT * FROM (%s) l WHERE NOT EXISTS (SELECT 1 FROM (%s) r WHERE r.k = l.k AND r.s = l.s AND r.n > l.n)");
+
+  private final SqlViews sql = new SqlViews();
+
+  UnlikeJoinsTest() {
+    for (String name : List.of("t", "u", "w")) {
+      sql.table("CREATE TABLE " + name + " (id BIGINT PRIMARY KEY, a BIGINT, b BIGINT, s TEXT)");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void twoAggregatesThatAreJoinedOnTheirKeysAreOneOperator(long seed) {
+    Random random = new Random(seed);
+    CheckedRun run = new CheckedRun(seed, 3);
+    RandomPlans data = new RandomPlans(random);
+    for (int round = 0; round < 4; round++) {
+      for (String join : JOINS) {
+        String left = GROUPS.get(random.nextInt(GROUPS.size())).formatted("t");
+        String right =
+            GROUPS.get(random.nextInt(GROUPS.size())).formatted(random.nextBoolean() ? "t" : "u");
+        run.add(sql.view(join.formatted(left, right)));
+      }
+      for (int epoch = 0; epoch < 3; epoch++) {
+        RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 30, 60)));
+        run.epoch();
+      }
+      run.buildSlowly(RandomPlans.TABLES.get(round % 2));
+    }
+    assertThat(run.finish()).isGreaterThan(1_000);
+    assertThat(run.operators(Step.Join.class)).isEmpty();
+    assertThat(run.operators(Step.Keep.class)).isEmpty();
+  }
+
+  /** Column b is a time that moves on, while some rows come late, early, or are taken back. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void joinsThatLookForwardFindEveryPartnerAndShareTheirSections(long seed) {
+    Random random = new Random(seed);
+    CheckedRun run = new CheckedRun(seed, 2);
+    if (seed % 2 == 0) {
+      run.cluster().evictOften();
+    }
+    RelationId table = RandomPlans.TABLES.getFirst();
+    Object[][] rows = new Object[200][];
+    int epochs = 24;
+    int joinsAtOnce = 12;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      for (int join = 0; join < (epoch % 12 == 0 ? joinsAtOnce : 0); join++) {
+        run.add(
+            sql.view(
+                "SELECT x.id, y.id AS other FROM t x %s JOIN t y ON y.a = x.a AND y.b >= x.b + %d AND y.b > x.b AND y.id > %d WHERE x.id > %d"
+                    .formatted(join % 3 == 0 ? "LEFT" : "", join - 3, join + epoch, 8 * join)));
+      }
+      BatchBuilder changes = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
+      for (int count = 0; count < 12; count++) {
+        int id = random.nextInt(rows.length);
+        if (rows[id] != null) {
+          changes.add(-1, rows[id]);
+        }
+        long time = 10L * epoch + (random.nextInt(5) == 0 ? random.nextInt(-40, 40) : 0);
+        rows[id] = new Object[] {(long) id, (long) random.nextInt(40), time, "s"};
+        changes.add(1, rows[id]);
+      }
+      run.change(table, changes.build());
+      run.epoch();
+    }
+    assertThat(run.finish()).isGreaterThan(1_000);
+  }
+}
