@@ -9,6 +9,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.shard.CacheBudget;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -309,9 +311,10 @@ public final class Residents {
     return !resident.loading && resident.finished() >= safeCut && ledger.current() > safeCut;
   }
 
-  public void saveDeltas() {
+  /** {@code log} takes what a delta asks to have logged, and may ignore it. */
+  public void saveDeltas(BiConsumer<ShardId, Command> log) {
     for (Resident resident : owned) {
-      resident.saveDeltas(ledger, archive);
+      resident.saveDeltas(ledger, archive, log);
     }
   }
 

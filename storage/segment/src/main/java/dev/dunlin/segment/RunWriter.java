@@ -97,7 +97,9 @@ final class RunWriter {
     times = new TimeRange(earliest, latest);
     int stride = Math.ceilDiv(to - from, SAMPLES_FROM_A_BLOCK);
     for (int row = from; row < to && sampledTimes.size() < SAMPLES_MAX; row += stride) {
-      sampledTimes.add(rows.time(column, row));
+      if (rows.cells()[rows.weightsAt() + row] > 0) {
+        sampledTimes.add(rows.time(column, row));
+      }
     }
   }
 
