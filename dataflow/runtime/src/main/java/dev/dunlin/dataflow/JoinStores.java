@@ -59,11 +59,7 @@ final class JoinStores implements StoredRows {
   }
 
   static Layout layoutOf(Step.Join join, Inlet.JoinSide inlet) {
-    Layout layout =
-        Layout.keyed(Inlet.JoinSide.placesOf(join.key(inlet.side()), inlet.omitted()))
-            .withTime(
-                StateHolder.lastTimeAmong(
-                    inlet.carried(Arm.types(join.inputs().get(inlet.side())))));
+    Layout layout = Layout.keyed(Inlet.JoinSide.placesOf(join.key(inlet.side()), inlet.omitted()));
     return layout.withPlacement(
         inlet.target() instanceof Section.ByKey(List<Integer> placedBy)
             ? Placement.by(placedBy)

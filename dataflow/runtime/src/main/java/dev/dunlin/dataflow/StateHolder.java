@@ -253,10 +253,7 @@ class StateHolder implements Holder {
 
   /** The key's column that most likely is a window of time. A wrong guess only costs reads. */
   private static int timeColumn(Operator operator) {
-    return lastTimeAmong(operator.step().keyTypes());
-  }
-
-  static int lastTimeAmong(List<Type> types) {
+    List<Type> types = operator.step().keyTypes();
     for (int column = types.size() - 1; column >= 0; column--) {
       Type.Kind kind = types.get(column).kind();
       if (kind == Type.Kind.TIMESTAMP || kind == Type.Kind.TIMESTAMPTZ || kind == Type.Kind.DATE) {

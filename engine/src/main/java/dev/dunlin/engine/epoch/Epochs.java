@@ -6,7 +6,6 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
-import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.Headroom;
@@ -235,7 +234,7 @@ public final class Epochs {
     replay.connect(trunk);
     takeBarriers();
     if (isActive) {
-      residents.saveDeltas(this::logIfLive);
+      residents.saveDeltas();
     }
     replay.feed(Math.min(ledger.current(), lastEpoch()));
     if (!isActive) {
@@ -264,12 +263,6 @@ public final class Epochs {
       if (hasCaughtUp() && ledger.current() - residents.finished() <= Closer.UNFINISHED_MAX) {
         timeline.end(replay.repeatedEpochs());
       }
-    }
-  }
-
-  private void logIfLive(ShardId shard, Command command) {
-    if (hasCaughtUp()) {
-      log.append(shard, command.encode());
     }
   }
 

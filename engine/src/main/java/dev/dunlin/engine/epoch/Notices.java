@@ -20,10 +20,7 @@ final class Notices {
 
   /** The notice in an input of this shard's log, if it has one that is the shard's to pass on. */
   static Optional<Bytes> fromLog(Shard shard, byte[] input) {
-    if (Command.isOfPiece(input)
-        || Command.isTick(input)
-        || Command.isForget(input)
-        || Command.isDiscard(input)) {
+    if (Command.isOfPiece(input) || Command.isTick(input) || Command.isForget(input)) {
       return Optional.empty();
     }
     int length = input.length - Long.BYTES;

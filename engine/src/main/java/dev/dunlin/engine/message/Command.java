@@ -15,7 +15,6 @@ import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.MutationCodec;
 import dev.dunlin.plan.access.User;
-import dev.dunlin.segment.Discard;
 import java.util.List;
 
 /**
@@ -34,7 +33,6 @@ public sealed interface Command {
   byte TICK = 22;
   byte FORMAT_4_FORGET = 21;
   byte FORGET = 23;
-  byte DISCARD = 24;
   byte REGISTER = 40;
 
   /** A command that settles one piece of a write, unless an earlier one has. Its shard answers. */
@@ -141,11 +139,6 @@ public sealed interface Command {
    */
   record Tick(ClusterTime time, List<? extends Slice> slices) implements Command {}
 
-  /**
-   * This shard's stores have no rows before these times at a cut, so its files need not keep any.
-   */
-  record Discards(long cut, List<Discard> discards) implements Command {}
-
   /** Makes the next epoch end a checkpoint on every shard. It travels as a notice does. */
   record Cut() implements Command {}
 
@@ -195,10 +188,6 @@ public sealed interface Command {
     return encoded[0] == FORGET || encoded[0] == FORMAT_4_FORGET;
   }
 
-  static boolean isDiscard(byte[] encoded) {
-    return encoded[0] == DISCARD;
-  }
-
   static boolean isCut(byte[] encoded) {
     return encoded[0] == CUT;
   }
@@ -242,8 +231,6 @@ public sealed interface Command {
               .writeInt(forget.producersMax())
               .writeLong(forget.arc().from())
               .writeLong(forget.arc().to());
-      case Discards some ->
-          out.writeByte(DISCARD).writeLong(some.cut()).writeList(some.discards(), Discard::write);
       case Cut _ -> out.writeByte(CUT);
       case Recap _ -> out.writeByte(RECAP);
       case Build build -> build.order().write(out.writeByte(BUILD));
@@ -294,7 +281,6 @@ public sealed interface Command {
       case DEFINE -> new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
       case FORGET -> new Forget(in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()));
       case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE);
-      case DISCARD -> new Discards(in.readLong(), in.readList(Discard::read));
       case CUT -> new Cut();
       case RECAP -> new Recap();
       case BUILD -> new Build(BuildOrder.read(in));

@@ -17,7 +17,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 
 /**
  * A shard in this node's memory, as the hub sees it. It is <em>opened</em> at most once, at a safe
@@ -101,8 +100,6 @@ public final class Resident {
       Command.Forget forget = (Command.Forget) Command.decode(command);
 
       worker.forgetOutcomes(forget);
-    } else if (Command.isDiscard(command)) {
-      worker.discard((Command.Discards) Command.decode(command));
     }
   }
 
@@ -143,16 +140,12 @@ public final class Resident {
   }
 
   /** A delta holds all nodes' notices of its epochs, so it waits for its last epoch's word. */
-  void saveDeltas(Ledger ledger, Archive archive, BiConsumer<ShardId, Command> log) {
+  void saveDeltas(Ledger ledger, Archive archive) {
     while (!unsaved.isEmpty() && unsaved.getFirst().through() < ledger.current()) {
       StateTree.Checkpoint delta = unsaved.removeFirst();
       savedThrough = delta.through();
       // A safe delta is on three nodes already, and its notices may be forgotten here.
       if (delta.through() > ledger.safeCut()) {
-        // No later cut is called before this one is saved, so the record comes in time.
-        if (!delta.discards().isEmpty()) {
-          log.accept(id(), new Command.Discards(delta.through(), delta.discards()));
-        }
         List<EncodedRun> notices = ledger.save(delta.after(), delta.through());
         archive.save(
             id(),

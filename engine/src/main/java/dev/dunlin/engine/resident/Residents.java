@@ -9,7 +9,6 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
-import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.shard.CacheBudget;
@@ -30,7 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -311,10 +309,9 @@ public final class Residents {
     return !resident.loading && resident.finished() >= safeCut && ledger.current() > safeCut;
   }
 
-  /** {@code log} takes what a delta asks to have logged, and may ignore it. */
-  public void saveDeltas(BiConsumer<ShardId, Command> log) {
+  public void saveDeltas() {
     for (Resident resident : owned) {
-      resident.saveDeltas(ledger, archive, log);
+      resident.saveDeltas(ledger, archive);
     }
   }
 

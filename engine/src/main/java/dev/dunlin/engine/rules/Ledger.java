@@ -115,7 +115,7 @@ public final class Ledger {
           changes.add(notice);
           lastingBytes += Rulebook.isLasting(notice) ? encoded.array().length : 0;
         }
-        case Command.OfPiece _, Command.Tick _, Command.Forget _, Command.Discards _ ->
+        case Command.OfPiece _, Command.Tick _, Command.Forget _ ->
             throw new IllegalStateException("a write came as a notice");
       }
     }

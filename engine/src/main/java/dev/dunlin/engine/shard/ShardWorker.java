@@ -255,10 +255,6 @@ public final class ShardWorker {
     turns.submit(() -> tables.forgetOutcomes(forget, openEpoch));
   }
 
-  public void discard(Command.Discards logged) {
-    turns.submit(() -> state.discard(logged.cut(), openEpoch, logged.discards()));
-  }
-
   /** No subscriber need resume from before this version. */
   public void forgetChanges(long through) {
     turns.submit(() -> history.forgetThrough(through));

@@ -107,10 +107,6 @@ public final class Directory {
     return get(Field.DISCARDED_BEFORE, place);
   }
 
-  long earliest(int place) {
-    return get(Field.EARLIEST, place);
-  }
-
   long latest(int place) {
     return get(Field.LATEST, place);
   }
@@ -173,11 +169,11 @@ public final class Directory {
     return values;
   }
 
-  static OptionalLong tagOf(Layout layout) {
+  private static OptionalLong tagOf(Layout layout) {
     return layout.placement() instanceof Placement.ByHash hash ? hash.tag() : OptionalLong.empty();
   }
 
-  static Layout retag(Layout layout, long tag) {
+  private static Layout retag(Layout layout, long tag) {
     return layout.placement() instanceof Placement.ByHash hash && hash.tag().isPresent()
         ? layout.withPlacement(Placement.by(tag, hash.columns()))
         : layout;

@@ -15,8 +15,7 @@ import java.util.stream.IntStream;
  *
  * @param key the columns that rows are found by. With none, they can only be scanned
  * @param sumCount how many of the last columns add up, as in {@link dev.dunlin.core.Folding#fold}
- * @param timeColumn a column of longs whose bounds each run records, or {@link #NO_TIME}. With one,
- *     no row's weights may add up to less than zero at a cut, and a row of weight zero has no sums
+ * @param timeColumn a column of longs whose bounds each run records, or {@link #NO_TIME}
  */
 public record Layout(
     List<Integer> key, int sumCount, Placement placement, int timeColumn, Lookups lookups) {

@@ -103,16 +103,6 @@ final class Memtable {
     }
   }
 
-  /** Bounds of its rows in a column of times. */
-  TimeRange times(int column) {
-    if (recent != null) {
-      return recent.times(Long.MAX_VALUE, column);
-    }
-    return encoded == null || encoded.info().rowCount() == 0
-        ? TimeRange.NONE
-        : encoded.info().timesIn(column);
-  }
-
   @Nullable EncodedRun encoded() {
     return encoded;
   }

@@ -189,11 +189,8 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
       } else {
         if (floor == Long.MIN_VALUE) {
           retractionBytes += (double) length * runs.negativeShare(place);
-        } else if (runs.earliest(place) < floor) {
-          // Retractions are of the oldest rows, so the floor soon covers them.
-          long retracted = Math.round((double) length * runs.negativeShare(place));
-          deadBytes +=
-              retracted + (runs.medianTime(place) < floor ? (length - retracted) * 3 / 4 : 0);
+        } else if (runs.medianTime(place) < floor) {
+          deadBytes += length - length / 4;
         }
         isUntidy |= place >= 2 * fanIn && runs.store(place - 2 * fanIn) == store;
       }

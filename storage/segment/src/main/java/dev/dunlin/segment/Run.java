@@ -64,11 +64,6 @@ final class Run {
     return floors;
   }
 
-  /** Whether it has the rows of a split's other half too. */
-  boolean isMixed() {
-    return shardHolds != null;
-  }
-
   /** Whether no row of it is discarded, or another shard's. */
   boolean countsAllRows() {
     return floors.isEmpty() && shardHolds == null;

@@ -6,8 +6,7 @@ package dev.dunlin.segment;
  * @param footerLength 0 if the run is one block, with no index
  * @param negativeRows how many of the rows take back others, which a merge with those would remove
  * @param weight the sum of the rows' weights
- * @param medianTime of a sample of its rows of positive weight, which tells when most of them are
- *     discarded
+ * @param medianTime of a sample of its rows, which tells when most of them are discarded
  * @param discardedBefore see {@link RowSet#discardBefore}. A run with no rows only records this
  */
 public record RunInfo(

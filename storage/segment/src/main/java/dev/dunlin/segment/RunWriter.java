@@ -97,9 +97,7 @@ final class RunWriter {
     times = new TimeRange(earliest, latest);
     int stride = Math.ceilDiv(to - from, SAMPLES_FROM_A_BLOCK);
     for (int row = from; row < to && sampledTimes.size() < SAMPLES_MAX; row += stride) {
-      if (rows.cells()[rows.weightsAt() + row] > 0) {
-        sampledTimes.add(rows.time(column, row));
-      }
+      sampledTimes.add(rows.time(column, row));
     }
   }
 

@@ -27,17 +27,8 @@ public final class StateTree {
   /** How often it looks for the key filters of stores that are gone. */
   private static final int SWITCHES_BETWEEN_SWEEPS = 16;
 
-  /**
-   * The runs of the epochs {@code (after, through]}, in the order of their stores.
-   *
-   * @param discards what could be {@link #discard discarded} after its cut. They are no part of it
-   */
-  public record Checkpoint(
-      long after, long through, List<EncodedRun> runs, List<Discard> discards) {
-    public Checkpoint(long after, long through, List<EncodedRun> runs) {
-      this(after, through, runs, List.of());
-    }
-  }
+  /** The runs of the epochs {@code (after, through]}, in the order of their stores. */
+  public record Checkpoint(long after, long through, List<EncodedRun> runs) {}
 
   /** The memtables between two cuts. Tables and early stages run ahead, so there may be several. */
   private static final class Generation {
@@ -65,7 +56,6 @@ public final class StateTree {
 
   private final PageCache cache = new PageCache(Long.MAX_VALUE);
   private final OpenSegments files;
-  private final DiscardFinder discards;
   private final Deque<Manifest> offered = new ArrayDeque<>();
   private final List<Generation> generations = new ArrayList<>(List.of(new Generation(0)));
   private final LongObjectHashMap<List<Memtable>> memtablesByStore = new LongObjectHashMap<>();
@@ -83,7 +73,6 @@ public final class StateTree {
   public StateTree(LongPredicate shardHolds, SegmentSettings settings) {
     this.settings = settings;
     files = new OpenSegments(shardHolds, cache);
-    discards = new DiscardFinder(files, this::earliestInMemtables, settings);
   }
 
   /** Starts from a cut, and forgets all that has been added. It has had no cut of its own. */
@@ -141,7 +130,7 @@ public final class StateTree {
   }
 
   public boolean hasWork() {
-    return !due.isEmpty() || hasNewSeal || discards.hasWork();
+    return !due.isEmpty() || hasNewSeal;
   }
 
   /** Of the rows that wait for {@link #advance}. */
@@ -149,13 +138,10 @@ public final class StateTree {
     return dueBytes;
   }
 
-  /** Encodes about a millisecond's worth of rows, or else looks for rows to discard. */
+  /** Encodes about a millisecond's worth of rows. */
   public void advance() {
-    if (due.isEmpty() && !hasNewSeal && discards.hasWork()) {
-      discards.advance();
-    }
     hasNewSeal = false;
-    for (long budgetRows = settings.stepRows(); budgetRows > 0 && !due.isEmpty(); ) {
+    for (long budgetRows = settings.stepRows(); budgetRows > 0 && hasWork(); ) {
       Memtable memtable = due.getFirst().memtable();
       long bytesBefore = memtable.heapBytes();
       budgetRows -= memtable.encode(budgetRows) + STEP_COST_ROWS;
@@ -184,22 +170,10 @@ public final class StateTree {
       if (!each.isTaken) {
         each.isTaken = true;
         each.memtables.stream().filter(one -> !one.keepsVersions()).forEach(this::dropRecent);
-        List<EncodedRun> runs = runsOf(each);
-        taken.add(new Checkpoint(each.after, each.through, runs, discards.cut(runs)));
+        taken.add(new Checkpoint(each.after, each.through, runsOf(each)));
       }
     }
     return taken;
-  }
-
-  /**
-   * Lets go of rows that had all been taken back at a cut, unless this epoch is past the next cut.
-   * Replicas mix the checkpoints of different owners, so every owner must call it alike.
-   */
-  public void discard(long cut, long epoch, List<Discard> cancelled) {
-    if (generationOf(epoch).after == cut) {
-      cancelled.forEach(
-          each -> open(each.store(), each.layout()).discardBefore(epoch, each.before()));
-    }
   }
 
   /** A manifest to read from, once no earlier version is wanted. The tree releases it. */
@@ -229,8 +203,8 @@ public final class StateTree {
     while (!offered.isEmpty() && offered.getFirst().cut() <= settled) {
       files.switchTo(offered.removeFirst());
       if (++switchCount % SWITCHES_BETWEEN_SWEEPS == 0) {
-        dropKeyFilters(this::isGone);
-        discards.forget(this::isGone);
+        dropKeyFilters(store ->
+            !memtablesByStore.containsKey(store) && files.manifest().layoutOf(store).isEmpty());
       }
     }
     while (generations.getFirst().through <= files.manifest().cut()) {
@@ -331,17 +305,6 @@ public final class StateTree {
       recents.removeIf(recent -> !recent.times(version, column).overlaps(times));
     }
     return new Sources(layout, version, times, runs, recents);
-  }
-
-  private boolean isGone(long store) {
-    return !memtablesByStore.containsKey(store) && files.manifest().layoutOf(store).isEmpty();
-  }
-
-  private long earliestInMemtables(long store, int column) {
-    return memtablesByStore.getOrDefault(store, List.of()).stream()
-        .mapToLong(memtable -> memtable.times(column).earliest())
-        .min()
-        .orElse(Long.MAX_VALUE);
   }
 
   private Generation generationOf(long epoch) {
