@@ -140,7 +140,8 @@ export function queries(signal) {
   }
 
   repeat(signal, 2000, async () => {
-    const [rows, byName] = await Promise.all([select("SELECT * FROM dunlin.queries"), costs()]);
+    const listing = "SELECT name, query_version, state, percent_built, reason, sql FROM dunlin.queries";
+    const [rows, byName] = await Promise.all([select(listing), costs()]);
     const all = rows.map((row) => ({
       name: `${row.name}`,
       version: Number(row.query_version),

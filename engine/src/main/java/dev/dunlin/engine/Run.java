@@ -300,7 +300,7 @@ final class Run implements Cluster, Residents.Listener {
     }
     long due = epochs.advance();
     requests.advance();
-    if (epochs.isLive()) {
+    if (epochs.isLive() && foreman.areViewsValid()) {
       gateway.advanced(this);
     }
     if (epochs.hasCaughtUp()) {

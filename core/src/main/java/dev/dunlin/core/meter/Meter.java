@@ -38,6 +38,13 @@ public class Meter {
   /** A function call has computed some rows, and made long values that much longer than it read. */
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {}
 
+  /**
+   * The arguments of a very large call have taken this long, in calls that were each reported too.
+   */
+  public void computedArguments(Object call, int rowCount, long nanos) {
+    computed(call, rowCount, nanos, 0);
+  }
+
   /** Computes a view's slow columns from some rows. A read may do that later, on another thread. */
   public void runSlow(Batch input, Runnable work) {
     work.run();

@@ -44,6 +44,11 @@ public final class Faults {
     return carry(rel, relations, key, Relation.View.PLAN_VERSION);
   }
 
+  /** Whether any row of a view can hold an error. When unsure, this says yes. */
+  public static boolean mayFail(Relation.View view, Function<RelationId, Relation> relations) {
+    return new FaultCarrier(relations, view.planVersion()).mayFail(view.query());
+  }
+
   private static Rel carry(
       Rel rel,
       Function<RelationId, Relation> relations,

@@ -23,32 +23,31 @@ import java.util.stream.Stream;
 
 /**
  * Runs a plan once, in one thread, with the operators that keep views up to date. Rows stream
- * through filters, projections and the left side of joins. A run that would hold more than 50
- * million cells (fewer on a heap under 3 GB), or try more than a billion pairs of rows, fails with
- * SQLSTATE 54000.
+ * through filters, projections and the left side of joins. The current {@link Meter} bounds its
+ * memory, and can stop it.
  */
 public final class OneOff {
   private static final Batch ONE_EMPTY_ROW = Batch.inserts(List.of(), 1);
 
   private final Source source;
-  private final Quota quota;
+  private final Charges charges;
 
   /** Gives the rows of a table or view. They need not be consolidated. */
   public interface Source {
     void scan(Rel.Scan scan, Consumer<Batch> rows);
   }
 
-  OneOff(Source source, Quota quota) {
+  OneOff(Source source, Charges charges) {
     this.source = source;
-    this.quota = quota;
+    this.charges = charges;
   }
 
   /** The plan's rows. A row may come more than once, but is never given and then retracted. */
   public static List<Batch> run(Rel rel, Source source) {
     List<Batch> result = new ArrayList<>();
-    Quota quota = new Quota();
-    Batch rows = new OneOff(source, quota).collect(rel);
-    quota.release();
+    Charges charges = new Charges();
+    Batch rows = new OneOff(source, charges).collect(rel);
+    charges.release();
     Batches.slices(rows, Batches.ROWS_MAX, result::add);
     return result;
   }
@@ -60,7 +59,7 @@ public final class OneOff {
         rel,
         rows -> {
           if (!rows.isEmpty()) {
-            quota.holdRows(rows.size(), rows.width());
+            charges.holdRows(rows.size(), rows.width());
             batches.add(rows);
           }
         });
@@ -122,14 +121,14 @@ public final class OneOff {
                 right.key(),
                 join.keys().stream().map(Rel.JoinKey::nullsMatch).toList(),
                 Renumbering.map(join.condition(), place)),
-            quota::tryPairs);
+            _ -> Meter.current().check());
     List<Integer> shown = IntStream.range(0, join.types().size()).map(place).boxed().toList();
     Consumer<Batch> narrow =
         rows -> {
-          quota.giveCopies(rows.weights());
+          charges.giveCopies(rows.weights());
           out.accept(rows.withColumns(rows.columns(shown)));
         };
-    Runnable meter = quota.meter(state::bytes);
+    Runnable meter = charges.meter(state::bytes);
     stream(
         right.rel(),
         rows -> {
@@ -141,7 +140,7 @@ public final class OneOff {
   }
 
   private void aggregate(Rel.Aggregate aggregate, Consumer<Batch> out) {
-    Grouped groups = new Grouped(aggregate, true, quota);
+    Grouped groups = new Grouped(aggregate, true, charges);
     stream(groups.input, groups::add);
     groups.run.finish(out);
   }
@@ -158,17 +157,12 @@ public final class OneOff {
             .toList();
     Consumer<Batch> narrow = given -> out.accept(given.withColumns(given.columns(shown)));
     if (keyed instanceof Rel.Repeat repeat) {
-      RepeatState series = new RepeatState(repeat.count());
-      quota.giveRows(series.copiesOf(rows));
-      series.repeat(rows, narrow);
+      new RepeatState(repeat.count()).repeat(rows, narrow);
       return;
     }
     PartitionedState state = PartitionedState.of(keyed);
     state.add(keyed instanceof Rel.Rank rank ? contenders(rank, rows) : rows);
-    state.flush(given -> {
-      quota.giveRows(given.size());
-      narrow.accept(given);
-    });
+    state.flush(narrow);
   }
 
   /** The rows that may get a place. */
@@ -186,7 +180,7 @@ public final class OneOff {
     }
     // Each copy of a row gets a place of its own, so the work follows the weights.
     for (long weight : rows.weights()) {
-      quota.holdRows(Math.max(0, Math.min(weight, rank.placeMax()) - 1), 0);
+      charges.holdRows(Math.max(0, Math.min(weight, rank.placeMax()) - 1), 0);
     }
     return rows;
   }
@@ -199,7 +193,7 @@ public final class OneOff {
     final AggregateRun run;
     private final Runnable meter;
 
-    Grouped(Rel.Aggregate aggregate, boolean mayHaveDeletes, Quota quota) {
+    Grouped(Rel.Aggregate aggregate, boolean mayHaveDeletes, Charges charges) {
       int keyCount = aggregate.keys().size();
       List<Expr> columns = new ArrayList<>(aggregate.keys());
       columns.addAll(Ops.identity(aggregate.input().types()));
@@ -212,7 +206,7 @@ public final class OneOff {
                       .map(call -> call.map(expr -> expr.shifted(keyCount)))
                       .toList())
               .newRun(mayHaveDeletes);
-      meter = quota.meter(run::bytes);
+      meter = charges.meter(run::bytes);
     }
 
     void add(Batch rows) {

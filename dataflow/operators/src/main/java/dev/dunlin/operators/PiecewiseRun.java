@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PiecewiseRun {
   private final Rel fragment;
-  private final Quota quota = new Quota();
+  private final Charges charges = new Charges();
   private final OneOff.@Nullable Grouped groups;
   private List<Batch> result = new ArrayList<>();
   private long rowCount;
@@ -25,14 +25,14 @@ public final class PiecewiseRun {
     this.fragment = fragment;
     groups =
         fragment instanceof Rel.Aggregate whole
-            ? new OneOff.Grouped(whole, hasJoin(whole), quota)
+            ? new OneOff.Grouped(whole, hasJoin(whole), charges)
             : null;
   }
 
   /** Gives what is sure to be in the result. */
   public void add(OneOff.Source piece, Consumer<Batch> out) {
     if (groups != null) {
-      new OneOff(withoutDeletes(piece), quota).stream(groups.input, groups::add);
+      new OneOff(withoutDeletes(piece), charges).stream(groups.input, groups::add);
     } else if (fragment instanceof Rel.Project(Rel.Rank rank, List<?> _)) {
       OneOff.run(fragment, piece).forEach(this::hold);
       if (rowCount > 2 * rankedCount) {

@@ -7,6 +7,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Marks;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TextFormat;
@@ -41,6 +42,8 @@ public final class SplitQuery {
   private static final int DESCRIBED_COLUMNS_MAX = 20;
   private static final int DESCRIBED_LENGTH_MAX = 64;
 
+  private static final String FAILING_ROW = "The failing row is ";
+
   private final Query query;
   private final Fragments split;
 
@@ -69,6 +72,11 @@ public final class SplitQuery {
 
   public static SplitQuery of(Query query) {
     return new SplitQuery(query);
+  }
+
+  /** Whether {@link #finish} has thrown this for a row that holds an error. */
+  public static boolean isOfRow(SqlException error) {
+    return error.detail().startsWith(FAILING_ROW);
   }
 
   /** What to run on every shard. Each reads one Scan. */
@@ -110,10 +118,10 @@ public final class SplitQuery {
   }
 
   /** An overlay answers a fragment as one more shard would. */
-  private void answerFromOverlay(Rel fragment, Quota quota, Consumer<Batch> out) {
+  private void answerFromOverlay(Rel fragment, Charges charges, Consumer<Batch> out) {
     Overlay overlay = query.overlays().get(Rels.relations(fragment).getFirst());
     if (overlay != null) {
-      Batches.slices(new OneOff(overlay::scan, quota).collect(fragment), Batches.ROWS_MAX, out);
+      Batches.slices(new OneOff(overlay::scan, charges).collect(fragment), Batches.ROWS_MAX, out);
     }
   }
 
@@ -124,16 +132,16 @@ public final class SplitQuery {
    *     step towards it is past the limits of {@link OneOff}
    */
   public Batch finish(List<List<Batch>> resultsByFragment) {
-    return finish(resultsByFragment, new Quota());
+    return finish(resultsByFragment, new Charges());
   }
 
-  Batch finish(List<List<Batch>> resultsByFragment, Quota quota) {
+  Batch finish(List<List<Batch>> resultsByFragment, Charges charges) {
     OneOff.Source source =
         (scan, out) -> {
           resultsByFragment.get(scan.relation().number()).forEach(out);
-          answerFromOverlay(split.fragments().get(scan.relation().number()), quota, out);
+          answerFromOverlay(split.fragments().get(scan.relation().number()), charges, out);
         };
-    Batch rows = Batches.withSign(new OneOff(source, quota).collect(split.rest()), 1);
+    Batch rows = Batches.withSign(new OneOff(source, charges).collect(split.rest()), 1);
     int[] sorted = inOrder(rows);
     int width = query.fields().size();
     IntArrayList answer = new IntArrayList();
@@ -141,13 +149,13 @@ public final class SplitQuery {
     for (int i = 0; i < sorted.length && answer.size() < query.limit(); i++) {
       int row = sorted[i];
       byte mark = rows.worstMark(row);
-      if (Marks.isError(mark)) {
+      if (Marks.isError(mark) && !query.keepsErrors()) {
         throw Marks.exception(mark).withDetail(describe(rows, row));
       }
       long skipped = Math.min(skipsLeft, rows.weights()[row]);
       skipsLeft -= skipped;
       long copies = Math.min(rows.weights()[row] - skipped, query.limit() - answer.size());
-      quota.holdRows(Math.max(0, copies - 1), width);
+      charges.holdRows(Math.max(0, copies - 1), width);
       for (long copy = 0; copy < copies; copy++) {
         answer.add(row);
       }
@@ -175,7 +183,7 @@ public final class SplitQuery {
               ? text.substring(0, text.offsetByCodePoints(0, DESCRIBED_LENGTH_MAX)) + "..."
               : text);
     }
-    return "The failing row is " + names + "=" + values + ".";
+    return FAILING_ROW + names + "=" + values + ".";
   }
 
   private int[] inOrder(Batch rows) {

@@ -16,6 +16,9 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.core.meter.StatementMemory;
+import dev.dunlin.core.meter.StatementMeter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
@@ -27,6 +30,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -129,15 +133,12 @@ class OneOffQueriesTest {
     OneOff.Source source = Plans.source(thousandRows());
     Rel groups = new Rel.Aggregate(pairs, Ops.identity(pairs.types()), List.of());
     Rel count = new Rel.Aggregate(groups, List.of(), List.of(Plans.countRows()));
-    assertFails(
-        () -> new OneOff(source, new Quota(50_000, Quota.PAIRS_MAX)).collect(pairs),
-        SqlState.LIMIT_EXCEEDED);
-    assertFails(
-        () -> new OneOff(source, new Quota(50_000, Quota.PAIRS_MAX)).collect(count),
-        SqlState.LIMIT_EXCEEDED);
-    assertFails(
-        () -> new OneOff(source, new Quota(Quota.CELLS_MAX, 50_000)).collect(pairs),
-        SqlState.LIMIT_EXCEEDED);
+    for (Rel large : List.of(pairs, count)) {
+      new MeterHost(new StatementMemory(600_000)) {}.during(
+          () -> assertFails(() -> runMetered(large, source, false), SqlState.LIMIT_EXCEEDED));
+    }
+    Rel fruitless = new Rel.Join(Rel.JoinKind.INNER, BIG, BIG, List.of(), Ops.FALSE);
+    assertFails(() -> runMetered(fruitless, source, true), SqlState.CANCELED);
 
     List<List<List<Batch>>> heavy =
         List.of(List.of(List.of(Rows.batch(TYPES, row(1L, 1L, 1L), 1L << 50))));
@@ -145,6 +146,11 @@ class OneOffQueriesTest {
     assertFails(() -> Plans.answer(query(BIG), heavy), SqlState.LIMIT_EXCEEDED);
     assertFails(() -> Plans.answer(query(numbered), heavy), SqlState.LIMIT_EXCEEDED);
     assertThat(Plans.answer(query(BIG, List.of(), 0, 3), heavy).size()).isEqualTo(3);
+  }
+
+  private static void runMetered(Rel rel, OneOff.Source source, boolean isCanceled) {
+    var _ =
+        new StatementMeter(() -> isCanceled, new AtomicLong()).step(() -> OneOff.run(rel, source));
   }
 
   private static void assertFails(Runnable query, String state) {

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.IntLongHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
-import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
@@ -15,29 +14,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 
 /** Finds whose work a cost is. It runs only once a meter has found that cost too high. */
 final class Blame {
   private final IntLongHashMap rowsByOperator = new IntLongHashMap();
   private final IntLongHashMap bytesByOperator = new IntLongHashMap();
-
-  /** The operators that get what a call computes from a source's rows. */
-  static List<Feed> feedsUsing(Object call, Node source) {
-    return source.allFeeds().stream()
-        .filter(feed -> termsOf(feed).anyMatch(term -> contains(term, call)))
-        .toList();
-  }
-
-  static boolean uses(ViewPlan view, Object call) {
-    return Stream.concat(view.tail().conditions().stream(), view.tail().columns().stream())
-        .anyMatch(expression -> contains(expression, call));
-  }
-
-  /** Whether an operator itself computes a call, as opposed to its feeds. */
-  static boolean uses(Step step, Object call) {
-    return ownExpressions(step).stream().anyMatch(expression -> contains(expression, call));
-  }
 
   /** Such an operator must work under a meter, and not first when somebody reads it. */
   static boolean isOpenEnded(Step step) {
@@ -45,7 +26,8 @@ final class Blame {
         && ownExpressions(step).stream().anyMatch(OpenEnded::isIn);
   }
 
-  private static List<Expr> ownExpressions(Step step) {
+  /** Those that an operator itself computes, as opposed to its feeds. */
+  static List<Expr> ownExpressions(Step step) {
     List<Expr> own = new ArrayList<>();
     if (step instanceof Step.Join join) {
       own.add(join.condition());
@@ -111,10 +93,6 @@ final class Blame {
     return flooded;
   }
 
-  private static Stream<Expr> termsOf(Feed feed) {
-    return Stream.concat(feed.conditions().stream(), feed.columns().stream()).map(Term::expression);
-  }
-
   private static boolean readsDerivedRows(Operator operator, SharedPlan plan) {
     return operator.feeds().stream()
         .map(feed -> plan.nodes().get(feed.source()).operator())
@@ -122,11 +100,5 @@ final class Blame {
             source.step() instanceof Step.Aggregate
                 || source.step() instanceof Step.Partitioned
                 || readsDerivedRows(source, plan));
-  }
-
-  private static boolean contains(Expr expression, Object call) {
-    return expression instanceof Expr.Call outer
-        && (outer.equals(call)
-            || outer.arguments().stream().anyMatch(inner -> contains(inner, call)));
   }
 }

@@ -41,11 +41,12 @@ final class Epoch {
     handoutsByStage = Handout.between(before, plan);
     this.tableChanges = tableChanges;
     delivered = (List<Section>[]) new List<?>[plan.stageLimit()];
-    delivered[Stage.TABLES] = List.of();
+
     outboxes = new Outbox[plan.stageLimit()];
     upstreamLeft = new int[plan.stageLimit()];
     for (Stage stage : plan.stages()) {
       upstreamLeft[stage.number()] = stage.upstreamCount();
+      delivered[stage.number()] = stage.upstreamCount() == 0 ? List.of() : null;
     }
     stagesLeft = plan.stages().size();
   }

@@ -14,10 +14,14 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.store.Probe;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules one shard's stages. A plan with other operators or readers is a barrier: the shard
- * finishes every earlier epoch, and then switches, so all state always belongs to one plan.
+ * switches once every stage has come to it, but for those that may be {@linkplain Overtaking
+ * overtaken}. So all state always belongs to one plan.
  */
 final class Flow implements ShardFlow {
   private static final int TURN_ROWS = 4_096;
@@ -40,6 +45,13 @@ final class Flow implements ShardFlow {
 
   private final Shard shard;
   private final List<Epoch> open = new ArrayList<>();
+
+  /** The open epochs that begin with a plan which the shard has yet to switch to. */
+  private final Deque<Epoch> switches = new ArrayDeque<>();
+
+  /** The stages that the first of those leaves unchanged, once that has been asked. */
+  private @Nullable BitSet overtakable;
+
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
   private final Map<RelationId, Running> tables = new TreeMap<>();
   private final Backlog backlog = new Backlog(operators, this::holdEpoch);
@@ -95,6 +107,9 @@ final class Flow implements ShardFlow {
     open.add(
         new Epoch(
             epoch, lastOpenedPlan, shared, watchers(shared, watched), Map.copyOf(tableChanges)));
+    if (!shared.hasOperatorsOf(lastOpenedPlan)) {
+      switches.add(open.getLast());
+    }
     lastOpenedPlan = shared;
   }
 
@@ -130,6 +145,24 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public void inheritHalts(long store, Batch rows) {
+    Running operator = operators.get(StoreNumbers.operatorOf(store));
+    if (operator == null || operator.node.operator().isFrozen() || halts.has(operator.number)) {
+      return;
+    }
+    for (long marked : Halts.numbers(rows)) {
+      // The stage's next pass tells the operator's readers, unless one is under way.
+      cursors.stream()
+          .filter(cursor -> cursor.stage.number() == operator.node.operator().stage())
+          .map(cursor -> cursor.pass)
+          .filter(Objects::nonNull)
+          .forEach(pass -> pass.haltNow(operator, Halts.kindIn(marked)));
+      halts.add(operator.number, Halts.numberIn(marked), Halts.kindIn(marked));
+    }
+    overruns.publish(plan);
+  }
+
+  @Override
   public void loaded(Plan cutPlan, long epoch) {
     adopt((SharedPlan) cutPlan);
     lastOpened = epoch;
@@ -144,8 +177,10 @@ final class Flow implements ShardFlow {
         TURN_ROWS - (!isHurried && backlog.isOverdue() ? backlog.advance(TURN_ROWS / 2) : 0);
     int idle = 0;
     while (!open.isEmpty() && budgetRows > 0) {
-      if (!isCurrent(open.getFirst())) {
-        switchTo(open.getFirst().plan, open.getFirst().number);
+      if (maySwitch()) {
+        Epoch first = switches.removeFirst();
+        switchTo(first.plan, first.number);
+        overtakable = null;
       } else if (idle == cursors.size()) {
         break;
       }
@@ -406,10 +441,10 @@ final class Flow implements ShardFlow {
     hotValues.add(sections, epoch.plan);
     busyJoins.add(sections, epoch.plan);
     advisor.add(sections);
-    if (stage == Stage.TABLES && !epoch.tableChanges.isEmpty()) {
+    if (cursor.stage.upstreamCount() == 0 && !epoch.tableChanges.isEmpty()) {
       tables.forEach((id, table) -> {
         Batch changes = epoch.tableChanges.get(id);
-        if (changes != null) {
+        if (changes != null && table.node.operator().stage() == stage) {
           pass.add(table, 0, changes);
         }
       });
@@ -446,7 +481,14 @@ final class Flow implements ShardFlow {
 
   private void switchTo(SharedPlan next, long epoch) {
     backlog.closeAll();
-    cursors = next.stages().stream().map(stage -> new Cursor(stage, epoch)).toList();
+    Map<Stage, Cursor> overtaken = new HashMap<>();
+    cursors.stream()
+        .filter(cursor -> cursor.epoch < epoch && !open.isEmpty())
+        .forEach(cursor -> overtaken.put(cursor.stage, cursor));
+    cursors =
+        next.stages().stream()
+            .map(stage -> overtaken.getOrDefault(stage, new Cursor(stage, epoch)))
+            .toList();
     next.nodes()
         .compareWith(
             plan.nodes(),
@@ -506,8 +548,25 @@ final class Flow implements ShardFlow {
     }
   }
 
+  /** Whether the shard has switched to an epoch's plan, or to a later one. */
   private boolean isCurrent(Epoch epoch) {
-    return epoch.plan.hasOperatorsOf(plan);
+    return switches.isEmpty() || epoch.number < switches.getFirst().number;
+  }
+
+  private boolean maySwitch() {
+    Epoch first = switches.peekFirst();
+    if (first == null || first.number == open.getFirst().number) {
+      return first != null;
+    }
+    if (overtakable == null) {
+      overtakable =
+          shard.comparesVersionsAt(first.number)
+              ? new BitSet()
+              : Overtaking.unchangedStages(plan, first.plan);
+    }
+    BitSet mayBeBehind = overtakable;
+    return cursors.stream()
+        .allMatch(cursor -> cursor.epoch == first.number || mayBeBehind.get(cursor.stage.number()));
   }
 
   private @Nullable Epoch findEpoch(long number) {

@@ -3,7 +3,6 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.RelationId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +33,7 @@ final class Overruns {
 
   private final Halts halts;
   private final List<Epoch> open;
-  private final IdentityHashMap<Object, Overrun.Kind> stoppedCalls = new IdentityHashMap<>();
+  private final Map<Integer, Overrun.Kind> stoppedTargets = new HashMap<>();
   private final Map<RelationId, Overrun.Kind> stoppedViews = new TreeMap<>();
   private final Map<Integer, Streak> streaks = new HashMap<>();
   private final List<Burst> bursts = new ArrayList<>();
@@ -76,17 +75,20 @@ final class Overruns {
         .removeIf(
             view -> plan.views().find(view.number()) == null || plan.suspension(view).isPresent());
     streaks.keySet().removeIf(operator -> !plan.takesInput(operator));
-    if (stoppedViews.isEmpty() && halts.operators().stream().noneMatch(plan::takesInput)) {
-      stoppedCalls.clear();
-    }
+    stoppedTargets.keySet().removeIf(operator -> !plan.takesInput(operator));
   }
 
-  void stop(Object call, Overrun.Kind kind) {
-    stoppedCalls.put(call, kind);
+  /** This shard has ordered an operator to halt, so later epochs need compute nothing for it. */
+  void stopTarget(int operator, Overrun.Kind kind) {
+    stoppedTargets.putIfAbsent(operator, kind);
   }
 
-  Overrun.@Nullable Kind whyStopped(Object call) {
-    return stoppedCalls.isEmpty() ? null : stoppedCalls.get(call);
+  Overrun.@Nullable Kind whyStopped(int target) {
+    return stoppedTargets.get(target);
+  }
+
+  boolean hasStoppedAny() {
+    return !stoppedTargets.isEmpty() || !stoppedViews.isEmpty();
   }
 
   void stopView(RelationId view, Overrun.Kind kind) {

@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
@@ -30,6 +32,21 @@ final class PassMeter extends Meter {
 
   /** Plain arithmetic is slow only on huge numbers, or before the JVM has compiled it. */
   private static final long PLAIN_CALLS_NANOS_MAX = 5 * CALLS_NANOS_MAX;
+
+  /** All the calls of one feed or view together may always take this long for a row. */
+  private static final long USER_ROW_NANOS = 60_000;
+
+  /** What they may take beyond that, if they are open-ended. */
+  private static final long USER_NANOS_MAX = 300_000_000;
+
+  /**
+   * An operator's calls are timed one by one after this long, and judged again after each such
+   * time.
+   */
+  private static final long REVIEW_NANOS = 50_000_000;
+
+  /** A slice that takes this long ends the shard's turn, however few its rows. */
+  private static final long TURN_NANOS = 10_000_000;
 
   /** An operator may also take this long for each row by which tables change. */
   private static final long EVENT_NANOS = 250_000;
@@ -67,6 +84,19 @@ final class PassMeter extends Meter {
     }
   }
 
+  private static final class Calls {
+    final Running source;
+    final long sourceRowsBefore;
+    @Nullable CallUsers users;
+    @Nullable IdentityHashMap<Object, Long> nanosByCall;
+    long unreviewedNanos;
+
+    Calls(Running source, long sourceRowsBefore) {
+      this.source = source;
+      this.sourceRowsBefore = sourceRowsBefore;
+    }
+  }
+
   private final MeterHost host = MeterHost.current();
   private final Epoch epoch;
   private final Overruns overruns;
@@ -83,6 +113,11 @@ final class PassMeter extends Meter {
 
   /** The present operator's time in this pass, less that of function calls. */
   private long ownNanos;
+
+  /** What is known of the present operator's calls, until it has finished the epoch. */
+  private @Nullable Calls calls;
+
+  private boolean isTurnOver;
 
   private long inputRows;
   private long sourceRows;
@@ -103,6 +138,12 @@ final class PassMeter extends Meter {
     if (inputRows > LARGE_INPUT_ROWS && overruns.isAbandoned(next.number, epoch.plan)) {
       verdict = Overrun.Kind.ABANDONED;
     }
+    if (calls == null || !calls.source.equals(next)) {
+      calls = new Calls(next, sourceRows);
+      if (overruns.hasStoppedAny()) {
+        repeatOrders(next.node);
+      }
+    }
     host.running(next.number);
     enteredNanos = host.cpuNanos();
     return verdict == null;
@@ -114,12 +155,20 @@ final class PassMeter extends Meter {
     host.running(-1);
     operator = null;
     running.cpuNanos += nanos;
+    isTurnOver |= nanos > TURN_NANOS;
     ownNanos += nanos;
     if (verdict == null && ownNanos > LONG_NANOS) {
       verdict = judgeLongEpoch(running, hasMore);
     }
     ownNanos = hasMore && verdict == null ? ownNanos : 0;
     return verdict;
+  }
+
+  /** Whether a slice has been long since the last call. */
+  boolean takeTurnOver() {
+    boolean wasOver = isTurnOver;
+    isTurnOver = false;
+    return wasOver;
   }
 
   void countInput(long rows) {
@@ -152,51 +201,115 @@ final class PassMeter extends Meter {
 
   @Override
   public boolean admits(Object call) {
-    Overrun.Kind kind =
-        host.wasJustSlow(call) ? Overrun.Kind.SLOW_EXPRESSION : overruns.whyStopped(call);
-    return kind == null || !haltUsersOf(call, kind);
+    if (operator == null) {
+      return true;
+    }
+    if (host.wasJustSlow(call)) {
+      stopUsersOf(call, Overrun.Kind.SLOW_EXPRESSION);
+    }
+    return (verdict == null && !overruns.hasStoppedAny()) || !isUnwanted(call);
   }
 
   @Override
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {
     ownNanos -= nanos;
-    if (callNanos.add(call, nanos - ROW_NANOS * rowCount, CALLS_NANOS_MAX)
-        && (callNanos.total > PLAIN_CALLS_NANOS_MAX || OpenEnded.isIn((Expr) call))) {
-      stop(call, Overrun.Kind.SLOW_EXPRESSION);
-    } else if (grownBytes > 0 && callBytes.add(call, grownBytes, host.viewBytesMax())) {
-      stop(call, Overrun.Kind.LONG_VALUES);
+    computedArguments(call, rowCount, nanos);
+    if (operator == null) {
+      return;
+    }
+    if (grownBytes > 0 && callBytes.add(call, grownBytes, host.viewBytesMax())) {
+      stopUsersOf(call, Overrun.Kind.LONG_VALUES);
+    }
+    Calls present = requireNonNull(calls);
+    if (present.nanosByCall != null) {
+      present.nanosByCall.merge(call, nanos, Long::sum);
+    }
+    present.unreviewedNanos += nanos;
+    if (present.unreviewedNanos > REVIEW_NANOS) {
+      present.unreviewedNanos = 0;
+      review(present);
     }
   }
 
-  private void stop(Object call, Overrun.Kind kind) {
-    if (haltUsersOf(call, kind)) {
-      overruns.stop(call, kind);
-      if (kind == Overrun.Kind.SLOW_EXPRESSION) {
-        host.noteSlow(call);
+  @Override
+  public void computedArguments(Object call, int rowCount, long nanos) {
+    if (callNanos.add(call, nanos - ROW_NANOS * rowCount, CALLS_NANOS_MAX)
+        && operator != null
+        && (callNanos.total > PLAIN_CALLS_NANOS_MAX || OpenEnded.isIn((Expr) call))) {
+      stopUsersOf(call, Overrun.Kind.SLOW_EXPRESSION);
+      host.noteSlow(call);
+    }
+  }
+
+  /** Stops each feed or view whose calls are slow together, though each may be quick. */
+  private void review(Calls present) {
+    IdentityHashMap<Object, Long> timed = present.nanosByCall;
+    if (timed == null) {
+      present.nanosByCall = new IdentityHashMap<>();
+      return;
+    }
+    IdentityHashMap<CallUsers.User, Long> nanosByUser = new IdentityHashMap<>();
+    timed.forEach((call, nanos) ->
+        users().of(call).forEach(user -> nanosByUser.merge(user, nanos, Long::sum)));
+    long allowedNanos = USER_ROW_NANOS * (sourceRows - present.sourceRowsBefore);
+    nanosByUser.forEach((user, nanos) -> {
+      // A join's own condition is tried on pairs, which are not among the rows that it gives.
+      if (!(user instanceof CallUsers.Own)
+          && nanos - allowedNanos > USER_NANOS_MAX
+          && (nanos - allowedNanos > PLAIN_CALLS_NANOS_MAX || user.isOpenEnded())) {
+        stop(user, Overrun.Kind.SLOW_EXPRESSION);
+      }
+    });
+  }
+
+  /** Whether all that could see a result of the call have been stopped. */
+  private boolean isUnwanted(Object call) {
+    List<CallUsers.User> users = users().of(call);
+    return !users.isEmpty() && users.stream().allMatch(this::isStopped);
+  }
+
+  private boolean isStopped(CallUsers.User user) {
+    return switch (user) {
+      case CallUsers.Target target -> ordered.get(target.operator());
+      case CallUsers.Tail tail -> isStopped(tail.view());
+      case CallUsers.Own _ -> verdict != null;
+    };
+  }
+
+  private void stopUsersOf(Object call, Overrun.Kind kind) {
+    users().of(call).forEach(user -> stop(user, kind));
+  }
+
+  private void stop(CallUsers.User user, Overrun.Kind kind) {
+    switch (user) {
+      case CallUsers.Target target -> order(target.operator(), kind);
+      case CallUsers.Tail tail -> overruns.stopView(tail.view().id(), kind);
+      case CallUsers.Own _ -> verdict = kind;
+    }
+  }
+
+  private CallUsers users() {
+    Calls present = requireNonNull(calls);
+    if (present.users == null) {
+      present.users = new CallUsers(present.source.node, epoch);
+    }
+    return present.users;
+  }
+
+  /** Each parcel that lacks an operator's rows must carry the order. */
+  private void repeatOrders(Node source) {
+    for (Feed feed : source.allFeeds()) {
+      Overrun.Kind kind = overruns.whyStopped(feed.target());
+      if (kind != null && feed.inlet().stage() != source.operator().stage()) {
+        order(feed.target(), kind);
       }
     }
-  }
-
-  /** Halts all that could see this result of the call, and says whether it knows of any. */
-  private boolean haltUsersOf(Object call, Overrun.Kind kind) {
-    Running source = operator;
-    if (source == null) {
-      return false;
-    }
-    List<Feed> feeds = Blame.feedsUsing(call, source.node);
-    feeds.forEach(feed -> order(feed.target(), kind));
-    List<ViewPlan> views =
-        epoch.watchers.of(source.number).stream().filter(view -> Blame.uses(view, call)).toList();
-    views.forEach(view -> overruns.stopView(view.id(), kind));
-    if (Blame.uses(source.node.operator().step(), call)) {
-      verdict = kind;
-    }
-    return verdict != null || !feeds.isEmpty() || !views.isEmpty();
   }
 
   private void order(int target, Overrun.Kind kind) {
     if (!ordered.get(target)) {
       ordered.set(target);
+      overruns.stopTarget(target, kind);
       epoch
           .outbox(epoch.plan.nodes().get(target).operator().stage())
           .add(Halts.order(target, kind));

@@ -9,6 +9,7 @@ import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Rel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -51,7 +52,7 @@ final class Placer {
 
   void release(Operator operator, Set<Integer> upstream) {
     operator.inlets().forEach(inlets::release);
-    if (!upstream.isEmpty()) {
+    if (operator.stage() != Stage.TABLES) {
       stages.release(operator.stage(), upstream);
     }
   }
@@ -64,7 +65,9 @@ final class Placer {
   /** {@code upstream} are the stages of its sources. */
   Operator place(int number, Step step, Lineage lineage, Set<Integer> upstream, int planVersion) {
     return switch (step) {
-      case Step.Table _, Step.Constants _ ->
+      case Step.Table _ ->
+          new Operator(number, step, lineage, stages.acquireForTable(number), List.of(), List.of());
+      case Step.Constants _ ->
           new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());
       case Step.Join _ ->
           throw new IllegalArgumentException("a join gets its inlets one at a time");
@@ -78,7 +81,11 @@ final class Placer {
                   ? GroupPlacement.SCATTERED
                   : GroupPlacement.choose(aggregate, lineage));
       case Step.Partitioned rows -> {
-        int stage = stages.acquire(upstream, Stages.NO_JOIN);
+        // One new row may make these revise a whole partition.
+        boolean isApart =
+            rows.rel() instanceof Rel.Window
+                || (rows.rel() instanceof Rel.Rank rank && rank.placeMax() == Long.MAX_VALUE);
+        int stage = stages.acquire(upstream, isApart ? number : Stages.NO_JOIN);
         Family family =
             Family.ofRows(stage, Arm.types(rows.input()), rows.rel().partition().size());
         yield member(number, step, lineage, family, rows.input());

@@ -56,6 +56,14 @@ public interface ShardFlow {
     /** A stage has given all the changes of its views in this epoch. */
     void stageFinished(int stage, long epoch);
 
+    /**
+     * Whether it reads a replaced view's last version as this open epoch begins, so that all
+     * earlier ones must have finished.
+     */
+    default boolean comparesVersionsAt(long epoch) {
+      return false;
+    }
+
     /** Every stage has finished this epoch, and nothing more will be sent in it. */
     void epochFinished(long epoch);
   }
@@ -158,6 +166,13 @@ public interface ShardFlow {
    * {@code plan}, which is that of the epoch being loaded. No epoch has been opened.
    */
   void load(Plan plan, long store, Batch rows);
+
+  /**
+   * Takes the rows of such a store while it runs, from files that it is about to read in place of
+   * its own rows. An earlier owner may have saved those after a meter had halted an operator that
+   * has not halted here.
+   */
+  void inheritHalts(long store, Batch rows);
 
   /**
    * All rows up to an epoch are loaded, so the flow is as if it had finished that one. Next comes

@@ -86,7 +86,7 @@ final class StagePass {
     }
     handOut(Operator::isThreshold);
     afterThresholds = rest;
-    if (queue.isEmpty() || stage.number() == Stage.TABLES) {
+    if (queue.isEmpty() || stage.upstreamCount() == 0) {
       beginOthers(rest);
     }
   }
@@ -219,7 +219,7 @@ final class StagePass {
       if (!more) {
         queue.removeFirst().queued = false;
       }
-      workRows += OPERATOR_COST_ROWS;
+      workRows += meter.takeTurnOver() ? budgetRows : OPERATOR_COST_ROWS;
     }
     long done = workRows;
     workRows = 0;
@@ -285,6 +285,15 @@ final class StagePass {
       own.release(epoch);
     }
     return false;
+  }
+
+  /** Halts one of its operators between two slices. */
+  void haltNow(Running operator, Overrun.Kind kind) {
+    if (operator.equals(queue.peekFirst())) {
+      fuse = null;
+    }
+    halt(operator, kind);
+    announceHalt(operator);
   }
 
   private void halt(Running operator, Overrun.Kind kind) {

@@ -13,13 +13,23 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Puts operators into stages. A join has a stage of its own, and other operators share one with all
- * that read the same stages, so a view waits only for the joins that it reads. Every stage costs a
- * parcel on every link in every epoch, so past a limit operators share a stage for each depth.
+ * Puts operators into stages. A table, a join and a window function each have a stage of their own,
+ * and other operators share one with all that read the same stages. So a view waits only for the
+ * tables and joins that it reads. Every stage costs a parcel on every link in every epoch, so past
+ * a limit operators share a stage for each depth.
  */
 final class Stages {
   static final int SEPARATE_MAX = 32;
   static final int NO_JOIN = -1;
+
+  /**
+   * Further tables share stage 0. Each table that is apart has its aggregates on a route of their
+   * own.
+   */
+  private static final int TABLES_APART_MAX = 8;
+
+  /** Tables' stages have no route, so they leave the low numbers to those that have. */
+  private static final int FIRST_TABLE_STAGE = SEPARATE_MAX + TABLES_APART_MAX;
 
   /** In place of a join, this less a stage's number marks the stage of its helpers. */
   private static final int BEFORE = -2;
@@ -67,10 +77,24 @@ final class Stages {
   int acquire(Set<Integer> upstream, int join) {
     int depth = 1 + upstream.stream().mapToInt(stage -> entry(stage).key().depth()).max().orElse(0);
     Key key = new Key(depth, join, upstream);
-    if (!numbers.containsKey(key) && entries.size() >= SEPARATE_MAX) {
+    if (!numbers.containsKey(key) && entries.size() - tablesApart() >= SEPARATE_MAX) {
       key = new Key(depth, NO_JOIN, Set.of());
     }
     return use(key, upstream);
+  }
+
+  /**
+   * The stage for a table's operator. Its views' filters and projections then delay no other
+   * table's.
+   */
+  int acquireForTable(int operator) {
+    return tablesApart() < TABLES_APART_MAX
+        ? use(new Key(0, operator, Set.of()), Set.of())
+        : Stage.TABLES;
+  }
+
+  private long tablesApart() {
+    return numbers.keySet().stream().filter(key -> key.depth() == 0).count();
   }
 
   /** Puts one more operator, which reads the same stages as its others, into a stage. */
@@ -119,7 +143,7 @@ final class Stages {
   }
 
   private int create(Key key) {
-    int number = 1;
+    int number = key.depth() == 0 ? FIRST_TABLE_STAGE : 1;
     while (entries.containsKey(number)) {
       number++;
     }

@@ -43,7 +43,7 @@ class SharingTest {
     }
     revise(3);
     assertThat(steps(Step.Join.class)).hasSize(1);
-    assertThat(run.plan().stages()).hasSize(3);
+    assertThat(stagesWithRoutes()).hasSize(2);
   }
 
   @Test
@@ -314,7 +314,11 @@ class SharingTest {
     }
     revise(2);
     assertThat(steps(Step.Join.class)).hasSize(100);
-    assertThat(run.plan().stages()).hasSizeLessThanOrEqualTo(Stages.SEPARATE_MAX + 2);
+    assertThat(stagesWithRoutes()).hasSizeLessThanOrEqualTo(Stages.SEPARATE_MAX + 1);
+  }
+
+  private List<Stage> stagesWithRoutes() {
+    return run.plan().stages().stream().filter(stage -> stage.upstreamCount() > 0).toList();
   }
 
   @Test

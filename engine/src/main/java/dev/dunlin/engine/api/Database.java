@@ -59,6 +59,14 @@ public interface Database {
   /** The keys that have lately made the most rows on each route, by every shard's samples. */
   CompletableFuture<List<HotKey>> hotKeys();
 
+  /**
+   * How many rows of each live view are in error. It answers within about a second, with the last
+   * count of a view that takes longer, and without one that has never been counted.
+   */
+  default CompletableFuture<Map<RelationId, Long>> errorCounts() {
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
   /** Throws if a write would now be refused for overload, so that it need not be decoded first. */
   void checkRoomForWrite();
 

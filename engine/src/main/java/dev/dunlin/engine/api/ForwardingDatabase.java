@@ -59,6 +59,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public CompletableFuture<Map<RelationId, Long>> errorCounts() {
+    return inner.errorCounts();
+  }
+
+  @Override
   public void checkRoomForWrite() {
     inner.checkRoomForWrite();
   }

@@ -46,6 +46,7 @@ public final class Foreman {
   private final Consumer<BuildOrder> log;
   private final Stride stride;
   private final HotRoots hotRoots;
+  private final OutdatedZones outdatedZones;
 
   /** Orders that would otherwise be logged again with each survey, until they govern. */
   private final Set<BuildOrder> logged = new HashSet<>();
@@ -76,6 +77,12 @@ public final class Foreman {
     memory = environment.memory();
     stride = new Stride(settings, environment.hub());
     hotRoots = new HotRoots(settings, shardCount);
+    outdatedZones = new OutdatedZones(movesScans ? log : _ -> {});
+  }
+
+  /** Whether clients may see the views. To be called in each turn while the cluster is live. */
+  public boolean areViewsValid() {
+    return outdatedZones.settle(residents.ledger().rules());
   }
 
   public void abandon() {

@@ -61,6 +61,7 @@ public final class Gateway implements Database {
   private final Gathers gathers;
   private final Writes writes;
   private final Reads reads;
+  private final ErrorCensus errorCensus;
   private final Lookout lookout;
   private final Definitions definitions;
   private final StagedNames stagedNames;
@@ -86,6 +87,7 @@ public final class Gateway implements Database {
     gathers = new Gathers(desk);
     writes = new Writes(desk);
     reads = new Reads(desk, gathers);
+    errorCensus = new ErrorCensus(desk, reads);
     lookout = new Lookout(desk, gathers);
     definitions = new Definitions(desk, gathers);
     stagedNames = new StagedNames(process);
@@ -142,6 +144,11 @@ public final class Gateway implements Database {
   @Override
   public List<ViewState> viewStates() {
     return ViewStates.of(rules());
+  }
+
+  @Override
+  public CompletableFuture<Map<RelationId, Long>> errorCounts() {
+    return request(result -> errorCensus.ask(rules(), result));
   }
 
   @Override
@@ -456,6 +463,7 @@ public final class Gateway implements Database {
       writes.tick();
       reads.advance();
       gathers.tick();
+      errorCensus.advance();
       lookout.tick();
       definitions.tick();
       abandonedTables.tick();

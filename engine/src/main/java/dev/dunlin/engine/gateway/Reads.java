@@ -351,15 +351,16 @@ final class Reads {
         expr ->
             expr.mapLeaves(leaf ->
                 leaf instanceof Expr.ReadVersion ? new Expr.Literal(Type.BIGINT, version) : leaf);
-    Rel rows = Faults.carry(Rels.mapExpressions(query.rows(), withVersion), relations);
+    Rel rows = Rels.mapExpressions(query.rows(), withVersion);
     return SplitQuery.of(
         new Query(
-            rows,
+            query.keepsErrors() ? rows : Faults.carry(rows, relations),
             query.fields(),
             query.order().stream().map(key -> key.map(withVersion)).toList(),
             query.offset(),
             query.limit(),
-            query.overlays()));
+            query.overlays(),
+            query.keepsErrors()));
   }
 
   static Batch finish(SplitQuery split, List<Tagged> parts) {

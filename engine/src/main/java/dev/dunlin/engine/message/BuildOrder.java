@@ -83,7 +83,9 @@ public sealed interface BuildOrder {
         "a node has twice stopped by itself while it ran this view. See that node's log", false),
     LARGE_PARTITIONS(
         "a few partitions or groups in it take more memory than a node has for them. Partition it by more columns",
-        false);
+        false),
+    NEW_ZONE_RULES(
+        "the nodes now have other time zone rules than those that it was built under", false);
 
     public final String reason;
     public final boolean keepsRows;

@@ -353,6 +353,7 @@ public final class Residents {
     cacheBudget.shareAmong(running.size());
     int sharers = Math.max(1, owned.size());
     running.forEach(each -> each.worker().limitDifferences(memory.answerBytesMax(), sharers));
+    running.forEach(each -> each.worker().limitRecent(memory.recentBytesMax() / sharers));
   }
 
   /** Makes a resident that has not been opened, in place of any that there is. */

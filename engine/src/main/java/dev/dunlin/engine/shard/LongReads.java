@@ -3,6 +3,7 @@ package dev.dunlin.engine.shard;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.message.Message;
 import java.util.ArrayDeque;
@@ -81,6 +82,23 @@ final class LongReads {
         if (!read.isAway) {
           end(read);
         }
+      }
+    }
+  }
+
+  /** Fails the reads that have yet to scan a version before this one. */
+  void failBefore(long version) {
+    for (LongRead read : List.copyOf(reads)) {
+      if (read.ask.version() < version && !read.isScanned() && !read.isCanceled()) {
+        cancel(read.ask::equals);
+        reply.accept(
+            read.ask.gateway(),
+            new Message.Failed(
+                read.ask.ticket(),
+                new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "the query has run for so long that a node cannot keep all rows that came meanwhile")
+                    .withDetail("Narrow it with WHERE, or make it a materialized view.")));
       }
     }
   }

@@ -91,6 +91,10 @@ final class Questions {
     }
   }
 
+  void failReadsBefore(long version) {
+    reads.failBefore(version);
+  }
+
   void dropAll() {
     drop(_ -> true);
   }
@@ -113,8 +117,11 @@ final class Questions {
   /** The rules to answer by, once it can be answered. A read waits only for what it reads. */
   private @Nullable Rules rulesFor(Waiting question) {
     long version = question.ask().version();
-    return version <= finished
-        ? finishedRules
+    if (version <= finished) {
+      return finishedRules;
+    }
+    return !(question.ask().question() instanceof Question.Rows)
+        ? null
         : rulesIfReadable.apply(question.relations(), version).orElse(null);
   }
 

@@ -5,6 +5,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.RowCursor;
+import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
 import java.util.Arrays;
 import java.util.PrimitiveIterator;
@@ -31,6 +32,13 @@ final class Restorer {
     this.target = target;
     stores =
         Arrays.stream(manifest.stores()).filter(each -> Store.isLoaded(each, rules)).iterator();
+  }
+
+  /** Gives the same stores from files that the tree does not read yet. They are few, and small. */
+  static void findHalts(Manifest manifest, Rules rules, SegmentSettings settings, Target target) {
+    Arrays.stream(manifest.stores())
+        .filter(store -> Store.isLoaded(store, rules))
+        .forEach(store -> manifest.scan(store, settings, rows -> target.load(store, rows)));
   }
 
   /** Loads a slice, and says whether any may be left. */

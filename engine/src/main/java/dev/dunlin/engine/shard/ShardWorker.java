@@ -80,6 +80,7 @@ public final class ShardWorker {
   private final Turns turns;
   private final Hub hub;
   private final StateTree state;
+  private final SegmentSettings settings;
   private final Tables tables;
   private final History history;
 
@@ -119,6 +120,12 @@ public final class ShardWorker {
 
   private long openEpoch = 1;
 
+  /** The files of earlier epochs may be another owner's. */
+  private long firstOwnEpoch;
+
+  private long offeredCut;
+  private volatile long recentBytesMax = Long.MAX_VALUE;
+
   public ShardWorker(
       Shard shard,
       WorkerThread worker,
@@ -128,6 +135,7 @@ public final class ShardWorker {
       Hub hub) {
     this.shard = shard;
     this.hub = hub;
+    this.settings = settings;
     turns = new Turns(worker, hubThread, why -> hub.damaged(shard.id(), why));
     sender = new Sender(shard.id(), sent, turns);
     state = new StateTree(shard::holds, settings);
@@ -171,7 +179,18 @@ public final class ShardWorker {
   /** Gives it the files of a safe cut, to read in place of the rows that it holds. */
   public void offer(Manifest manifest) {
     manifests.add(manifest);
-    turns.submit(() -> state.offer(manifests.remove()));
+    turns.submit(() -> {
+      Manifest offered = manifests.remove();
+      if (offeredCut < firstOwnEpoch && finishedRules != null) {
+        Restorer.findHalts(
+            offered,
+            finishedRules,
+            settings,
+            (store, rows) -> flow.inheritHalts(Store.idOf(store), rows));
+      }
+      offeredCut = offered.cut();
+      state.offer(offered);
+    });
   }
 
   private void load(long store, Batch rows, Rules rules) {
@@ -206,6 +225,7 @@ public final class ShardWorker {
     sender.announce(next);
     turns.submit(() -> {
       questions.dropAll();
+      firstOwnEpoch = firstFeedEpoch;
       sender.connect(next);
       catchUp.begin(firstFeedEpoch);
     });
@@ -316,9 +336,15 @@ public final class ShardWorker {
     turns.submit(() -> sent.forgetThrough(cut));
   }
 
-  /** Lets go of the versions below {@code readable}. */
+  /**
+   * Lets go of the versions below {@code readable}. A long read holds that back, until the rows
+   * that it keeps in memory near the {@link #limitRecent limit}, where writes would have to wait.
+   */
   public void forget(long readable) {
     turns.submit(() -> {
+      if (state.memtableBytes() > recentBytesMax / 4 * 3) {
+        questions.failReadsBefore(Math.min(readable, offeredCut));
+      }
       footprint.flowed(flowed, flow.recentBytes());
       state.forgetBefore(Math.min(questions.forgetBefore(readable), finished));
       footprint.weighIfDue();
@@ -334,6 +360,11 @@ public final class ShardWorker {
     switches.limitTo(bytes / shardsOnNode, (long) (share * (double) bytes));
   }
 
+  /** Takes its part of what the node may hold of recent changes. It queues nothing. */
+  public void limitRecent(long bytes) {
+    recentBytesMax = bytes;
+  }
+
   /** The halts that no suspension has followed yet. It queues nothing. */
   public List<Overrun> overruns() {
     return flow.overruns();
@@ -341,6 +372,9 @@ public final class ShardWorker {
 
   /** A version at which some relations can be read though others lag, or 0. It queues nothing. */
   public long finishedFor(List<RelationId> relations, CatalogVersion catalog) {
+    if (relations.isEmpty()) {
+      return flow.finishedFor(Relation.UNASSIGNED, true);
+    }
     return relations.stream()
         .mapToLong(relation ->
             catalog
@@ -563,6 +597,11 @@ public final class ShardWorker {
     public void stageFinished(int stage, long epoch) {
       switches.stageFinished(stage, epoch);
       feed(stage, epoch);
+    }
+
+    @Override
+    public boolean comparesVersionsAt(long epoch) {
+      return !Switches.replacedOrigins(rulesOf(epoch - 1), rulesOf(epoch)).isEmpty();
     }
 
     @Override

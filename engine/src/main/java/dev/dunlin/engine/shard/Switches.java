@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Finds what subscribers get where a query version takes over: all its rows, less all those of the
@@ -56,20 +55,31 @@ final class Switches {
 
   /** Call between two epochs, while the flow still has the plan of the first. */
   void enter(long epoch, Rules before, Rules rules) {
-    if (before.catalog().equals(rules.catalog())) {
-      return;
-    }
-    for (RelationId origin : new TreeSet<>(rules.watches().byRelation().keySet())) {
+    for (RelationId origin : replacedOrigins(before, rules)) {
       Relation live = rules.catalog().findByOrigin(origin).orElseThrow();
-      Relation last = before.catalog().findByOrigin(origin).orElse(live);
-      if (!last.id().equals(live.id())) {
-        OfEpoch switches = byEpoch.computeIfAbsent(epoch, _ -> new OfEpoch());
-        switches.all.add(new Switch(last, live, rules.plan().stageOf(live.id()), epoch, flow));
-        if (before.plan().readsLargeTable(last.id()) || rules.plan().readsLargeTable(live.id())) {
-          switches.rounds = Routes.SWITCH_ROUNDS_MAX;
-        }
+      Relation last = before.catalog().findByOrigin(origin).orElseThrow();
+      OfEpoch switches = byEpoch.computeIfAbsent(epoch, _ -> new OfEpoch());
+      switches.all.add(new Switch(last, live, rules.plan().stageOf(live.id()), epoch, flow));
+      if (before.plan().readsLargeTable(last.id()) || rules.plan().readsLargeTable(live.id())) {
+        switches.rounds = Routes.SWITCH_ROUNDS_MAX;
       }
     }
+  }
+
+  /** The watched views that get a new query version from one epoch's rules to the next. */
+  static List<RelationId> replacedOrigins(Rules before, Rules rules) {
+    if (before.catalog().equals(rules.catalog())) {
+      return List.of();
+    }
+    return rules.watches().byRelation().keySet().stream()
+        .filter(origin ->
+            before
+                .catalog()
+                .findByOrigin(origin)
+                .filter(last -> rules.catalog().find(last.id()).isEmpty())
+                .isPresent())
+        .sorted()
+        .toList();
   }
 
   /** Whether an epoch has a switch whose difference is not known yet. */

@@ -12,6 +12,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a statement's names and parameters mean. Only the catalog is required. */
@@ -43,6 +44,12 @@ public interface BindContext {
    */
   default Optional<VirtualRelation> virtualRelation(String schema, String name) {
     return Optional.empty();
+  }
+
+  /** The same, for a statement that reads no column but those which {@code mayRead} accepts. */
+  default Optional<VirtualRelation> virtualRelation(
+      String schema, String name, Predicate<String> mayRead) {
+    return virtualRelation(schema, name);
   }
 
   /**

@@ -97,14 +97,14 @@ final class Definitions {
   static Relation.View view(
       String name, List<String> columns, Rel rows, Relation.View.Text text, Binding binding) {
     Rel limited = CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols());
-
+    Rel query = new EarlyFilters(binding.catalog()).apply(limited, binding.symbols());
     return new Relation.View(
         Relation.UNASSIGNED,
         name,
         Outputs.fields(columns, rows, binding.catalog()),
         UniqueKeys.of(rows, binding.catalog()),
-        text,
-        new EarlyFilters(binding.catalog()).apply(limited, binding.symbols()));
+        text.withZoneRulesOf(query),
+        query);
   }
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {

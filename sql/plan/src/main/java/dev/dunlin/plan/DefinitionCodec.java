@@ -28,6 +28,7 @@ public final class DefinitionCodec {
   // A view's flags. Format 4 had a boolean in their place, which reads as the first.
   private static final int HAS_KEY = 1;
   private static final int HAS_PLAN_VERSION = 2;
+  private static final int HAS_ZONE_RULES = 4;
 
   private DefinitionCodec() {}
 
@@ -139,13 +140,14 @@ public final class DefinitionCodec {
     out.writeInt(view.id().number())
         .writeString(view.name())
         .writeList(view.fields(), Field::write)
-        .writeByte(HAS_PLAN_VERSION | (view.key().isPresent() ? HAS_KEY : 0))
+        .writeByte(HAS_PLAN_VERSION | HAS_ZONE_RULES | (view.key().isPresent() ? HAS_KEY : 0))
         .writeInt(view.planVersion());
     view.key().ifPresent(out::writeInts);
     out.writeString(view.sql())
         .writeString(view.text().zone().getId())
         .writeList(view.text().inputs(), DefinitionCodec::writeInput)
-        .writeList(view.plainViews(), (id, to) -> to.writeInt(id.number()));
+        .writeList(view.plainViews(), (id, to) -> to.writeInt(id.number()))
+        .writeLong(view.text().zoneRules());
     RelCodec.write(view.query(), out);
   }
 
@@ -168,7 +170,8 @@ public final class DefinitionCodec {
                 in.readString(),
                 ZoneId.of(in.readString()),
                 in.readList(DefinitionCodec::readInput),
-                in.readList(from -> new RelationId(from.readInt()))),
+                in.readList(from -> new RelationId(from.readInt())),
+                (flags & HAS_ZONE_RULES) == 0 ? ZoneRuleDigest.NONE : in.readLong()),
             RelCodec.read(in))
         .withPlanVersion(planVersion);
   }

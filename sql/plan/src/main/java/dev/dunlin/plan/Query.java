@@ -16,9 +16,25 @@ public record Query(
     List<SortKey> order,
     long offset,
     long limit,
-    Map<RelationId, Overlay> overlays) {
+    Map<RelationId, Overlay> overlays,
+    boolean keepsErrors) {
+  public Query(
+      Rel rows,
+      List<Field> fields,
+      List<SortKey> order,
+      long offset,
+      long limit,
+      Map<RelationId, Overlay> overlays) {
+    this(rows, fields, order, offset, limit, overlays, false);
+  }
+
   public Query(Rel rows, List<Field> fields, List<SortKey> order, long offset, long limit) {
     this(rows, fields, order, offset, limit, Map.of());
+  }
+
+  /** One whose plan is run as it stands, and whose answer may have errors in its cells. */
+  public Query keepingErrors() {
+    return new Query(rows, fields, order, offset, limit, overlays, true);
   }
 
   /** Whether it reads {@code _version} anywhere. */

@@ -141,10 +141,24 @@ public sealed interface Relation {
      * @param zone the time zone of the session that defined it
      * @param inputs the relations that the SELECT names
      * @param plainViews those whose queries were put into this one, at any depth
+     * @param zoneRules the query's {@link ZoneRuleDigest} when it was defined. Format 4 kept none
      */
     public record Text(
-        String sql, ZoneId zone, List<PlainView.Input> inputs, List<RelationId> plainViews) {
+        String sql,
+        ZoneId zone,
+        List<PlainView.Input> inputs,
+        List<RelationId> plainViews,
+        long zoneRules) {
       public static final Text NONE = new Text("", ZoneOffset.UTC, List.of(), List.of());
+
+      public Text(
+          String sql, ZoneId zone, List<PlainView.Input> inputs, List<RelationId> plainViews) {
+        this(sql, zone, inputs, plainViews, ZoneRuleDigest.NONE);
+      }
+
+      public Text withZoneRulesOf(Rel query) {
+        return new Text(sql, zone, inputs, plainViews, ZoneRuleDigest.of(query));
+      }
     }
 
     /** The first version of a view. */

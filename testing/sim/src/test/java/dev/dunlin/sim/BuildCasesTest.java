@@ -145,6 +145,39 @@ class BuildCasesTest {
     });
   }
 
+  /** A meter's halt is not logged before it is sent, so a replay may halt elsewhere or nowhere. */
+  @Test
+  void aHaltThatNoReplayRepeatsGivesAnErrorOrTheRightRows() {
+    forEachSeed(() -> {
+      fill("u", 0, 20, 3);
+      console.define(any(), "CREATE MATERIALIZED VIEW v AS " + SPEND);
+      console.define(any(), "CREATE MATERIALIZED VIEW calm AS SELECT count(*) FROM u");
+      List<Integer> operators = console.await(any().workings()).operatorsByView().get("v");
+      int operator = operators.get(random.nextInt(2));
+      Machine victim = console.cluster.machines().get(random.nextInt(4));
+      for (int round = 0; round < 8; round++) {
+        fill("t", 50 * round, 50, 20);
+        console.cluster.stop(victim, Cluster.Ending.KILL);
+        console.cluster.start(victim);
+        if (round == 0) {
+          // The heirs halt while they replay, when they log no suspension yet.
+          console.cluster.processes().forEach(process -> process.bar(operator));
+          console.scheduler.runFor(random.nextLong(1L << random.nextInt(14, 21)));
+          List<Machine> all = List.copyOf(console.cluster.machines());
+          all.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.KILL));
+          all.forEach(console.cluster::start);
+        }
+        console.awaitUntil(console.cluster::isHealthy);
+        if (!console
+            .outcome(console.startRead(any(), "SELECT * FROM v", 0))
+            .equals(SqlState.SUSPENDED)) {
+          assertThat(rows("SELECT * FROM v", false)).isEqualTo(rows(SPEND, false));
+        }
+        assertThat(rows("SELECT * FROM calm", false)).containsExactly("[20]");
+      }
+    });
+  }
+
   @Test
   void aBuildThatDoesNotFitGivesWayToWrites() {
     console = Console.quick(3, Settings.DEFAULT.withBuilds(BuildSettings.slow(200)), 16L << 20);

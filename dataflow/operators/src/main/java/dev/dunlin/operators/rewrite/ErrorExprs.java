@@ -30,7 +30,7 @@ public final class ErrorExprs {
     return new Expr.Call(Ops.UNLESS_ERROR, arguments, value.type());
   }
 
-  static Expr isError(Expr value) {
+  public static Expr isError(Expr value) {
     return test(Ops.IS_ERROR, List.of(value));
   }
 
@@ -40,7 +40,7 @@ public final class ErrorExprs {
   }
 
   /** An aggregate that is an error for as long as any of its rows has one in {@code argument}. */
-  static AggregateCall count(Expr argument) {
+  public static AggregateCall count(Expr argument) {
     return new AggregateCall(AggregateCall.Kind.COUNT, argument, false, Ops.TRUE, Type.BIGINT);
   }
 

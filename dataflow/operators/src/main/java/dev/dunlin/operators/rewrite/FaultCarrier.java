@@ -70,6 +70,11 @@ public final class FaultCarrier {
     return new Rel.Project(rows, columns);
   }
 
+  /** Whether any row of the plan can hold an error. When unsure, this says yes. */
+  public boolean mayFail(Rel rel) {
+    return !carry(rel).fallible().isEmpty();
+  }
+
   private Carried carry(Rel rel) {
     return switch (rel) {
       case Rel.Scan scan -> {

@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -39,6 +40,7 @@ class OperatorViewsTest {
             "CREATE MATERIALIZED VIEW ratio AS SELECT k, 1 / (k - 7) AS x FROM t WHERE k < 9");
         assertThatThrownBy(() -> column(sql, "SELECT * FROM ratio"))
             .hasMessageContainingAll("division by zero", "(k, x)=(7, error)");
+        findsTheCausesOfErrors(cluster, sql);
       }
       cluster.setDiskReserve(1, Long.MAX_VALUE / 2);
       cluster.restart(1);
@@ -71,13 +73,54 @@ class OperatorViewsTest {
     while (column(sql, costs).isEmpty()) {
       Thread.sleep(100);
     }
+    assertThat(viewMetrics(cluster)).contains("dunlin_view_cpu_seconds{view=\"v\"}");
+  }
+
+  private static void findsTheCausesOfErrors(TestCluster cluster, Statement sql) throws Exception {
+    sql.execute(
+"""
+SET error_search_timeout = '1min';
+CREATE TABLE notes (id INT PRIMARY KEY, shop INT, amount TEXT);
+CREATE MATERIALIZED VIEW sums AS SELECT shop, sum(amount::int) AS total FROM notes GROUP BY 1;
+CREATE MATERIALIZED VIEW shares AS SELECT shop, 100 / total AS share FROM sums;
+INSERT INTO notes VALUES (1, 5, '3'), (2, 5, 'lots'), (3, 6, 'few'), (4, 7, '0'), (5, 8, '1');
+CREATE USER ann; GRANT SELECT ON shares TO ann\
+""");
+    assertThatThrownBy(() -> column(sql, "SELECT total FROM sums WHERE shop = 6"))
+        .hasMessageContainingAll(
+            "\"sums\" has an error in its row (shop)=(6)",
+            "amount::integer fails as 'few'::integer, in the row (id)=(3) from \"notes\"");
+    assertThatThrownBy(() -> column(sql, "SELECT share FROM shares WHERE shop = 5"))
+        .hasMessageContainingAll("\"shares\" has an error in its row (shop)=(5)", "'lots'");
+    assertThatThrownBy(() -> column(sql, "SELECT max(share) FROM shares WHERE shop > 6"))
+        .hasMessageContainingAll("(shop)=(7)", "(100 / 0");
+    try (Connection ann = DriverManager.getConnection(cluster.jdbcUrl(1).replace("test", "ann"))) {
+      ann.createStatement().execute("SET error_search_timeout = '1min'");
+      assertThatThrownBy(() -> column(ann.createStatement(), "TABLE shares"))
+          .hasMessageContaining("has an error in its row")
+          .hasMessageNotContaining("fails as");
+    }
+    awaitErrorRows(sql, "ratio=1", "shares=3", "sums=2", "v=0");
+    sql.execute("DELETE FROM notes WHERE id = 3");
+    awaitErrorRows(sql, "ratio=1", "shares=2", "sums=1", "v=0");
+    assertThat(viewMetrics(cluster)).contains("dunlin_view_error_rows{view=\"v\"} 0");
+    sql.execute("DROP TABLE notes CASCADE");
+  }
+
+  /** A count that takes over a second comes with a later answer. */
+  private static void awaitErrorRows(Statement sql, String... counts) throws Exception {
+    while (!column(sql, "SELECT name || '=' || error_rows FROM dunlin.queries ORDER BY name")
+        .equals(List.of(counts))) {
+      Thread.sleep(200);
+    }
+  }
+
+  private static String viewMetrics(TestCluster cluster) throws Exception {
     URI metrics = URI.create("http://127.0.0.1:" + cluster.port(1) + "/metrics/views");
     try (HttpClient http = HttpClient.newHttpClient()) {
-      assertThat(
-              http.send(
-                      HttpRequest.newBuilder(metrics).build(), HttpResponse.BodyHandlers.ofString())
-                  .body())
-          .contains("dunlin_view_cpu_seconds{view=\"v\"}");
+      return http.send(
+              HttpRequest.newBuilder(metrics).build(), HttpResponse.BodyHandlers.ofString())
+          .body();
     }
   }
 

@@ -1,16 +1,20 @@
 package dev.dunlin.serve.http;
 
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.wire.Replies;
+import java.io.EOFException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Opens the SQL session that serves one request. */
 record Sessions(Database database, ClientMemory memory, Principal principal) {
+  private static final int LEAVING_CHECKS_MAX = 5;
   private static final String KEY = "idempotency-key";
 
   static boolean hasKey(Exchange exchange) {
@@ -25,6 +29,22 @@ record Sessions(Database database, ClientMemory memory, Principal principal) {
     Session session = new Session(database, principal, memory, replies, whileWaiting);
     session.configure(settings);
     return session;
+  }
+
+  /**
+   * Throws once the client has left. One that has only closed its own direction may still read, so
+   * it is given a few of a wait's checks.
+   */
+  Attempt checkingPresence() {
+    Supplier<Caller.Presence> presence = database.caller().presence();
+    int[] leavingChecks = {0};
+    return () -> {
+      if (presence.get() == Caller.Presence.GONE
+          || (presence.get() == Caller.Presence.LEAVING
+              && ++leavingChecks[0] > LEAVING_CHECKS_MAX)) {
+        throw new EOFException("the client has left");
+      }
+    };
   }
 
   /** A key with no sequence is a producer of one write. */

@@ -47,7 +47,8 @@ final class SqlEndpoint {
         ClientMemory.Share output = sessions.memory().open("this result")) {
       Call call = read(exchange, input);
       Results results = new Results(output);
-      try (Session session = sessions.open(exchange, exchange.parameters(), results, () -> {})) {
+      try (Session session =
+          sessions.open(exchange, exchange.parameters(), results, sessions.checkingPresence())) {
         Attempt.errorOf(() -> run(call, session))
             // These errors say that nothing was saved, and that all may be sent again.
             .map(error ->

@@ -3,11 +3,13 @@ package dev.dunlin.serve.monitor;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.plan.Catalog;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.lang.System.Logger.Level;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Tells the operator about single views: what each costs, and why one was suspended. */
@@ -43,6 +45,23 @@ final class ViewMetrics {
               view,
               cost.lagVersions());
         });
+    if (database.status().ready()) {
+      Catalog catalog = database.catalog();
+      database
+          .errorCounts()
+          .exceptionally(_ -> Map.of())
+          .join()
+          .forEach((id, count) ->
+              catalog
+                  .find(id)
+                  .ifPresent(view ->
+                      add(
+                          registry,
+                          "dunlin.view.error.rows",
+                          "The rows of a view that are in error",
+                          view.name(),
+                          count)));
+    }
     return registry.scrape();
   }
 

@@ -66,8 +66,12 @@ record Reads(Session session) {
   private Rows select(Query asked) throws IOException {
     boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
     Query query = session.deferred().overlaid(asked);
-    Database.Answer answer =
-        await(session.database().readAnySize(query, session.versions().floor(), latest));
+    Database.Answer answer;
+    try {
+      answer = await(session.database().readAnySize(query, session.versions().floor(), latest));
+    } catch (SqlException error) {
+      throw ErrorDetails.add(session, query, error);
+    }
     try {
       session.versions().saw(answer.version());
       if (answer.stale()) {

@@ -28,8 +28,10 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the binder asks of a session, for one statement. */
@@ -139,12 +141,22 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public Optional<VirtualRelation> virtualRelation(String schema, String name) {
+    return virtualRelation(schema, name, _ -> true);
+  }
+
+  @Override
+  public Optional<VirtualRelation> virtualRelation(
+      String schema, String name, Predicate<String> mayRead) {
     return new SystemTables(
             session.principal(),
             () -> VisibleCatalog.of(session.principal(), fetched()),
             session.database()::viewStates,
             () -> Waiter.outcome(session.database().hotKeys()),
             () -> new Costs(session.database()).byView(),
+            () ->
+                mayRead.test("error_rows")
+                    ? Waiter.outcome(session.database().errorCounts())
+                    : Map.of(),
             session.database().status())
         .find(schema, name)
         .or(() ->

@@ -21,6 +21,7 @@ enum Setting {
   BATCH_INSERTS("batch_inserts", "on", Setting::onOrOff),
   APPLICATION_NAME("application_name", "", Optional::of),
   STATEMENT_TIMEOUT("statement_timeout", "0", Setting::duration),
+  ERROR_SEARCH_TIMEOUT("error_search_timeout", "1s", Setting::duration),
   /** Nothing takes a lock, so every limit is kept. */
   LOCK_TIMEOUT("lock_timeout", "0", Setting::duration),
   IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", oneOf("0")),

@@ -38,6 +38,7 @@ public record SystemTables(
     Supplier<List<ViewState>> viewStates,
     Supplier<List<HotKey>> hotKeys,
     Supplier<Map<String, Costs.Cost>> costs,
+    Supplier<Map<RelationId, Long>> errorCounts,
     NodeStatus status) {
   /** These show each user only its part. Any other is for administrators. */
   private static final Set<String> FOR_ALL_USERS =
@@ -122,12 +123,13 @@ public record SystemTables(
     Listing rows =
         new Listing(
             "name, query_version:INTEGER, state, percent_built:INTEGER, reason, last_version:BIGINT,"
-                + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT");
+                + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT, error_rows:BIGINT");
     Map<RelationId, Relation> relations = new LinkedHashMap<>();
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
     Permissions permissions = principal.permissions();
     Map<String, Costs.Cost> costsByView = status.ready() ? costs.get() : Map.of();
+    Map<RelationId, Long> errorsByView = status.ready() ? errorCounts.get() : Map.of();
     for (ViewState state :
         viewStates.get().stream().filter(one -> permissions.sees(one.view())).toList()) {
       relations.put(state.view().id(), state.view());
@@ -158,7 +160,8 @@ public record SystemTables(
             Zones.name(view.text().zone()),
             cost.map(Costs.Cost::cpuMillis).orElse(null),
             cost.map(Costs.Cost::bytes).orElse(null),
-            cost.map(Costs.Cost::lagVersions).orElse(null));
+            cost.map(Costs.Cost::lagVersions).orElse(null),
+            errorsByView.get(view.id()));
       }
     }
     return rows;

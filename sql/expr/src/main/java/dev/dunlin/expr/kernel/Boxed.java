@@ -92,7 +92,7 @@ public final class Boxed implements Kernel {
     long startNanos = isLarge ? meter.nanos() : 0;
     Column[] columns = Kernels.evaluateAll(arguments, rows);
     if (isLarge) {
-      meter.computed(call, rows.count(), meter.nanos() - startNanos, 0);
+      meter.computedArguments(call, rows.count(), meter.nanos() - startNanos);
     }
     for (Column column : columns) {
       byte[] marks = column.marks();

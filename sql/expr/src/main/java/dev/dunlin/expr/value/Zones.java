@@ -62,7 +62,7 @@ public final class Zones {
     return Errors.invalidParameter("time zone " + Errors.quote(name) + " not recognized");
   }
 
-  static @Nullable ZoneId find(String name) {
+  public static @Nullable ZoneId find(String name) {
     String lower = Texts.lower(name);
     String id = IDS.get(lower);
     if (id != null) {

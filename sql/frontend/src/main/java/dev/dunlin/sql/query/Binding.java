@@ -18,13 +18,18 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 
 /** What all the parts of one statement share while it is bound. */
 public final class Binding {
+  private static final Pattern ALL_COLUMNS =
+      Pattern.compile("(?i)\\*(?!\\s*\\))|\\b(table|natural)\\b");
+
   private final BindContext context;
   private final Catalog catalog;
   final Parameters parameters;
@@ -160,7 +165,14 @@ public final class Binding {
   Optional<BindContext.VirtualRelation> findVirtual(NameContext name) {
     List<String> parts = Names.relation(name);
     return context.virtualRelation(
-        parts.size() == 1 ? Names.CATALOG_SCHEMA : parts.getFirst(), parts.getLast());
+        parts.size() == 1 ? Names.CATALOG_SCHEMA : parts.getFirst(),
+        parts.getLast(),
+        column -> mayName(name.getStart().getInputStream().toString(), column));
+  }
+
+  /** Whether a text has a column's name, or what may stand for all columns. */
+  private static boolean mayName(String text, String column) {
+    return text.toLowerCase(Locale.ROOT).contains(column) || ALL_COLUMNS.matcher(text).find();
   }
 
   public static SqlException undefined(NameContext name) {

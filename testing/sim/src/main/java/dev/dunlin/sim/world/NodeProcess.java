@@ -6,6 +6,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.Underway;
 import dev.dunlin.engine.api.Database;
@@ -26,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One life of a node: the production engine, on queues that stand in for its threads. */
 public final class NodeProcess {
@@ -78,7 +80,11 @@ public final class NodeProcess {
       occupy(micros);
       super.execute(() -> {
         unreadMicros = micros;
-        task.run();
+        if (barred == null) {
+          task.run();
+        } else {
+          barred.during(task);
+        }
         unreadMicros = 0;
       });
     }
@@ -109,6 +115,7 @@ public final class NodeProcess {
   private long linkBacklogBytes;
   private long workerLagMicros;
   private long workerTaskMicros;
+  private @Nullable MeterHost barred;
 
   /** A task runs at the end of its time, so its first reading of the clock is this much earlier. */
   private long unreadMicros;
@@ -225,6 +232,17 @@ public final class NodeProcess {
   /** The same for all workers. */
   public void stallWorkers(long micros) {
     background.stream().filter(Worker.class::isInstance).forEach(lane -> lane.stall(micros));
+  }
+
+  /** Its meters halt an operator from now on. Those of another process, or of a replay, do not. */
+  public void bar(int operator) {
+    barred =
+        new MeterHost(MeterHost.current().statementMemory()) {
+          @Override
+          public boolean isBarred(int other) {
+            return other == operator;
+          }
+        };
   }
 
   /** Each task keeps its worker busy for this long, as on a slow machine. */

@@ -1,0 +1,92 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.dataflow.match.Term;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.OpenEnded;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Who gets the result of each function call that is made on one operator's rows. Calls are matched
+ * by equality, since one evaluation may serve several expressions.
+ */
+final class CallUsers {
+  /** What a meter can stop. */
+  sealed interface User {
+    List<Expr> expressions();
+
+    default boolean isOpenEnded() {
+      return expressions().stream().anyMatch(OpenEnded::isIn);
+    }
+  }
+
+  /** The operator at the end of a feed. */
+  record Target(int operator, List<Expr> expressions) implements User {}
+
+  /** A view's last filter and projection. */
+  record Tail(ViewPlan view, List<Expr> expressions) implements User {}
+
+  /** The operator itself. */
+  record Own(List<Expr> expressions) implements User {}
+
+  private final Map<Expr, List<User>> byCall = new HashMap<>();
+
+  /** Hashing a call visits all of it. */
+  private final IdentityHashMap<Object, List<User>> found = new IdentityHashMap<>();
+
+  CallUsers(Node source, Epoch epoch) {
+    List<Expr> own = new ArrayList<>(Blame.ownExpressions(source.operator().step()));
+    int number = source.operator().number();
+    List<Feed> feeds = new ArrayList<>(source.allFeeds());
+    // A feed that has just gone still takes its rows back.
+    epoch.handouts(source.operator().stage()).stream()
+        .filter(handout -> handout.operator() == number)
+        .flatMap(handout -> handout.slices().stream())
+        .forEach(slice -> feeds.addAll(slice.losing()));
+    for (Feed feed : feeds) {
+      List<Expr> expressions =
+          Stream.concat(feed.conditions().stream(), feed.columns().stream())
+              .map(Term::expression)
+              .toList();
+      // No order to halt passes between two joins of one stage, but the source's own halt does.
+      if (feed.inlet() instanceof Inlet.JoinSide side
+          && side.stage() == source.operator().stage()) {
+        own.addAll(expressions);
+      } else {
+        add(new Target(feed.target(), expressions));
+      }
+    }
+    for (ViewPlan view : epoch.watchers.of(number)) {
+      add(
+          new Tail(
+              view,
+              Stream.concat(view.tail().conditions().stream(), view.tail().columns().stream())
+                  .toList()));
+    }
+    add(new Own(own));
+  }
+
+  /** Empty for a call that is in none of their expressions. */
+  List<User> of(Object call) {
+    return found.computeIfAbsent(call, _ -> byCall.getOrDefault((Expr) call, List.of()));
+  }
+
+  private void add(User user) {
+    user.expressions().forEach(expression -> add(user, expression));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A user's calls are added together.
+  private void add(User user, Expr expression) {
+    if (expression instanceof Expr.Call call) {
+      List<User> users = byCall.computeIfAbsent(call, _ -> new ArrayList<>(1));
+      if (users.isEmpty() || users.getLast() != user) {
+        users.add(user);
+        call.arguments().forEach(argument -> add(user, argument));
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.dunlin.engine.build;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.ZoneRuleDigest;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Suspends the views that were built under other time zone rules than this node has. All nodes have
+ * the same rules, so those change only in a cold start, and one look in each routing term is
+ * enough.
+ */
+final class OutdatedZones {
+  private final Consumer<BuildOrder> log;
+  private @Nullable List<RelationId> outdated;
+
+  OutdatedZones(Consumer<BuildOrder> log) {
+    this.log = log;
+  }
+
+  /** Says whether none is left that could be read. To be called while the cluster is live. */
+  boolean settle(Rules rules) {
+    if (outdated == null) {
+      outdated = viewsOf(rules).filter(OutdatedZones::isOutdated).map(Relation::id).toList();
+      outdated.forEach(
+          view -> log.accept(new BuildOrder.SuspendView(view, BuildOrder.Cause.NEW_ZONE_RULES)));
+    }
+    if (!outdated.isEmpty()) {
+      outdated = viewsOf(rules).map(Relation::id).filter(outdated::contains).toList();
+    }
+    return outdated.isEmpty();
+  }
+
+  /** Those that are live or building. */
+  private static Stream<Relation.View> viewsOf(Rules rules) {
+    return Stream.concat(
+            rules.catalog().relations().stream()
+                .filter(Relation.View.class::isInstance)
+                .map(Relation.View.class::cast),
+            rules.building().stream().flatMap(change -> change.views().stream()))
+        .filter(view -> view.text().zoneRules() != ZoneRuleDigest.NONE)
+        .filter(view -> rules.plan().suspension(view.id()).isEmpty());
+  }
+
+  private static boolean isOutdated(Relation.View view) {
+    return view.text().zoneRules() != ZoneRuleDigest.of(view.query());
+  }
+}

@@ -1,0 +1,137 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.operators.Faults;
+import dev.dunlin.operators.rewrite.ErrorExprs;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the views' rows that are in error. Most views compute their last columns only when they
+ * are read, so a count takes a scan. Scans run only after somebody has asked, one at a time, and
+ * for a small part of the time. A view that is not reached soon keeps its last count.
+ */
+final class ErrorCensus {
+  private static final long ANSWER_WAIT_MILLIS = 1_000;
+
+  /** It rests this many times as long as it has scanned, once its credit is used up. */
+  private static final long REST_FACTOR = 50;
+
+  private static final long CREDIT_MILLIS = 2_000 * REST_FACTOR;
+
+  private record Asker(CompletableFuture<Map<RelationId, Long>> result, long sinceMillis) {}
+
+  private final Desk desk;
+  private final Reads reads;
+  private final Map<RelationId, Boolean> mayFail = new ConcurrentHashMap<>();
+
+  // The hub's own.
+  private final Map<RelationId, Long> counts = new HashMap<>();
+  private final LinkedHashMap<RelationId, Relation.View> due = new LinkedHashMap<>();
+  private final List<Asker> askers = new ArrayList<>();
+  private boolean isScanning;
+  private boolean needsFreshRead;
+  private long restedAtMillis = Long.MIN_VALUE / 2;
+
+  ErrorCensus(Desk desk, Reads reads) {
+    this.desk = desk;
+    this.reads = reads;
+  }
+
+  /** Call on a client's thread, since it may look through the plans of thousands of views. */
+  void ask(Rules rules, CompletableFuture<Map<RelationId, Long>> result) {
+    List<Relation.View> live =
+        rules.catalog().relations().stream()
+            .filter(Relation.View.class::isInstance)
+            .map(Relation.View.class::cast)
+            .filter(view -> rules.plan().suspension(view.id()).isEmpty())
+            .toList();
+    Set<RelationId> ids = live.stream().map(Relation::id).collect(Collectors.toSet());
+    mayFail.keySet().retainAll(ids);
+    List<Relation.View> fallible =
+        live.stream()
+            .filter(view ->
+                mayFail.computeIfAbsent(
+                    view.id(), _ -> Faults.mayFail(view, rules.catalog()::require)))
+            .toList();
+    desk.hub.execute(() -> begin(ids, fallible, result));
+  }
+
+  private void begin(
+      Set<RelationId> live,
+      List<Relation.View> fallible,
+      CompletableFuture<Map<RelationId, Long>> result) {
+    counts.keySet().retainAll(live);
+    due.keySet().retainAll(live);
+    // Those that were not reached last time stay in front.
+    fallible.forEach(view -> due.putIfAbsent(view.id(), view));
+    live.stream().filter(view -> !due.containsKey(view)).forEach(view -> counts.put(view, 0L));
+    needsFreshRead = true;
+    askers.add(new Asker(result, desk.nowMillis()));
+    advance();
+  }
+
+  void advance() {
+    long now = desk.nowMillis();
+    boolean isResting = restedAtMillis - now > CREDIT_MILLIS;
+    if (!isScanning && !isResting && !due.isEmpty() && desk.cluster() != null) {
+      scan(due.pollFirstEntry().getValue());
+    }
+    askers.removeIf(asker -> {
+      boolean isAnswered = !isScanning || now - asker.sinceMillis() >= ANSWER_WAIT_MILLIS;
+      if (isAnswered) {
+        asker.result().complete(new HashMap<>(counts));
+      }
+      return isAnswered;
+    });
+  }
+
+  private void scan(Relation.View view) {
+    Rel failed =
+        new Rel.Filter(view.scan(), ErrorExprs.isError(ErrorExprs.any(Ops.identity(view.types()))));
+    Query count =
+        new Query(
+            new Rel.Aggregate(failed, List.of(), List.of(ErrorExprs.count(Ops.TRUE))),
+            List.of(new Field("count", Type.BIGINT, false)),
+            List.of(),
+            0,
+            Long.MAX_VALUE);
+    long startMillis = desk.nowMillis();
+    CompletableFuture<Database.Answer> answer = new CompletableFuture<>();
+    var _ =
+        answer.whenComplete(
+            (rows, _) -> desk.hub.execute(() -> scanned(view.id(), rows, startMillis)));
+    isScanning = true;
+    reads.start(count.keepingErrors(), 0, !needsFreshRead, false, answer);
+    needsFreshRead = false;
+  }
+
+  private void scanned(RelationId view, Database.@Nullable Answer answer, long startMillis) {
+    long now = desk.nowMillis();
+    isScanning = false;
+    restedAtMillis = Math.max(restedAtMillis, now) + REST_FACTOR * (now - startMillis);
+    if (answer == null) {
+      counts.remove(view);
+    } else {
+      counts.put(view, ((LongColumn) answer.rows().column(0)).values()[0]);
+    }
+    advance();
+  }
+}
