@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,8 +67,11 @@ class PausedNodeTest {
       client.abort();
       await(1, "SELECT count(*) FROM dunlin.nodes WHERE up", 4);
       execute(1, "UPDATE t SET age = 'new'");
+      execute(1, "CREATE USER ann");
+      CompletableFuture<String> unknownUser =
+          CompletableFuture.supplyAsync(this::readAsAnn, Thread::startVirtualThread);
       signal("CONT", 0);
-
+      assertThat(unknownUser.get()).isIn("42501", "57P03");
       assertThat(waiting.get()).isEqualTo("57P03");
       assertThat(open.isValid(10)).isFalse();
       for (Socket socket : queued) {
@@ -108,6 +112,16 @@ class PausedNodeTest {
       client.table("t").upsert((long) KEYS, "new").get();
     }
     assertThat(number(1, "SELECT count(*) FROM t WHERE age = 'new'")).isEqualTo(KEYS + 1);
+  }
+
+  /** The node does not know her yet, and must not take her for an administrator. */
+  private String readAsAnn() {
+    try (Connection ann =
+        DriverManager.getConnection("jdbc:postgresql://" + address(0) + "/dunlin?user=ann")) {
+      return send(ann, "TABLE t").join();
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
   }
 
   /** Gives the SQLSTATE. */

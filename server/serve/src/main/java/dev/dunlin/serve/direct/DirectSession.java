@@ -177,7 +177,7 @@ public final class DirectSession {
                   + Frames.VERSION);
         }
         if (request instanceof Request.Hello hello) {
-          hello.user().ifPresent(name -> principal.takeName(name, () -> database.status().ready()));
+          hello.user().ifPresent(name -> principal.takeName(name, database::confirmCatalog));
           connection.admit();
         }
         Optional<SqlException> shutOut = principal.whyEnded();

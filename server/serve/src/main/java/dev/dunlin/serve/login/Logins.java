@@ -68,7 +68,7 @@ public final class Logins {
   /** The same, for a client that says who it is. It has only the rights of a user of that name. */
   public Principal unchecked(String name) {
     Principal principal = anonymous();
-    principal.takeName(name, () -> database.status().ready());
+    principal.takeName(name, database::confirmCatalog);
     if (principal.whyEnded().isPresent()) {
       throw mayNotLogIn(name);
     }

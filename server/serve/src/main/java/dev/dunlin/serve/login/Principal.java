@@ -14,6 +14,8 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,15 +62,19 @@ public final class Principal {
   }
 
   /**
-   * Makes an anonymous client the user of this name, if there is one. A node that is not ready may
-   * not know that user yet. It lets the client in, so that operators can look at it. But the client
-   * gets no right to a table or view until the cluster has said whether it has such a user.
+   * Makes an anonymous client the user of this name, if there is one. A node may not know that user
+   * yet: it may be recovering, or have been voted out and not know it. It lets the client in, so
+   * that operators can look at it. But the client gets no right to a table or view until the
+   * cluster has said whether it has such a user.
    */
-  public void takeName(String claimed, BooleanSupplier isNodeReady) {
+  public void takeName(String claimed, Supplier<CompletableFuture<?>> startConfirming) {
     if (isAnonymous) {
       isAnonymous = false;
       name = claimed;
-      knowsAllUsers = claimed.equals(User.ADMIN.name()) ? null : isNodeReady;
+      if (!claimed.equals(User.ADMIN.name())) {
+        CompletableFuture<?> confirming = startConfirming.get();
+        knowsAllUsers = () -> confirming.state() == Future.State.SUCCESS;
+      }
       lookUpName(false);
     }
   }
@@ -83,11 +89,11 @@ public final class Principal {
   }
 
   private void lookUpName(boolean isCatalogConfirmed) {
-    BooleanSupplier isNodeReady = knowsAllUsers;
-    if (isNodeReady == null) {
+    BooleanSupplier isConfirmed = knowsAllUsers;
+    if (isConfirmed == null) {
       return;
     }
-    boolean isFinal = isCatalogConfirmed || isNodeReady.getAsBoolean();
+    boolean isFinal = isCatalogConfirmed || isConfirmed.getAsBoolean();
     Optional<User> user;
     try {
       user = catalog.get().access().user(name);

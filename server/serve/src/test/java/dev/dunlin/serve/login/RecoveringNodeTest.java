@@ -20,6 +20,7 @@ import dev.dunlin.plan.access.User;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A node without credentials whose catalog has a table, but not yet the user who connects. */
@@ -82,7 +83,7 @@ class RecoveringNodeTest {
 
   private Principal connect(String name, Runnable confirmCatalog) {
     Principal principal = Principal.anonymous(() -> known, confirmCatalog);
-    principal.takeName(name, () -> false);
+    principal.takeName(name, CompletableFuture::new);
     return principal;
   }
 
