@@ -112,6 +112,21 @@ The last two were wrong, and the generator now writes such guards with no leave 
 PostgreSQL whether any expression does fail on any of its rows. It also demanded that very SQLSTATE at first. Two of some 400
 seeds then failed, because a row in doubt went on and met a second error, so a different SQLSTATE is now only counted.
 
+## Naming the value, and counting the rows
+
+A mark is one byte, so it knows neither the value nor the row that it came from.
+
+| option | why not, or why |
+|---|---|
+| Carry the value with the mark. Argued, not built | It must cancel on a retraction and fold in an aggregate, so every group would keep all its bad values, and every column would need room |
+| Let shards remember their last failures. Argued, not built | A failover loses them, a correction must remove them, and the fast kernels throw nothing to remember |
+| Search when a read fails. **Chosen** | It is exact and has no state, and healthy views pay nothing. Over a large table it needs a longer time-out |
+
+The search follows the failed row's key down the view's plan, and at each step that can fail asks for one row on which it does.
+
+The count has the same shape. Most views compute their last columns only when read, and take their input many epochs at a time, so an exact running count would make every view that can fail as dear as one with
+a subscriber. It is a paced scan instead, which starts only when somebody selects the column.
+
 ## Known limits
 
 - A top N over groups that lack an input with a failed key can leave out a row that the input would have let in. We argued this

@@ -28,7 +28,18 @@ only scans, and the query runs on threads that pass a few permits around. Virtua
 The plan was to log each halt before sending it, so that a replay sends the same. That is not needed. Splits had already forced the rule that no answer
 rests on a halt being repeated: the order travels in the very parcel that lacks the rows, so each receiver has either all the rows or the order.
 Two things keep the rule. A shard that leaves rows out sends the order in each such parcel, and a view that a meter stops keeps no last version.
-The simulator has no CPU clock, so it does not exercise halts by time through faults.
+
+We went through it again for each place where two runs of one epoch can meet.
+
+| what two runs may differ in | why no wrong row follows |
+|---|---|
+| parcels | A root applies each source's part once, and that has all the rows or the order |
+| a root that halted, and then failed before the suspension was logged | Its heir gets every part again. If none has the order now, the view is whole, and a reader has only seen an error that has since cleared |
+| checkpoints | A halted operator writes its halt in every epoch, so any file that lacks its rows has the halt. A shard that opens such files halts |
+| **files that a running heir adopts** | An earlier owner may have saved a cut that the heir has replayed with no halt. The heir then read those files in place of its own rows, and did not look for halts in them. It does now |
+
+We found the last by reading, not by a failing run. Logging first would have closed it too, but each halt would wait for a round of the log in the middle of an epoch, and a replay would have to read ahead.
+`BuildCasesTest` has some simulated processes halt an operator that their successors do not.
 
 ## Telling careless from large
 
@@ -50,7 +61,25 @@ Single runs on four shared cores, with the same statements.
 | Give each function its own time for a row (7559b037) | With a generated filter of very many calls (seed 116), others waited 37 s | The outer call of a large expression answers for all. That seed still takes 12 s, for a reason not yet found |
 | Count any function with a text argument as possibly slow | `date_trunc('hour', at)` then lost its shuffle | Constants do not count |
 
+## Who waits for whom
+
+At first all tables were one stage, and so all aggregates of tables were another. Work that was slow but allowed, on any table, held up the views of every table.
+
+| change | why |
+|---|---|
+| A stage for each of the first eight tables | A table's stage has no route, so it is nearly free. Its aggregates then get a route of their own, which is why the number is bounded |
+| A stage for each window function and unlimited rank | They are the only operators besides joins for which one row can cost a whole partition |
+| A new plan overtakes the stages that it leaves unchanged | With hundreds of users, somebody defines a view during every long correction, and that stopped all views until it ended |
+| A definition, and a check of the catalog, wait only for the tables | `\d` and "does not exist" waited for the slowest view |
+| A slice that takes 10 ms ends the turn | Turns went by rows, and 4,096 slow rows took seconds |
+
+A stage for each view would isolate them all, and cost a parcel on every link in every epoch for each.
+
 ## What stays
 
-The limits on single values in logged writes and checks stay, since a replay must judge those alike on any machine. So do the joins' fuses, which let a
-view keep its last version, and a one-off query's limit on pairs, which also ends it where there is no clock.
+The one-off query's quota of cells and pairs is gone: its meter bounds the memory, and it can be stopped at any time. Two guards stay, since a meter cannot do what they do.
+
+| guard | what a meter would do in its place |
+|---|---|
+| `TextGrowth`, a limit on each value | A logged write or check cannot be abandoned, and a replay must judge it alike on any machine. In a view, one row with a huge `n` in `repeat(x, n)` is an error of that row, where a meter would suspend the view for one bad input |
+| a join's fuse | It goes by counts, so every run halts in the same epoch, and the view can keep its last version. A meter's halt keeps none |

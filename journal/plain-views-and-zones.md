@@ -37,3 +37,17 @@ The cost: two authors in different zones who write the same `date_trunc('day', a
 
 `TimeZonesTest` compares nine zones with PostgreSQL. The one difference that it found was in the zone databases: Java's gives
 `CET` the local time of Brussels in 1800, and Debian's does not.
+
+## When the zone's rules change
+
+Nodes with different time zone data refuse each other, but all can be restarted on a new JDK. A stored row may then have been grouped under one day, and be retracted under
+another. The manual only told the operator to drop such views first, and JDKs get new data several times a year.
+
+| option | why not, or why |
+|---|---|
+| Keep the rules in the data folder, or in the view's plan. Argued, not built | The view would agree with itself, and differ for ever from the same query run once |
+| Refuse to start on new data. Argued, not built | Most releases change no zone that a cluster uses |
+| Keep a hash of the rules that a view can consult, and suspend it if that changes. **Chosen** | Only those views stop, with a reason, and a replace mends them |
+
+The suspension is logged, and not made while the definition is replayed, since that would renumber the operators of later views. Gateways wait for it before they serve.
+We saw it on three node processes with a copy of the JDK in which Paris had London's rules: a reader that polled through the restart never got the old rows, and a view in Tokyo's zone stayed live.

@@ -36,3 +36,9 @@ Three ways round this were found by reading, and each has a test or a rule:
 
 Confirming the catalog at each login would let a stranger make a node ask every shard. So a node goes by the catalog that it has, and a session is tied
 to the verifier that it logged in with. It ends once the node hears of another, which is why a new password ends other sessions.
+
+## An unknown name on a node that looks ready
+
+Without credentials, a name that is no user's is an administrator. A recovering node already asked the cluster before it said so, and a unit test covered that. With real processes we paused a node, let it be
+voted out, created a user, and connected as that user while the node woke. One read in three got the table: for a moment the node still believed itself ready. Now every node confirms its catalog for an unknown name. It starts as the client connects,
+so a first statement seldom waits.
