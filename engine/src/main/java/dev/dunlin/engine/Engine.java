@@ -370,6 +370,9 @@ public final class Engine {
     gateway.events().tick();
     standDownIfCutOff();
     shadows.tick();
+    if (health.takeLateSync() || !residents.haveSlack()) {
+      keeper.giveWay();
+    }
     if (custody != null) {
       custody.tick();
     }

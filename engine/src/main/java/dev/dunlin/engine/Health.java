@@ -19,6 +19,10 @@ import java.util.function.Consumer;
 final class Health {
   private static final long SYNC_STUCK_MILLIS = 2_000;
   private static final long SYNC_SLOW_MILLIS = 250;
+
+  /** Writes feel a sync that takes longer than this. */
+  private static final long SYNC_LATE_MILLIS = 100;
+
   private static final int SLOW_SYNCS_MAX = 8;
 
   /** A one-off query, or a switch of a large view with subscribers, is one long task. */
@@ -46,6 +50,7 @@ final class Health {
   private int slowSyncsInARow;
   private int quickSyncsInARow;
   private boolean isDiskOnTrial;
+  private boolean hadLateSync;
   private long loggedBytes;
 
   /** The most that the log has lately written in a second. It fades while the disk is trusted. */
@@ -75,7 +80,9 @@ final class Health {
       public void sync(Runnable done) {
         syncsAskedAtMillis.add(awakeMillis());
         disk.sync(() -> {
-          boolean isSlow = awakeMillis() - syncsAskedAtMillis.removeFirst() > SYNC_SLOW_MILLIS;
+          long millis = awakeMillis() - syncsAskedAtMillis.removeFirst();
+          hadLateSync |= millis > SYNC_LATE_MILLIS;
+          boolean isSlow = millis > SYNC_SLOW_MILLIS;
           slowSyncsInARow = isSlow ? slowSyncsInARow + 1 : 0;
           quickSyncsInARow = isSlow ? 0 : Math.min(QUICK_SYNCS_MIN, quickSyncsInARow + 1);
           done.run();
@@ -117,6 +124,13 @@ final class Health {
               .map(why -> "this node asks to be voted out: " + why)
               .orElse("this node's disk and workers answer again"));
     }
+  }
+
+  /** Whether a sync of the log has been late since the last call. */
+  boolean takeLateSync() {
+    boolean had = hadLateSync;
+    hadLateSync = false;
+    return had;
   }
 
   private Optional<String> ailment(long now) {

@@ -66,6 +66,11 @@ final class Keeper implements Archive {
     });
   }
 
+  /** The live work is late. */
+  void giveWay() {
+    onKeeper(Checkpoints::giveWay);
+  }
+
   void suspend() {
     onKeeper(files -> {
       seat = null;

@@ -1,6 +1,7 @@
 package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,10 +13,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the next steps towards even loads, empty draining nodes, no owner that is stopping, and one
- * shard at most on a slow one. A step is taken only if it narrows a gap in the weight that two
- * nodes have, so the steps come to an end. A shard changes one replica at a time, and changes its
- * owner only once the successor is ready.
+ * Takes the next steps towards even loads, empty draining nodes, and no owner that is stopping or
+ * slow. A step is taken only if it narrows a gap in the weight that two nodes have, so the steps
+ * come to an end. A shard changes one replica at a time, and changes its owner only once the
+ * successor is ready.
  */
 final class Balance {
   private final Draft draft;
@@ -30,6 +31,7 @@ final class Balance {
   /** What each node will own once the moves under way are done. */
   private final Map<NodeId, Integer> willOwn;
 
+  private final Map<NodeId, Map<ShardId, NodeId>> warmHeirs = new HashMap<>();
   private final Set<Draft.Group> moving = new HashSet<>();
 
   // Most groups need no step, and these show that without a look at every member for each.
@@ -54,6 +56,7 @@ final class Balance {
     List<Draft.Group> free = draft.groups.stream().filter(group -> !group.splitting).toList();
     free.forEach(this::bringBackFormer);
     free.forEach(this::goOnWithMove);
+    free.forEach(this::moveOwnerToWarmHeir);
     free.forEach(this::moveOwnerWithinGroup);
     free.forEach(this::moveOwnerElsewhere);
     free.forEach(this::moveReplica);
@@ -69,11 +72,10 @@ final class Balance {
       return !draft.isLeaving(heir) && !(draft.isSlow(heir) && hasBetterFollower(group));
     }
     if (draft.isSlow(heir) || draft.isSlow(owner)) {
-      // With one shard it still serves its clients, and can tell when it is quick again.
-      return !draft.isSlow(heir) && willOwn(owner) > group.weight;
+      // A shard runs on one thread, so even a single one would hold every version up.
+      return !draft.isSlow(heir);
     }
-    int left = totalWeight - (takers.size() - heirs.size());
-    return evensOut(group, willOwn(owner), willOwn(heir), left, heirs.size());
+    return evensOut(group, willOwn(owner), willOwn(heir), totalWeight, heirs.size());
   }
 
   private boolean hasBetterFollower(Draft.Group group) {
@@ -122,6 +124,17 @@ final class Balance {
     return group.complete.contains(heir)
         && !interrupted.contains(heir)
         && warm.contains(new Facts.Replica(group.id(), heir));
+  }
+
+  /** A node that is to lose all its shards has heirs that share them evenly, and keep them warm. */
+  private void moveOwnerToWarmHeir(Draft.Group group) {
+    NodeId owner = group.owner();
+    if (!moving.contains(group) && (draft.isLeaving(owner) || draft.isSlow(owner))) {
+      NodeId heir = warmHeirs.computeIfAbsent(owner, draft::heirsOf).get(group.id());
+      if (heir != null && group.complete.contains(heir) && gains(group, heir)) {
+        plan(group, heir);
+      }
+    }
   }
 
   private void moveOwnerWithinGroup(Draft.Group group) {

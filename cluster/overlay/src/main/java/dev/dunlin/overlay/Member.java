@@ -10,7 +10,7 @@ import dev.dunlin.core.NodeId;
  * @param process the run of the node that may act under this roster, or {@link #DOWN}
  * @param draining whether its shards are being moved away, after which it leaves
  * @param stopping whether this process is handing over what it owns, after which it ends
- * @param slow whether this process has found that it holds the others up. It is left one shard
+ * @param slow whether this process has found that it holds the others up. It owns no shard
  */
 public record Member(
     NodeId id,

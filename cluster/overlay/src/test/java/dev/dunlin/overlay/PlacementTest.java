@@ -234,15 +234,15 @@ class PlacementTest {
   }
 
   @Test
-  void aSlowNodeIsLeftOneShardAndGetsItsShareBackOnceItIsQuick() {
+  void aSlowNodeIsLeftNoShardAndGetsItsShareBackOnceItIsQuick() {
     for (int nodes : List.of(3, 5, 20)) {
       NodeId slow = new NodeId(1);
       Roster roster = marked(founded(nodes, 8, nodes, false), slow, true);
       Ring ring = new Ring(roster);
-      assertThat(ring.ownedBy(slow)).hasSize(1);
+      assertThat(ring.ownedBy(slow)).isEmpty();
       assertThat(roster.members())
           .allMatch(
-              member -> ring.ownedBy(member.id()).size() <= Math.ceilDiv(8 * nodes - 1, nodes - 1));
+              member -> ring.ownedBy(member.id()).size() <= Math.ceilDiv(8 * nodes, nodes - 1));
       assertEven(marked(roster, slow, false));
     }
   }

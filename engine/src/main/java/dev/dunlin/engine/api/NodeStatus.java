@@ -28,6 +28,7 @@ public record NodeStatus(
 
   /** Clients leave a node that is about to lose its shards while it can still answer them. */
   public boolean wantsClients() {
-    return ready && roster.member(node).filter(Member::isLeaving).isEmpty();
+    return ready
+        && roster.member(node).filter(member -> member.isLeaving() || member.slow()).isEmpty();
   }
 }

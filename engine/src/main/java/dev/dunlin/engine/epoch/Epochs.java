@@ -243,7 +243,7 @@ public final class Epochs {
     if (replay.areAllConnected()) {
       trim();
     }
-    pace.setRearranging(residents.isCutAwaited());
+    pace.setCutAwaited(residents.isCutAwaited());
     if (hasCaughtUp()) {
       closer.callForCutIfDue();
     }

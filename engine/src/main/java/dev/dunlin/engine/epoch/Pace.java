@@ -48,7 +48,7 @@ public final class Pace {
 
   private final long idleMillis;
   private final long cutMillis;
-  private boolean isRearranging;
+  private boolean isCutAwaited;
   private final Loop clock;
   private long closedAtMillis;
   private long lastClosed;
@@ -114,7 +114,7 @@ public final class Pace {
       millis = hurriedMillis;
     } else if (epoch <= wantedInTime) {
       millis = Math.clamp(Math.round(LENGTH_OVER_WORK * workMillis), epochMillis, longestMillis);
-    } else if (epoch <= wanted || isRearranging) {
+    } else if (epoch <= wanted || isCutAwaited) {
       millis = epochMillis;
     }
     long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, (double) epochMillis));
@@ -138,12 +138,9 @@ public final class Pace {
     return clock.nowMillis();
   }
 
-  /**
-   * While shards move or split, cuts come sooner, even with no input: a new owner replays from the
-   * last safe one, and each step waits for the next.
-   */
-  void setRearranging(boolean rearranging) {
-    isRearranging = rearranging;
+  /** A new shadow opens at the next safe cut, which then comes sooner, even with no input. */
+  void setCutAwaited(boolean awaited) {
+    isCutAwaited = awaited;
   }
 
   void setHurried(boolean hurried) {
@@ -160,7 +157,7 @@ public final class Pace {
    */
   boolean isCutDue(double turn) {
     long waitMillis =
-        isHurried || isRearranging
+        isHurried || isCutAwaited
             ? cutMillis / HURRY_FACTOR
             : hasInputSinceCut ? cutMillis : IDLE_CUT_MILLIS;
     return clock.nowMillis() - cutAtMillis >= waitMillis * (1 + turn);

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  */
 public final class Straggling {
   /** How long each measurement takes. */
-  public static final long WINDOW_MILLIS = 1_500;
+  public static final long WINDOW_MILLIS = 1_000;
 
   /**
    * Costs are in steps of a logarithm, so that the trees fold those of many nodes to a few rows.
@@ -26,23 +26,15 @@ public final class Straggling {
   /** About 2.4 times the usual cost. Sound machines of one type differ by up to 1.8 times. */
   private static final long SLOW_STEPS_MIN = 10;
 
-  /** About 1.4 times the usual cost. */
-  private static final long QUICK_STEPS_MAX = 4;
-
   private static final double BUSY_PART_MIN = 0.7;
   private static final int WINDOWS_TO_SLOW = 5;
-  private static final int WINDOWS_TO_QUICK = 10;
 
-  /** Workers that do less than this do too little to compare. */
-  private static final double IDLE_PART_MAX = 0.02;
-
-  /**
-   * A shard costs more until its caches are full, so a node that has gained one is not judged yet.
-   */
-  private static final long SETTLING_MILLIS = 60_000;
+  /** A node that has gained a shard is not judged yet, since its compiler may still be busy. */
+  private static final long SETTLING_MILLIS = 30_000;
 
   /**
-   * One shard has the machine to itself and may seem quick. So each mark lasts longer than the
+   * A slow node owns nothing, so nothing shows when it is quick again. Its mark just ends, and it
+   * then gets only the shards that it keeps up with as a shadow. Each mark lasts longer than the
    * last.
    */
   private static final long FIRST_MARK_MILLIS = 60_000;
@@ -57,7 +49,7 @@ public final class Straggling {
   private OptionalLong cost = OptionalLong.empty();
   private OptionalLong usualCost = OptionalLong.empty();
   private boolean isSlow;
-  private int contraryWindows;
+  private int slowWindows;
   private double lastShare;
   private long markMillis = FIRST_MARK_MILLIS;
 
@@ -84,27 +76,24 @@ public final class Straggling {
     lastShare = share;
     restMillis = Math.max(hasGained ? SETTLING_MILLIS : 0, restMillis - windowMillis);
     if (restMillis > 0) {
-      contraryWindows = 0;
+      slowWindows = 0;
       return;
     }
     long excess =
         cost.isPresent() && usualCost.isPresent() ? cost.getAsLong() - usualCost.getAsLong() : 0;
     double busyPart =
         workers.stream().mapToLong(Work::millis).average().orElse(0) / (double) windowMillis;
-    boolean isOtherwise =
-        isSlow
-            ? excess <= QUICK_STEPS_MAX || busyPart < IDLE_PART_MAX
-            : busyPart >= BUSY_PART_MIN && excess >= SLOW_STEPS_MIN;
+    boolean seemsSlow = busyPart >= BUSY_PART_MIN && excess >= SLOW_STEPS_MIN;
     // One odd window, as of a garbage collection, does not start the count again.
-    contraryWindows = isOtherwise ? contraryWindows + 1 : Math.max(0, contraryWindows - 1);
-    if (contraryWindows >= (isSlow ? WINDOWS_TO_QUICK : WINDOWS_TO_SLOW)) {
-      contraryWindows = 0;
-      isSlow = !isSlow;
-      if (isSlow) {
-        restMillis = markMillis;
-        markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
-      }
-      setSlow.accept(isSlow);
+    slowWindows = seemsSlow ? slowWindows + 1 : Math.max(0, slowWindows - 1);
+    if (isSlow) {
+      isSlow = false;
+      setSlow.accept(false);
+    } else if (slowWindows >= WINDOWS_TO_SLOW) {
+      isSlow = true;
+      restMillis = markMillis;
+      markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
+      setSlow.accept(true);
     }
   }
 

@@ -171,6 +171,11 @@ public final class Residents {
     return finished;
   }
 
+  /** Whether the owned shards keep up with the epochs, so that other work does no harm. */
+  public boolean haveSlack() {
+    return ledger.current() - finished() <= SLACK_EPOCHS_MAX;
+  }
+
   /** Keeps what is still of use under a new roster, and makes room for what is new. */
   public void adopt(Ring ring, NodeId self) {
     listener = null;
@@ -460,7 +465,7 @@ public final class Residents {
         shadowsCanGoOn.run();
         return;
       }
-      warm.setSlack(ledger.current() - Residents.this.finished() <= SLACK_EPOCHS_MAX);
+      warm.setSlack(haveSlack());
       moveHorizon();
       if (listener != null) {
         listener.queueTurn();

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.shadow;
 
+import java.util.OptionalLong;
+
 /**
  * Judges when a shadow may take over without anybody noticing: once it has kept up with the owner
  * for a while. That covers empty caches, code that is yet to be compiled and a busy machine alike.
@@ -7,21 +9,20 @@ package dev.dunlin.engine.shadow;
  */
 final class Readiness {
   /** A shadow keeps up if it finishes each epoch no later than this after the owner. */
-  static final long LAG_MILLIS_MAX = 100;
+  private static final long LAG_MILLIS_MIN = 100;
+
+  /** On a noisy machine that may never be so. The limit grows to this, by 1 ms in every 50. */
+  private static final long LAG_MILLIS_MAX = 400;
+
+  private static final long WAIT_FOR_EACH_LAG = 50;
 
   /** How long it must have kept up, if its shard has writes. */
-  static final long STEADY_MILLIS = 1_000;
+  private static final long STEADY_MILLIS = 1_000;
 
   /** Once it has, a hiccup up to this long does not count against it. */
-  static final long RELAPSE_MILLIS = 500;
+  private static final long RELAPSE_MILLIS = 500;
 
-  /** A successor that never keeps up, as in an overload, must still get its shard. */
-  static final long PATIENCE_MILLIS = 30_000;
-
-  /** A slow owner holds the versions up for longer than a cold successor does. */
-  static final long SLOW_OWNER_PATIENCE_MILLIS = 5_000;
-
-  private long askedAtMillis = Long.MAX_VALUE;
+  private OptionalLong askedAtMillis = OptionalLong.empty();
   private long behindAtMillis;
   private boolean hasWrites;
   private boolean isLevel;
@@ -29,7 +30,7 @@ final class Readiness {
 
   /** The shadow has the files, which may have taken hours to copy, and asks for a stream. */
   void asked(long nowMillis) {
-    askedAtMillis = Math.min(askedAtMillis, nowMillis);
+    askedAtMillis = OptionalLong.of(askedAtMillis.orElse(nowMillis));
   }
 
   /** The shadow is not running. */
@@ -46,7 +47,8 @@ final class Readiness {
   void measured(long lagMillis, long nowMillis) {
     if (lagMillis > RELAPSE_MILLIS) {
       stopped(nowMillis);
-    } else if (lagMillis > LAG_MILLIS_MAX) {
+    } else if (lagMillis
+        > Math.min(LAG_MILLIS_MAX, LAG_MILLIS_MIN + waitedMillis(nowMillis) / WAIT_FOR_EACH_LAG)) {
       behindAtMillis = nowMillis;
     } else {
       isLevel = true;
@@ -59,10 +61,13 @@ final class Readiness {
     return isLevel;
   }
 
-  boolean isReady(boolean isOwnerSlow, long nowMillis) {
+  boolean isReady(Urgency urgency, long nowMillis) {
     return isSteady
-        || (isOwnerSlow && isLevel)
-        || askedAtMillis
-            <= nowMillis - (isOwnerSlow ? SLOW_OWNER_PATIENCE_MILLIS : PATIENCE_MILLIS);
+        || (urgency == Urgency.SLOW_OWNER && isLevel)
+        || waitedMillis(nowMillis) >= urgency.patienceMillis;
+  }
+
+  private long waitedMillis(long nowMillis) {
+    return nowMillis - askedAtMillis.orElse(nowMillis);
   }
 }

@@ -64,8 +64,8 @@ final class Shadow {
     requestAtMillis = nowMillis();
   }
 
-  boolean isReady(boolean isOwnerSlow) {
-    return readiness.isReady(isOwnerSlow, nowMillis());
+  boolean isReady(Urgency urgency) {
+    return readiness.isReady(urgency, nowMillis());
   }
 
   /** Whether it works as fast as it can, to get level with the owner. */

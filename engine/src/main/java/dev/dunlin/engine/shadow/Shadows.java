@@ -7,7 +7,6 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.resident.Residents;
-import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import java.util.List;
@@ -38,7 +37,7 @@ public final class Shadows {
   /** A catch-up takes a whole worker, and a new process needs cores for its compiler too. */
   private static final int WORKERS_FOR_EACH_CATCH_UP = 8;
 
-  private record Running(Shadow shadow, Ring ring, NodeId owner, boolean isOwnerSlow) {}
+  private record Running(Shadow shadow, Ring ring, NodeId owner, Urgency urgency) {}
 
   private final Environment environment;
   private final Residents residents;
@@ -71,12 +70,12 @@ public final class Shadows {
     Map<ShardId, Running> before = running;
     running = new TreeMap<>();
     for (Shard shard : ring.keptBy(node)) {
-      boolean isOwnerSlow = ring.roster().member(shard.owner()).filter(Member::slow).isPresent();
+      Urgency urgency = Urgency.of(shard, ring.roster());
       for (ShardId part : partsOf(shard, node)) {
         Running old = before.get(part);
         Shadow shadow =
             old == null ? new Shadow(part, environment, residents, this::prepare) : old.shadow();
-        running.put(part, new Running(shadow, ring, shard.owner(), isOwnerSlow));
+        running.put(part, new Running(shadow, ring, shard.owner(), urgency));
       }
     }
   }
@@ -90,7 +89,7 @@ public final class Shadows {
   /** Whether waiting longer would not make a shadow's takeover smoother. */
   public boolean isReady(ShardId part) {
     Running one = running.get(part);
-    return one != null && one.shadow().isReady(one.isOwnerSlow());
+    return one != null && one.shadow().isReady(one.urgency());
   }
 
   public void tick() {

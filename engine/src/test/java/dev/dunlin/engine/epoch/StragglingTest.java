@@ -21,12 +21,12 @@ class StragglingTest {
   }
 
   @Test
-  void aBusyNodeThatTakesThreeTimesAsLongIsSlowUntilItsLastShardCostsTheUsual() {
+  void aBusyNodeThatTakesThreeTimesAsLongIsSlowForAMinute() {
     run(5, 300, 900, 900, 900, 900);
     assertThat(marks).containsExactly(true);
-    run(90, 300, 900);
+    run(59, 300);
     assertThat(marks).containsExactly(true);
-    run(10, 300, 330);
+    run(1, 300);
     assertThat(marks).containsExactly(true, false);
   }
 
@@ -42,20 +42,20 @@ class StragglingTest {
 
   @Test
   void aNodeThatHasJustInheritedAShardIsNotJudged() {
-    run(60, 300, 900, 900, 900, 900, 900);
+    run(30, 300, 900, 900, 900, 900, 900);
     assertThat(marks).isEmpty();
     run(5, 300, 900, 900, 900, 900, 900);
     assertThat(marks).containsExactly(true);
   }
 
   @Test
-  void aNodeThatIsSlowOnlyWithItsFullShareStaysMarkedLongerEachTime() {
+  void aNodeThatIsSlowAgainStaysMarkedLongerEachTime() {
     run(5, 300, 900, 900, 900, 900);
-    run(70, 300, 300);
-    run(65, 300, 900, 900, 900, 900);
-    run(240, 300, 300);
+    run(70, 300);
+    run(35, 300, 900, 900, 900, 900);
+    run(239, 300);
     assertThat(marks).containsExactly(true, false, true);
-    run(10, 300);
+    run(1, 300);
     assertThat(marks).containsExactly(true, false, true, false);
   }
 

@@ -111,13 +111,18 @@ public final class Checkpoints {
     gone.forEach(this::discard);
     long ownedCount = replicas.values().stream().filter(Replica::isOwner).count();
     long keptCount = replicas.values().stream().filter(Replica::isKept).count();
-    host.spread.adopt(roster.isRearranging(), ownedCount, keptCount - ownedCount);
+    host.spread.adopt(ownedCount, keptCount - ownedCount);
     merges.keep(keptCount);
   }
 
   /** This node is not up in the newest roster. It sends nothing until it adopts another. */
   public void suspend() {
     replicas.values().forEach(Replica::suspend);
+  }
+
+  /** The node's live work is late, so copies that nobody waits for are to slow down. */
+  public void giveWay() {
+    host.copyRate.noteLate(host.loop.nowMillis());
   }
 
   public void receive(NodeId from, WireReader message) {

@@ -23,6 +23,7 @@ final class Host {
   final Consumer<Delta> damaged;
 
   final Spread spread = new Spread();
+  final CopyRate copyRate;
   final Pacer saves;
   final Pacer recentCopies;
   final Pacer historyCopies;
@@ -49,13 +50,20 @@ final class Host {
     this.loop = loop;
     this.out = out;
     this.settings = settings;
-    saves = new Pacer(loop, spread::saveMillis);
-    recentCopies = new Pacer(loop, spread::copyMillis);
-    historyCopies =
-        new Pacer(
-            loop,
-            (bytes, _) -> 1000.0 * (double) bytes / (double) settings.historyBytesPerSecond());
+    copyRate = new CopyRate(settings.historyBytesPerSecond());
+    saves = ofNewDeltas(spread::saveMillis);
+    recentCopies = ofNewDeltas(spread::copyMillis);
+    historyCopies = new Pacer(loop, (bytes, _) -> copyRate.millis(bytes, loop.nowMillis()));
     fullSpeed = new Pacer(loop, (_, _) -> 0);
+  }
+
+  private Pacer ofNewDeltas(Pacer.Price price) {
+    return new Pacer(
+        loop,
+        (bytes, deltaBytes) -> {
+          copyRate.noteLoad(bytes, loop.nowMillis());
+          return price.millis(bytes, deltaBytes);
+        });
   }
 
   long cluster() {

@@ -14,14 +14,11 @@ final class Spread {
 
   private long ownedCount;
   private long followedCount;
-  private boolean isRearranging;
   private long lastCut;
   private long lastCutAtMillis;
   private double millis;
 
-  void adopt(boolean rearranging, long owned, long followed) {
-    // Each step of a move or a split waits for a safe cut.
-    isRearranging = rearranging;
+  void adopt(long owned, long followed) {
     ownedCount = Math.max(1, owned);
     followedCount = Math.max(1, followed);
   }
@@ -42,7 +39,7 @@ final class Spread {
   double saveMillis(long bytes, long deltaBytes) {
     double turn =
         Math.min(millis / (double) ownedCount, (double) deltaBytes / SHARD_BYTES_PER_MILLI_MIN);
-    return isRearranging ? 0 : turn * (double) bytes / (double) Math.max(1, deltaBytes);
+    return turn * (double) bytes / (double) Math.max(1, deltaBytes);
   }
 
   /** The turn for copying some bytes of another node's, which keeps pace with the saves. */

@@ -8,16 +8,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SpreadTest {
   @ParameterizedTest
   @CsvSource({
-    "2000, 1000000000, false, 1200",
-    "60000, 1000000000, false, 1200",
-    "500, 1000000000, false, 300",
-    "2000, 10000, false, 8",
-    "2000, 1000000000, true, 0"
+    "2000, 1000000000, 1200",
+    "60000, 1000000000, 1200",
+    "500, 1000000000, 300",
+    "2000, 10000, 8"
   })
   void savesAndCopiesEndTogetherAndBeforeTheNextCut(
-      long intervalMillis, long deltaBytes, boolean isRearranging, double expectedMillis) {
+      long intervalMillis, long deltaBytes, double expectedMillis) {
     Spread spread = new Spread();
-    spread.adopt(isRearranging, 8, 16);
+    spread.adopt(8, 16);
     spread.noteCut(100, 7000);
     spread.noteCut(200, 7000 + intervalMillis);
     spread.noteCut(200, 7001 + intervalMillis);

@@ -82,7 +82,7 @@ class LocalFailureTest {
     process.setWorkerTaskMicros(10_000);
     writeFor(20);
     assertThat(member().slow()).isTrue();
-    assertThat(ownedCount()).isOne();
+    assertThat(ownedCount()).isZero();
     process.setWorkerTaskMicros(0);
     console.scheduler.runFor(60 * SECOND);
     writeFor(10);

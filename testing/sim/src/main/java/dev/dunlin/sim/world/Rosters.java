@@ -27,7 +27,7 @@ public final class Rosters {
     return newest;
   }
 
-  /** Nodes rest between the steps of a move or a split, but another roster must still follow. */
+  /** A move or a split takes a while to prepare, but another roster must still follow. */
   public long stillForMicros() {
     return newest.isRearranging() ? 0 : scheduler.nowMicros() - changedMicros;
   }

@@ -1,0 +1,36 @@
+package dev.dunlin.engine.shadow;
+
+import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
+
+/** Why a shard is to move, which says how long the move may wait for a shadow that lags. */
+enum Urgency {
+  /** A slow owner holds the versions up for longer than a cold successor does. */
+  SLOW_OWNER(4_000),
+
+  /** Supervisors commonly kill a process 30 s after they ask it to stop. */
+  STOP(15_000),
+
+  /** In an overload no shadow keeps up, and these must still come to an end. */
+  DRAIN_OR_SPLIT(30_000),
+
+  /** A node that cannot keep up with a shard would hold the whole cluster up as its owner. */
+  BALANCE(300_000);
+
+  final long patienceMillis;
+
+  Urgency(long patienceMillis) {
+    this.patienceMillis = patienceMillis;
+  }
+
+  static Urgency of(Shard shard, Roster roster) {
+    Member owner = roster.member(shard.owner()).orElseThrow();
+    if (owner.slow() && !shard.splitting()) {
+      return SLOW_OWNER;
+    } else if (owner.stopping()) {
+      return STOP;
+    }
+    return owner.draining() || shard.splitting() ? DRAIN_OR_SPLIT : BALANCE;
+  }
+}
