@@ -26,7 +26,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,8 +48,8 @@ final class Graph implements Normaliser.Operators {
   private final SortedSet<Integer> multiplying = new TreeSet<>();
   private final SortedSet<RelationId> uncopyable = new TreeSet<>();
 
-  /** The joins that may lack columns. It is empty between epochs. */
-  private final SortedSet<Integer> joinsToWiden = new TreeSet<>();
+  private final JoinMoves joinMoves = new JoinMoves(this, placer);
+  private final AggregateMoves aggregateMoves = new AggregateMoves(this, placer);
 
   private IntTrie<Node> nodes = new IntTrie<>();
   private IntTrie<ViewPlan> views = new IntTrie<>();
@@ -61,7 +60,7 @@ final class Graph implements Normaliser.Operators {
   private int planVersion;
 
   SharedPlan plan() {
-    widenJoins(_ -> true);
+    joinMoves.widen(_ -> true);
     return new SharedPlan(
         nodes,
         views,
@@ -119,6 +118,32 @@ final class Graph implements Normaliser.Operators {
     if (operator.step() instanceof Step.Table table) {
       tables.put(table.scan().relation(), table);
     }
+  }
+
+  JoinMoves joinMoves() {
+    return joinMoves;
+  }
+
+  AggregateMoves aggregateMoves() {
+    return aggregateMoves;
+  }
+
+  Thresholds thresholds() {
+    return thresholds;
+  }
+
+  void setThresholds(Thresholds changed) {
+    thresholds = changed;
+  }
+
+  /** The number for a new operator. */
+  int newNumber() {
+    return nextOperator++;
+  }
+
+  /** Puts an operator in place of the one with its number, whose readers stay. */
+  void put(Operator operator) {
+    nodes = nodes.with(operator.number(), nodes.get(operator.number()).withOperator(operator));
   }
 
   Cursors cursors() {
@@ -234,7 +259,7 @@ final class Graph implements Normaliser.Operators {
   /** Adds a view, or puts it in place of the one with its id. */
   void addView(ViewPlan view) {
     // Older joins wait for the plan, so that their rows move once for all views of an epoch.
-    widenJoins(cursors::isUnplanned);
+    joinMoves.widen(cursors::isUnplanned);
     ViewPlan old = views.find(view.id().number());
     views = views.with(view.id().number(), view);
     update(nodes.get(view.tail().source()).withMoreViews(1));
@@ -262,7 +287,7 @@ final class Graph implements Normaliser.Operators {
   void moveCursor(int source, long to) {
     Node node = nodes.find(source);
     for (Tap tap : node == null ? List.<Tap>of() : cursors.move(node, to)) {
-      mayWiden(tap.feed().target());
+      joinMoves.mayWiden(tap.feed().target());
       if (tap.retiring()) {
         disconnect(List.of(tap.feed()));
         forget(tap.feed());
@@ -272,68 +297,13 @@ final class Graph implements Normaliser.Operators {
     }
   }
 
-  private void mayWiden(int operator) {
-    if (step(operator) instanceof Step.Join) {
-      joinsToWiden.add(operator);
-    }
-  }
-
-  private void forget(Feed retired) {
+  void forget(Feed retired) {
     Node target = nodes.get(retired.target());
     List<Feed> rest =
         target.operator().feeds().stream()
             .filter(feed -> feed.number() != retired.number())
             .toList();
     update(target.withOperator(target.operator().withInput(target.operator().step(), rest)));
-  }
-
-  /** Takes a join a step onwards or back, by sending one side through another inlet. */
-  void move(Spreading spreading, boolean onwards) {
-    reroute(spreading.join().number(), spreading.movingSide(onwards), !onwards);
-  }
-
-  /**
-   * Gives the joins the columns that their new readers want, the last join first, since it reads
-   * the others. One whose rows are on their way waits until those have come.
-   */
-  private void widenJoins(IntPredicate isDue) {
-    while (!joinsToWiden.isEmpty() && isDue.test(joinsToWiden.getLast())) {
-      int number = joinsToWiden.removeLast();
-      Node node = nodes.find(number);
-      if (node != null && (cursors.isUnplanned(number) || node.operator().canMove(nodes))) {
-        for (int side = 0; side < JoinLayout.SIDES; side++) {
-          if (new JoinInputs(node, nodes).isTooNarrow(side)) {
-            reroute(number, side, JoinInputs.current(node.operator(), side).isByKey());
-          }
-        }
-      }
-    }
-  }
-
-  /**
-   * Sends a side of a join through the inlet that is placed so, and has the columns that are read.
-   */
-  private void reroute(int number, int side, boolean isByKey) {
-    Operator join = nodes.get(number).operator();
-    Inlet.JoinSide inlet =
-        placer.inletFor(join, new JoinInputs(nodes.get(number), nodes).way(side, isByKey));
-    if (!join.inlets().contains(inlet)) {
-      join = join.withInlets(Step.concat(join.inlets(), List.of(inlet)));
-    }
-    List<Feed> old = JoinInputs.feedsOf(join, side);
-    List<Feed> feeds = placer.feeds(JoinInputs.arms((Step.Join) join.step(), inlet), number, inlet);
-    if (!cursors.isUnplanned(number)) {
-      replaceFeeds(join, old, feeds);
-      return;
-    }
-    // The old feeds have carried nothing, so they have nothing to take back.
-    List<Feed> kept = JoinInputs.feedsOf(join, 1 - side);
-    nodes =
-        nodes.with(
-            number,
-            nodes.get(number).withOperator(join.withInput(join.step(), Step.concat(kept, feeds))));
-    connect(feeds);
-    disconnect(old);
   }
 
   /**
@@ -360,92 +330,6 @@ final class Graph implements Normaliser.Operators {
               .withInput(step, Step.concat(join.feeds(), feeds));
     }
     return join;
-  }
-
-  /** Takes an aggregate through the next step of its split. */
-  void move(ValueSplit split) {
-    Family family = Family.of(split.aggregate());
-    Operator aggregate =
-        placer.addInlet(
-            split.aggregate(),
-            family.as(split.hasHelpers() ? Family.Kind.COUNTS : Family.Kind.VALUES));
-    int number = aggregate.number();
-    Inlet added = aggregate.inlets().getLast();
-    if (split.hasHelpers()) {
-      List<Feed> old = split.distinctFeeds(nodes);
-      replaceFeeds(aggregate, old, old.stream().map(feed -> placer.reroute(feed, added)).toList());
-      return;
-    }
-    List<Feed> feeds =
-        new ArrayList<>(
-            placer.taggedFeeds(family.input(split.rest()), number, aggregate.inlets().getFirst()));
-    for (Measure measure : split.measures()) {
-      Step.Aggregate step = split.helper(measure);
-      Operator helper =
-          add(
-              placer
-                  .placeBefore(
-                      aggregate.stage(), nextOperator++, step, lineage(step), upstream(step))
-                  .withPlanVersion(aggregate.planVersion()));
-      Arm rows = Arm.of(helper.number(), Family.of(helper).output(step, step.measures()));
-      feeds.addAll(
-          placer.taggedFeeds(family.input(split.fromHelper(measure, rows)), number, added));
-    }
-    replaceFeeds(aggregate, aggregate.feeds(), feeds);
-  }
-
-  /** Starts to move the aggregates of a shuffle behind a threshold, if they can have one. */
-  void addThreshold(int aggregate, ThresholdMove.Phase phase) {
-    ThresholdDesign.around(aggregate, nodes, views, thresholds.excluded())
-        .ifPresent(step -> {
-          Operator threshold =
-              add(
-                  placer
-                      .placeThreshold(
-                          nodes.get(aggregate).operator().stage(),
-                          nextOperator++,
-                          step,
-                          lineage(step),
-                          upstream(step))
-                      .withPlanVersion(nodes.get(aggregate).operator().planVersion()));
-          thresholds = thresholds.with(threshold.number());
-          step.bounds()
-              .forEach(bound -> refeed(nodes.get(bound.aggregate()).operator(), threshold, phase));
-        });
-  }
-
-  void move(ThresholdMove move, ThresholdOrder order) {
-    Operator threshold = move.threshold();
-    ThresholdMove.Phase phase = move.phase();
-    if (order == ThresholdOrder.OUT) {
-      thresholds = thresholds.excluding(move.members().stream().map(Operator::number).toList());
-    }
-    if (order == ThresholdOrder.IN
-        && phase == ThresholdMove.Phase.ALL_ROWS
-        && !thresholds.isLeft(move)) {
-      move.members()
-          .forEach(member -> refeed(member, threshold, ThresholdMove.Phase.BOUNDED_GROUPS));
-    } else if (order == ThresholdOrder.OUT && phase == ThresholdMove.Phase.BOUNDED_GROUPS) {
-      move.members().forEach(member -> refeed(member, threshold, ThresholdMove.Phase.ALL_ROWS));
-    } else if (order == ThresholdOrder.OUT && phase == ThresholdMove.Phase.ALL_ROWS) {
-      move.members()
-          .forEach(member ->
-              refeed(member, List.of(), Family.of(member).input((Step.Aggregate) member.step())));
-      refeed(threshold, threshold.feeds(), move.emptyInput());
-    } else if (order == ThresholdOrder.DROP && phase == ThresholdMove.Phase.DRAINED) {
-      List<Feed> feeds = move.node().allFeeds();
-      feeds.forEach(this::forget);
-      disconnect(feeds);
-    }
-  }
-
-  private void refeed(Operator member, Operator threshold, ThresholdMove.Phase phase) {
-    refeed(member, member.feeds(), ThresholdMove.input(threshold, member, phase));
-  }
-
-  private void refeed(Operator member, List<Feed> old, List<Arm> input) {
-    replaceFeeds(
-        member, old, placer.taggedFeeds(input, member.number(), member.inlets().getFirst()));
   }
 
   /** Cuts an operator off from its sources and from sharing. It feeds no other. */
@@ -514,11 +398,11 @@ final class Graph implements Normaliser.Operators {
   }
 
   /** Puts new feeds in place of some of an operator's. */
-  private Operator replaceFeeds(Operator target, List<Feed> old, List<Feed> feeds) {
+  Operator replaceFeeds(Operator target, List<Feed> old, List<Feed> feeds) {
     List<Feed> kept = target.feeds().stream().filter(feed -> !old.contains(feed)).toList();
     Operator operator =
         target.withInput(target.step(), Step.concat(kept, Step.concat(feeds, retire(old))));
-    nodes = nodes.with(target.number(), nodes.get(target.number()).withOperator(operator));
+    put(operator);
     connect(feeds);
     disconnect(old.stream().filter(feed -> !isTap(feed)).toList());
     return operator;
@@ -556,7 +440,7 @@ final class Graph implements Normaliser.Operators {
               lineage.multiplies(),
               lineage.amplified());
     }
-    int number = nextOperator++;
+    int number = newNumber();
     Operator operator =
         step instanceof Step.Join join
             ? withInputs(
@@ -579,7 +463,7 @@ final class Graph implements Normaliser.Operators {
     return placer.acquireStage(upstream(join), isApart ? number : Stages.NO_JOIN);
   }
 
-  private Operator add(Operator operator) {
+  Operator add(Operator operator) {
     nodes = nodes.with(operator.number(), new Node(operator));
     connect(operator.feeds());
     if (operator.lineage().multiplies()) {
@@ -630,22 +514,22 @@ final class Graph implements Normaliser.Operators {
     disconnect(operator.feeds());
   }
 
-  private void connect(List<Feed> feeds) {
+  void connect(List<Feed> feeds) {
     for (Feed feed : feeds) {
-      mayWiden(feed.source());
+      joinMoves.mayWiden(feed.source());
       Node source = nodes.get(feed.source());
       update(needsTap(feed) ? source.with(cursors.newTap(feed, false)) : source.with(feed));
     }
   }
 
-  private void disconnect(List<Feed> feeds) {
+  void disconnect(List<Feed> feeds) {
     for (Feed feed : feeds) {
       placer.release(feed);
       update(nodes.get(feed.source()).without(feed));
     }
   }
 
-  private Set<Integer> upstream(Step step) {
+  Set<Integer> upstream(Step step) {
     return step.inputs().stream()
         .flatMap(List::stream)
         .map(arm -> nodes.get(arm.source()).operator())

@@ -140,7 +140,7 @@ public final class SharedPlanner implements Planner {
         .ifPresent(it -> move(it, true));
     ValueSplit.of(operator, graph.nodes())
         .ifPresent(split -> {
-          graph.move(split);
+          graph.aggregateMoves().move(split);
           plan = null;
         });
   }
@@ -153,19 +153,21 @@ public final class SharedPlanner implements Planner {
   }
 
   private void move(Spreading join, boolean onwards) {
-    graph.move(join, onwards);
+    graph.joinMoves().move(join, onwards);
     plan = null;
   }
 
   @Override
   public void moveThreshold(int operator, ThresholdOrder order) {
-    ThresholdMove.of(operator, graph.nodes()).ifPresent(move -> graph.move(move, order));
+    ThresholdMove.of(operator, graph.nodes())
+        .ifPresent(move -> graph.aggregateMoves().move(move, order));
     if (order == ThresholdOrder.IN) {
-      graph.addThreshold(operator, ThresholdMove.Phase.ALL_ROWS);
+      graph.aggregateMoves().addThreshold(operator, ThresholdMove.Phase.ALL_ROWS);
     } else if (order == ThresholdOrder.IN_AT_ONCE) {
       graph
           .cursors()
-          .withoutTaps(() -> graph.addThreshold(operator, ThresholdMove.Phase.BOUNDED_GROUPS));
+          .withoutTaps(() ->
+              graph.aggregateMoves().addThreshold(operator, ThresholdMove.Phase.BOUNDED_GROUPS));
     }
     plan = null;
   }
