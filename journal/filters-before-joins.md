@@ -26,7 +26,7 @@ The fence goes only on filtered inputs of a join where neither side is joined on
 takes, so sharing it is safe. With Tollgate's 3,000 views on three nodes, `EXPLAIN` showed three join operators, read by 450, 180
 and 120 views. The price is that many-to-many joins with different filters each have their own state.
 
-Views now log a plan version, and under the new one the planner keeps such filters below the join by itself, and [shares the right rows](joins-in-the-tree.md#sharing). It ignores the fence.
+Views now log a plan version, and under the new one the planner keeps such filters below the join by itself, and [shares the right rows](joins-in-the-tree.md#sharing). So the binder no longer adds the fence, which only views of format 4 still have.
 
 ## Options for NOT IN
 

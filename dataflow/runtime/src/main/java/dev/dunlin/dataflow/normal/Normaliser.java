@@ -85,21 +85,9 @@ public final class Normaliser {
       case Rel.Partitioned step -> List.of(partitioned(step).filter(conditions));
       case Rel.Union union ->
           Arm.filter(
-              bounded(
-                  inputsWithRows(union).stream().flatMap(input -> arms(input).stream()).toList()),
+              bounded(union.inputs().stream().flatMap(input -> arms(input).stream()).toList()),
               conditions);
     };
-  }
-
-  /** The first plan version needs a union with no rows added to keep filters below a join. */
-  private List<Rel> inputsWithRows(Rel.Union union) {
-    List<Rel> some =
-        union.inputs().stream()
-            .filter(input -> !(input instanceof Rel.Values values && values.rows().isEmpty()))
-            .toList();
-    return some.isEmpty() || planVersion == Relation.View.FIRST_PLAN_VERSION
-        ? union.inputs()
-        : some;
   }
 
   private List<Arm> bounded(List<Arm> arms) {
