@@ -112,6 +112,11 @@ public final class Batch {
     return picked;
   }
 
+  /** The same rows and weights, with the columns from {@code from} up to {@code to - 1}. */
+  public Batch withColumns(int from, int to) {
+    return new Batch(Arrays.copyOfRange(columns, from, to), weights);
+  }
+
   /** The same rows and weights with other columns. */
   public Batch withColumns(List<Column> others) {
     return new Batch(others, weights);

@@ -66,7 +66,7 @@ public final class CachedPartitions implements OperatorState, Warmable {
     cache.begin(stores);
     int[] ids = keys.findOrAdd(rows);
     int[] misses = cache.misses();
-    stores.get(0, keys.keys(misses), misses.length, partitions::load);
+    cache.forMisses(stores).get(0, keys.keys(misses), misses.length, partitions::load);
     int[] touched = Ids.where(ids, cache::use);
     if (partitions instanceof RankState rank && isCut) {
       RankCut cut = new RankCut(rank, keys, stores);

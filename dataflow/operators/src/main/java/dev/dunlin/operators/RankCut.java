@@ -96,6 +96,13 @@ final class RankCut {
   /** {@code ids} has the partition of each row, and {@code touched} has each of those once. */
   void apply(Batch rows, int[] ids, int[] touched, @Nullable Consumer<Batch> changes) {
     Cells both = Cells.beside(sorted.rows(), Cells.of(rank.sorting.widen(rows).columns()));
+    int[] lastRows = new int[ids.length];
+    int lastCount = 0;
+    for (int id : ids) {
+      lastRows[lastCount] = lastCached(id);
+      lastCount += lastRows[lastCount] == NONE ? 0 : 1;
+    }
+    sorted.rows().warm(lastRows, lastCount);
     int[] sides = new int[ids.length];
     for (int row = 0; row < ids.length; row++) {
       int last = lastCached(ids[row]);
@@ -123,7 +130,7 @@ final class RankCut {
     refill(weakened.toArray(), toRest);
     List<Batch> shown = new ArrayList<>();
     rank.flush(placed -> {
-      shown.add(placed.withColumns(placed.columns().subList(0, rank.width)));
+      shown.add(placed.withColumns(0, rank.width));
       if (changes != null) {
         changes.accept(placed);
       }

@@ -29,6 +29,7 @@ import java.util.function.Consumer;
  * first, so the walk knows of them before it gives a place.
  */
 public final class RankState implements PartitionedState {
+  private static final int WARM_PARTITIONS = 32;
   private static final int ROOT = 0;
 
   /** How many of a partition's rows this epoch has touched. */
@@ -93,6 +94,10 @@ public final class RankState implements PartitionedState {
     }
     Output output = new Output(out);
     for (int i = 0; i < touchedPartitions.size(); i++) {
+      if (i % WARM_PARTITIONS == 0) {
+        sorted.warmSets(
+            touchedPartitions.buffer, i, Math.min(touchedPartitions.size(), i + WARM_PARTITIONS));
+      }
       walk(touchedPartitions.get(i), false, output);
     }
     output.emit();

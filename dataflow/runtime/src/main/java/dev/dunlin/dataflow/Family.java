@@ -83,7 +83,7 @@ record Family(
         runs.add(from, to);
       }
     }
-    Batch rows = tagged.withColumns(tagged.columns().subList(TAG_COLUMNS, tagged.width()));
+    Batch rows = tagged.withColumns(TAG_COLUMNS, tagged.width());
     if (numbers.size() == 1 && ends.get(0) == tags.length) {
       out.accept(numbers.get(0), rows);
       return;

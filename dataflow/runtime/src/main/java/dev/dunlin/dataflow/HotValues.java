@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
@@ -18,12 +19,17 @@ final class HotValues {
    */
   private static final int OTHER_ROWS_PER_VALUE = 4;
 
+  private static final int DRAWS_MAX = 16;
+
   private final Majority groups = new Majority();
   private int aggregate = -1;
   private long draws;
 
   void add(List<Section> sections, SharedPlan plan) {
     long otherRows = 0;
+    long valueRows = 0;
+    long keyRowsMax = 0;
+    IntLongHashMap rowsByPool = new IntLongHashMap();
     List<Section> values = new ArrayList<>();
     for (Section section : sections) {
       if (Shuffle.hasLane(section.lane())) {
@@ -32,18 +38,31 @@ final class HotValues {
           && plan.inletsByLane().get(section.lane()) instanceof Inlet.Partials inlet
           && section.lane() > inlet.firstLane()
           && section.target() instanceof Section.ByKey(List<Integer> key)) {
-        groups.add(section.rows(), key);
         values.add(section);
+        valueRows += section.rows().size();
+        // An operator's number is in a scattered key, so no other family can have that key.
+        int pool = key.contains(0) ? inlet.firstLane() : -1;
+        keyRowsMax = Math.max(keyRowsMax, rowsByPool.addTo(pool, section.rows().size()));
       } else {
         otherRows += section.rows().size();
       }
     }
-    groups.oppose(otherRows / OTHER_ROWS_PER_VALUE);
-    drawAggregate(values);
+    long opposingRows = otherRows / OTHER_ROWS_PER_VALUE;
+    if (groups.lead() == 0 && 2 * keyRowsMax <= valueRows + opposingRows) {
+      // No key can have most of these rows, so none need be looked at.
+      return;
+    }
+    values.forEach(
+        section -> groups.add(section.rows(), ((Section.ByKey) section.target()).columns()));
+    groups.oppose(opposingRows);
+    int drawCount = groups.lead() > 0 ? DRAWS_MAX : 0;
+    while (drawCount-- > 0 && !drawAggregate(values)) {
+      // A leading key has a fifth of the values or more, so a few draws find one.
+    }
   }
 
   /** Many aggregates may have the leading key. The more values one has, the sooner it is drawn. */
-  private void drawAggregate(List<Section> values) {
+  private boolean drawAggregate(List<Section> values) {
     long total = values.stream().mapToLong(section -> section.rows().size()).sum();
     long row = Math.floorMod(Hashing.combine(0, draws++), Math.max(1, total));
     for (Section section : values) {
@@ -52,9 +71,11 @@ final class HotValues {
           && row < rows.size()
           && groups.isLeading(rows, ((Section.ByKey) section.target()).columns(), (int) row)) {
         aggregate = (int) ((LongColumn) rows.column(0)).values()[(int) row];
+        return true;
       }
       row -= rows.size();
     }
+    return false;
   }
 
   /** An aggregate of the leading key, if it can be split further. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A few keys of what one shard has lately sent on each route. A row is drawn in proportion to the
- * rows that were folded into it, at the cost of two passes over the weights.
+ * rows that were folded into it, at the cost of a pass over the weights.
  */
 public final class KeySamples {
   private static final int SAMPLES_PER_SEND = 2;
@@ -100,14 +100,19 @@ public final class KeySamples {
 
   public void add(int route, long epoch, List<Section> sections, Plan plan) {
     long total = 0;
-    for (Section section : sections) {
-      for (long weight : section.rows().weights()) {
-        total += rowsIn(weight);
-      }
+    long[] rowCounts = new long[sections.size()];
+    for (int at = 0; at < rowCounts.length; at++) {
+      rowCounts[at] = rowsIn(sections.get(at).rows());
+      total += rowCounts[at];
     }
     long stride = Math.max(1, total / SAMPLES_PER_SEND);
     long untilNext = Math.floorMod(Hashing.combine(epoch, total), stride);
-    for (Section section : sections) {
+    for (int at = 0; at < rowCounts.length; at++) {
+      if (untilNext >= rowCounts[at]) {
+        untilNext -= rowCounts[at];
+        continue;
+      }
+      Section section = sections.get(at);
       long[] weights = section.rows().weights();
       for (int row = 0; row < weights.length; row++) {
         untilNext -= rowsIn(weights[row]);
@@ -181,6 +186,14 @@ public final class KeySamples {
    * range.
    */
   private static long rowsIn(long weight) {
-    return Math.clamp(Math.abs(weight), 1, Integer.MAX_VALUE);
+    return Math.min(Math.max(Math.abs(weight), 1), Integer.MAX_VALUE);
+  }
+
+  private static long rowsIn(Batch rows) {
+    long count = 0;
+    for (long weight : rows.weights()) {
+      count += rowsIn(weight);
+    }
+    return count;
   }
 }

@@ -263,8 +263,8 @@ final class StagePass {
   }
 
   private boolean hasReaders(Running operator) {
-    return operator.node.feedsAnyRowsAt(epoch.plan.fills().cursorOf(operator.number))
-        || epoch.watchers.watches(operator.number);
+    return epoch.watchers.watches(operator.number)
+        || operator.node.feedsAnyRowsAt(epoch.plan.fills().cursorOf(operator.number));
   }
 
   private boolean advanceFused(Running operator, Multiplier join) {

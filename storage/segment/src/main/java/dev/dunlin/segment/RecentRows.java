@@ -47,6 +47,10 @@ final class RecentRows {
     entries.add(new Entry(epoch, rows, start, start + rows.size(), weight, times));
   }
 
+  long firstEpoch() {
+    return entries.getFirst().epoch();
+  }
+
   void forEachBatch(Consumer<Batch> out) {
     entries.forEach(entry -> out.accept(entry.rows()));
   }

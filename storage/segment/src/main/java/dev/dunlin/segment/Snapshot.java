@@ -20,8 +20,14 @@ public final class Snapshot {
   private final RowSet rows;
   private final long version;
   private final TimeRange times;
+  private final long lastChange;
 
   Snapshot(RowSet rows, long version, TimeRange times) {
+    this(rows, version, times, Long.MAX_VALUE);
+  }
+
+  private Snapshot(RowSet rows, long version, TimeRange times, long lastChange) {
+    this.lastChange = lastChange;
     this.rows = rows;
     this.version = version;
     this.times = times;
@@ -30,7 +36,15 @@ public final class Snapshot {
   /** Only the rows whose time column is in a range. Runs that lie outside it cost nothing. */
   public Snapshot within(TimeRange range) {
     check(rows.layout().timeColumn() != Layout.NO_TIME, "the store has no time column");
-    return new Snapshot(rows, version, range);
+    return new Snapshot(rows, version, range, lastChange);
+  }
+
+  /**
+   * For keys that no epoch after this one has changed. Later batches are then left alone, and so
+   * need no index.
+   */
+  public Snapshot unchangedAfter(long epoch) {
+    return new Snapshot(rows, version, times, epoch);
   }
 
   /**
@@ -160,6 +174,8 @@ public final class Snapshot {
   }
 
   private Sources sources() {
-    return rows.sources(version, times);
+    Sources sources = rows.sources(version, times);
+    sources.recents().removeIf(recent -> recent.firstEpoch() > lastChange);
+    return sources;
   }
 }

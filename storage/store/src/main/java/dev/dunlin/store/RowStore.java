@@ -195,7 +195,7 @@ public final class RowStore implements Cells {
   }
 
   /** Brings the first {@code count} of these rows into the processor's cache, all at once. */
-  void warm(int[] ids, int count) {
+  public void warm(int[] ids, int count) {
     int read = 0;
     for (int i = 0; i < count; i++) {
       read += records.page(ids[i]).touch(Records.slot(ids[i]));

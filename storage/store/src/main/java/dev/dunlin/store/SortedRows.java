@@ -31,6 +31,9 @@ public final class SortedRows {
 
   private static final int WARM_ROWS = 64;
 
+  /** How many rows of each set are worth warming, on average. */
+  private static final int WARM_SET_ROWS = 24;
+
   /** A shard has thousands of these, so even a small one is seldom in the processor's cache. */
   private static final int WARM_SIZE_MIN = 512;
 
@@ -172,6 +175,36 @@ public final class SortedRows {
   /** The highest row of a set, or {@link RowStore#NONE}. */
   public int last(int owner) {
     return end(owner, HIGHER);
+  }
+
+  /**
+   * Reads the top levels of some sets side by side, so that their cache misses overlap. A small set
+   * can then be walked with no wait.
+   */
+  public void warmSets(int[] ownerIds, int from, int to) {
+    if (rows.size() < WARM_SIZE_MIN) {
+      return;
+    }
+    int[] level = new int[WARM_SET_ROWS * (to - from)];
+    int[] next = new int[level.length + 2];
+    int count = 0;
+    for (int at = from; at < to; at++) {
+      level[count] = owners.link(ownerIds[at], rootNumber);
+      count += level[count] == NONE ? 0 : 1;
+    }
+    for (int left = level.length; count > 0 && count <= left; ) {
+      rows.warm(level, count);
+      left -= count;
+      int found = 0;
+      for (int at = 0; at < count && found <= left; at++) {
+        for (int side = LOWER; side <= HIGHER; side++) {
+          next[found] = rows.link(level[at], side);
+          found += next[found] == NONE ? 0 : 1;
+        }
+      }
+      count = found;
+      System.arraycopy(next, 0, level, 0, Math.min(count, level.length));
+    }
   }
 
   /** Starts a walk of one set, and returns its lowest row. Any other call ends the walk. */

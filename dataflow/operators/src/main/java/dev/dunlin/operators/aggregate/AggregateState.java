@@ -163,12 +163,15 @@ public final class AggregateState implements OperatorState, Warmable {
         totals -> fill(totals, known, isLazy, stores));
     for (InputPart part : input) {
       Bag bag = layout.bagOf(part.number());
-      // A picker must not see a value that comes and goes within the call.
-      boolean needsNet = bag != null && !bag.pickers.isEmpty() && part.rows().hasDeletes();
+      boolean needsNet = bag != null && bag.needsNetChanges() && part.rows().hasDeletes();
       Batch rows = needsNet ? Folding.consolidate(part.rows()) : part.rows();
       updates.add(new Update(part.number(), bag, rows, table.findOrAdd(rows)));
     }
-    loadBags(groups.loadTotals(cache.misses(), stores), isLazy, stores);
+    int[] misses = cache.misses();
+    if (misses.length > 0) {
+      Stores earlier = cache.forMisses(stores);
+      loadBags(groups.loadTotals(misses, earlier), isLazy, earlier);
+    }
     int[] touched = isNew ? table.findOrAdd(EMPTY_KEY) : firstUses(updates);
 
     if (!isLazy && hasStale) {

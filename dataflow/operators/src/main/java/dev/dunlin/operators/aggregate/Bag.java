@@ -58,7 +58,17 @@ final class Bag {
   }
 
   boolean hasOnlyExtremes() {
-    return distinctTotals.isEmpty() && pickers.stream().allMatch(Extreme.class::isInstance);
+    for (Picker picker : pickers) {
+      if (!(picker instanceof Extreme)) {
+        return false;
+      }
+    }
+    return distinctTotals.isEmpty();
+  }
+
+  /** Whether some picker must not see a value that comes and goes within one call. */
+  boolean needsNetChanges() {
+    return !pickers.isEmpty() && !hasOnlyExtremes();
   }
 
   boolean isOnlyCounted() {

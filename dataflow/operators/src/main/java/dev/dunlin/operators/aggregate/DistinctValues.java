@@ -47,7 +47,11 @@ final class DistinctValues {
       }
     }
     if (!asked.isEmpty()) {
-      long[] stored = stores.saved(part).weights(changes.gather(asked.buffer, 0, asked.size()));
+      long[] stored =
+          cache
+              .forMisses(stores)
+              .saved(part)
+              .weights(changes.gather(asked.buffer, 0, asked.size()));
       for (int at = 0; at < stored.length; at++) {
         table.setNumber(ids[asked.get(at)], WEIGHT, stored[at]);
       }

@@ -48,7 +48,9 @@ final class Extreme implements Picker {
 
   @Override
   public void change(KeyTable groups, int[] ids, Column values, long[] weights) {
-    add(groups, ids, values, weights, false);
+    // The inserts go first, so that no value is deleted before it has come.
+    add(groups, ids, values, weights, 1, false);
+    add(groups, ids, values, weights, -1, false);
   }
 
   @Override
@@ -79,11 +81,17 @@ final class Extreme implements Picker {
 
   @Override
   public void read(KeyTable groups, int[] ids, Column values, long[] weights) {
-    add(groups, ids, values, weights, true);
+    add(groups, ids, values, weights, 1, true);
+    add(groups, ids, values, weights, -1, true);
   }
 
-  private void add(KeyTable groups, int[] ids, Column values, long[] weights, boolean isReading) {
+  /** Takes the rows whose weights have this sign. */
+  private void add(
+      KeyTable groups, int[] ids, Column values, long[] weights, int sign, boolean isReading) {
     for (int row = 0; row < ids.length; row++) {
+      if (Long.signum(weights[row]) != sign) {
+        continue;
+      }
       int id = ids[row];
       long copies = groups.number(id, pick.state());
       int order = copies == 0 ? -1 : compare(values, row, groups, id);

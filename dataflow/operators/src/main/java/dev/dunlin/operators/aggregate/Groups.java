@@ -39,9 +39,7 @@ final class Groups {
 
   /** Reads part 0 of groups that are new in the table, and gives those that have rows. */
   int[] loadTotals(int[] ids, Stores stores) {
-    if (ids.length > 0) {
-      loadPart(0, ids, stores);
-    }
+    loadPart(0, ids, stores);
     return Ids.where(ids, this::hasRows);
   }
 

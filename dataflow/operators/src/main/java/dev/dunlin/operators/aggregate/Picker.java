@@ -8,7 +8,8 @@ import dev.dunlin.operators.state.KeyTable;
  */
 sealed interface Picker permits Extreme, OrderedValues {
   /**
-   * Takes changes, in which no value is both added and deleted. Row counts are still the old ones.
+   * Takes changes, which are net if its bag {@link Bag#needsNetChanges needs that}. Row counts are
+   * still the old ones.
    */
   void change(KeyTable groups, int[] ids, Column values, long[] weights);
 

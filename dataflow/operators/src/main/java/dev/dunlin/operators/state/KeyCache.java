@@ -40,6 +40,7 @@ public final class KeyCache {
 
   private static final int IDLE_AGES_MAX = 2;
   private static final int SAMPLES = 16;
+  private static final long UNKNOWN = Long.MAX_VALUE;
 
   /** The time of a key that has none. It is later than the bound of an empty store. */
   private static final long TIMELESS = Long.MIN_VALUE + 1;
@@ -52,6 +53,9 @@ public final class KeyCache {
 
   /** Every stored key with a later time is in the table. */
   private long completeAfter;
+
+  /** Every key that a later epoch has changed is in the table. Unknown until the next call. */
+  private long intactAfter = UNKNOWN;
 
   private long calls;
   private long callsWhenAged;
@@ -73,6 +77,7 @@ public final class KeyCache {
   /** Starts a call of the operator. Every key that has any rows has some in part 0. */
   public void begin(Stores stores) {
     calls++;
+    intactAfter = Math.min(intactAfter, stores.epoch());
     firstNewId = table.size();
     if (firstNewId == 0) {
       missCostRows = 0;
@@ -117,6 +122,11 @@ public final class KeyCache {
     firstNewId = table.size();
     missCostRows = 0;
     nextCheckRows = MISS_COST_ROWS;
+  }
+
+  /** The stores, for reading the keys that this call has added to the table before it adds rows. */
+  public Stores forMisses(Stores stores) {
+    return stores.unchangedAfter(intactAfter);
   }
 
   public boolean isMiss(int id) {
@@ -192,12 +202,14 @@ public final class KeyCache {
         return true;
       }
       completeAfter = Math.max(completeAfter, timeOf(id));
+      intactAfter = UNKNOWN;
       return false;
     });
   }
 
   public void clear() {
     table.retain(_ -> false);
+    intactAfter = UNKNOWN;
   }
 
   /** The earliest window in use. A few samples are of late revisions, and those do not count. */

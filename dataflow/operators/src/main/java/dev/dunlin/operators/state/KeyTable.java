@@ -249,12 +249,14 @@ public final class KeyTable {
       }
     }
     if (size > 0) {
-      long read = 0;
+      warmSlots(hashes, from, to);
+      // A mispredicted search would hold up the reads after it, so those have a loop of their own.
+      int[] found = new int[to - from];
       for (int row = from; row < to; row++) {
-        read += slots[hashes[row] & (slots.length - 1)];
+        found[row - from] = Math.max(0, idIn(candidate(hashes[row], hashes[row])));
       }
-      for (int row = from; row < to; row++) {
-        int id = Math.max(0, idIn(candidate(hashes[row], hashes[row])));
+      long read = 0;
+      for (int id : found) {
         read += page(id)[start(id)] + page(id)[start(id) + stride - 1];
       }
       warmed += read;
@@ -309,17 +311,37 @@ public final class KeyTable {
 
   private void index() {
     slots = new int[4 * Integer.highestOneBit(Math.max(1, size))];
-    for (int id = 0; id < size; id++) {
-      int hash = 0;
-      for (int cell = 0; cell < keyCount; cell++) {
-        hash = mix(hash, page(id)[start(id) + cell]);
+    int[] hashes = new int[Math.min(size, WARM_ROWS)];
+    for (int from = 0; from < size; from += WARM_ROWS) {
+      int count = Math.min(WARM_ROWS, size - from);
+      for (int at = 0; at < count; at++) {
+        hashes[at] = hashOf(from + at);
       }
-      int slot = hash & (slots.length - 1);
-      while (slots[slot] != 0) {
-        slot = (slot + 1) & (slots.length - 1);
+      warmSlots(hashes, 0, count);
+      for (int at = 0; at < count; at++) {
+        int slot = hashes[at] & (slots.length - 1);
+        while (slots[slot] != 0) {
+          slot = (slot + 1) & (slots.length - 1);
+        }
+        slots[slot] = (hashes[at] & -slots.length) | (from + at + 1);
       }
-      slots[slot] = (hash & -slots.length) | (id + 1);
     }
+  }
+
+  private int hashOf(int id) {
+    int hash = 0;
+    for (int cell = 0; cell < keyCount; cell++) {
+      hash = mix(hash, page(id)[start(id) + cell]);
+    }
+    return hash;
+  }
+
+  private void warmSlots(int[] hashes, int from, int to) {
+    long read = 0;
+    for (int row = from; row < to; row++) {
+      read += slots[hashes[row] & (slots.length - 1)];
+    }
+    warmed += read;
   }
 
   private static int mix(int hash, long word) {
@@ -434,8 +456,12 @@ public final class KeyTable {
   }
 
   private static long[] wordsOf(Column objects) {
-    long[] hashes = new long[objects.size()];
-    Arrays.setAll(hashes, row -> Hashing.word(objects.cell(row)));
+    @Nullable Object[] cells = ((ObjectColumn) objects).values();
+    long[] hashes = new long[cells.length];
+    for (int row = 0; row < cells.length; row++) {
+      // Most are texts, which need no switch over the classes of cells.
+      hashes[row] = cells[row] instanceof String text ? text.hashCode() : Hashing.word(cells[row]);
+    }
     return hashes;
   }
 

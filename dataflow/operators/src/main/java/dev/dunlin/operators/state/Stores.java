@@ -21,6 +21,12 @@ public interface Stores {
 
   void add(int part, Batch rows);
 
+  /** The epoch whose rows it takes. */
+  long epoch();
+
+  /** For reading keys that no epoch after this one has changed, which costs less. */
+  Stores unchangedAfter(long epoch);
+
   /** Gives the rows of some keys, which are distinct. */
   default void get(int part, List<Column> keys, int size, Consumer<Batch> out) {
     if (size > 0) {
@@ -29,10 +35,19 @@ public interface Stores {
   }
 
   /** The stores as they are now, which take more rows as those of an epoch. */
-  record Live(IntFunction<RowSet> parts, long epoch) implements Stores {
+  record Live(IntFunction<RowSet> parts, long epoch, long lastChange) implements Stores {
+    public Live(IntFunction<RowSet> parts, long epoch) {
+      this(parts, epoch, Long.MAX_VALUE);
+    }
+
+    @Override
+    public Stores unchangedAfter(long other) {
+      return new Live(parts, epoch, other);
+    }
+
     @Override
     public Snapshot saved(int part) {
-      return parts.apply(part).latest();
+      return parts.apply(part).latest().unchangedAfter(lastChange);
     }
 
     @Override
@@ -52,6 +67,16 @@ public interface Stores {
     public Draft(IntFunction<RowSet> parts, long version) {
       this.parts = parts;
       this.version = version;
+    }
+
+    @Override
+    public long epoch() {
+      return version;
+    }
+
+    @Override
+    public Stores unchangedAfter(long epoch) {
+      return this;
     }
 
     @Override

@@ -19,8 +19,19 @@ final class RangeIndex {
 
   /** How many of the bounds a value that is equal to this one reaches. */
   int level(long number) {
-    int place = Arrays.binarySearch(bounds, number);
-    return place >= 0 ? place + 1 : -place - 1;
+    // Every search takes the same steps and has no branch, since no processor could predict one.
+    int level = 0;
+    for (int left = bounds.length; left > 1; left -= left / 2) {
+      level += left / 2 * reaches(number, bounds[level + left / 2 - 1]);
+    }
+    return level + reaches(number, bounds[level]);
+  }
+
+  /** 1 if a number is at least a bound, or else 0. */
+  private static int reaches(long number, long bound) {
+    long difference = number - bound;
+    long isBelow = difference ^ ((number ^ bound) & (difference ^ number));
+    return (int) (~isBelow >>> (Long.SIZE - 1));
   }
 
   /** For each level, end to end, the set of rows that reach it. All that have a value reach 0. */

@@ -43,6 +43,9 @@ final class Cells {
   /** The cache has every stored cell whose key hashes onto this arc, which starts at 0. */
   private Arc complete;
 
+  /** The epoch of its first rows. It has every cell of its windows that a later one has changed. */
+  private long firstEpoch = Long.MAX_VALUE;
+
   private final int[] heads = new int[WARM_CELLS];
 
   /** {@code isComplete} says that the store has no rows for the cells that will be asked for. */
@@ -62,13 +65,14 @@ final class Cells {
   /** The cell of each row. To be called before the rows are stored. */
   int[] find(Batch masked, Stores stores) {
     int firstNew = table.size();
+    firstEpoch = Math.min(firstEpoch, stores.epoch());
     int[] cells = table.findOrAdd(masked);
     if (!complete.isWhole()) {
       int[] added = IntStream.range(firstNew, table.size()).toArray();
       long[] hashes = Hashing.hash(table.keys(added), added.length);
       load(
           IntStream.of(added).filter(cell -> !complete.holds(hashes[cell - firstNew])).toArray(),
-          stores);
+          stores.unchangedAfter(firstEpoch));
     }
     return cells;
   }
