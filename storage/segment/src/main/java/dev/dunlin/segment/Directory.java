@@ -30,7 +30,7 @@ public final class Directory {
     WEIGHT(RunInfo::weight),
     EARLIEST(run -> run.times().earliest()),
     LATEST(run -> run.times().latest()),
-    MEDIAN_TIME(RunInfo::medianTime),
+
     DISCARDED_BEFORE(RunInfo::discardedBefore),
     TAG(run -> tagOf(run.layout()).orElse(0));
 
@@ -46,6 +46,12 @@ public final class Directory {
   private final long[] layoutPlaces;
   private final long[] offsets;
 
+  /**
+   * What this process has spent on turning to each run, counted in rows that a merge could have
+   * written meanwhile. It only guides merges, so threads may lose each other's counts.
+   */
+  private final long[] visitCosts;
+
   /** With 0 for any tag, which keeps them few. */
   private final List<Layout> layouts;
 
@@ -55,6 +61,7 @@ public final class Directory {
     this.columns = columns;
     this.layouts = layouts;
     offsets = new long[size() + 1];
+    visitCosts = new long[size()];
     for (int place = 0; place < size(); place++) {
       offsets[place + 1] = offsets[place] + get(Field.LENGTH, place);
     }
@@ -107,16 +114,20 @@ public final class Directory {
     return get(Field.DISCARDED_BEFORE, place);
   }
 
+  long rowCount(int place) {
+    return get(Field.ROW_COUNT, place);
+  }
+
+  long visitCost(int place) {
+    return visitCosts[place];
+  }
+
+  void noteVisit(int place, long costRows) {
+    visitCosts[place] += costRows;
+  }
+
   long latest(int place) {
     return get(Field.LATEST, place);
-  }
-
-  int timeColumn(int place) {
-    return layouts.get((int) layoutPlaces[place]).timeColumn();
-  }
-
-  long medianTime(int place) {
-    return get(Field.MEDIAN_TIME, place);
   }
 
   double negativeShare(int place) {
@@ -146,7 +157,6 @@ public final class Directory {
         get(Field.NEGATIVE_ROWS, place),
         get(Field.WEIGHT, place),
         new TimeRange(get(Field.EARLIEST, place), get(Field.LATEST, place)),
-        get(Field.MEDIAN_TIME, place),
         discardedBefore(place));
   }
 
@@ -179,7 +189,7 @@ public final class Directory {
         : layout;
   }
 
-  static void writeLayout(Layout layout, WireWriter out) {
+  private static void writeLayout(Layout layout, WireWriter out) {
     out.writeInts(layout.key()).writeInt(layout.sumCount());
     switch (layout.placement()) {
       case Placement.Everywhere _ -> out.writeByte(0);
@@ -189,7 +199,7 @@ public final class Directory {
     out.writeInt(layout.timeColumn()).writeEnum(layout.lookups());
   }
 
-  static Layout readLayout(WireReader in) {
+  private static Layout readLayout(WireReader in) {
     return new Layout(
         in.readInts(),
         in.readInt(),

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notes which rows of batches and blocks a read wants, and then decodes, sorts and folds them all
- * at once. It leaves out those of other times, and those that a run no longer counts.
+ * at once. It leaves out those of other times, and those of other shards.
  */
 final class Gathering {
   /** The rows of a block from one up to another, or only the listed ones. */
@@ -38,7 +38,7 @@ final class Gathering {
 
   /** Takes a block's rows from one up to another. */
   void add(Run run, Block block, int from, int to) {
-    if (run.countsAllRows() && !cutsThrough(run)) {
+    if (run.liesWithin(layout.timeColumn(), times) && !run.isMixed()) {
       add(new Part(block, from, to, null), to - from);
       return;
     }
@@ -54,10 +54,7 @@ final class Gathering {
     if (count == 0) {
       return;
     }
-    int kept = cutsThrough(run) ? within(block, layout.timeColumn(), times, rows, count) : count;
-    for (Floor floor : run.floors()) {
-      kept = within(block, floor.column(), TimeRange.since(floor.time()), rows, kept);
-    }
+    int kept = run.liesWithin(layout.timeColumn(), times) ? count : keepTimes(block, rows, count);
     kept = run.keepOwn(block, rows, kept);
     boolean isRange = kept > 0 && rows[kept - 1] - rows[0] == kept - 1;
     add(
@@ -115,28 +112,16 @@ final class Gathering {
     }
   }
 
-  /** Whether the run may have rows outside the wanted times. */
-  private boolean cutsThrough(Run run) {
-    if (times.equals(TimeRange.ALL)) {
-      return false;
-    }
-    TimeRange stored = run.info.timesIn(layout.timeColumn());
-    return !times.holds(stored.earliest()) || !times.holds(stored.latest());
-  }
-
-  private int within(Block block, int column, TimeRange range, int[] rows, int count) {
-    if (count == 0) {
-      return 0;
-    }
+  private int keepTimes(Block block, int[] rows, int count) {
     int first = rows[0];
     if (blockTimes.length <= rows[count - 1] - first) {
       blockTimes = new long[Math.min(block.rowCount, 2 * (rows[count - 1] - first + 1))];
     }
-    block.copyTimes(column, first, rows[count - 1] + 1, blockTimes);
+    block.copyTimes(layout.timeColumn(), first, rows[count - 1] + 1, blockTimes);
     int kept = 0;
     for (int i = 0; i < count; i++) {
       rows[kept] = rows[i];
-      kept += range.holds(blockTimes[rows[i] - first]) ? 1 : 0;
+      kept += times.holds(blockTimes[rows[i] - first]) ? 1 : 0;
     }
     return kept;
   }

@@ -51,26 +51,6 @@ public record Manifest(
     return Optional.empty();
   }
 
-  /** Hears of a run, by its segment's place in the manifest and its own in the directory. */
-  interface RunVisitor {
-    /** {@code floors} are those that the later segments record for its store. */
-    void accept(int segment, int place, RunInfo info, List<Floor> floors);
-  }
-
-  /** Visits a store's runs from the newest segment back to one. */
-  void forEachRun(long store, int oldest, RunVisitor visitor) {
-    List<Floor> floors = List.of();
-    for (int segment = segments.size() - 1; segment >= oldest; segment--) {
-      Directory runs = segments.get(segment).directory();
-      List<Floor> later = floors;
-      for (int at = runs.placeOf(store); at < runs.size() && runs.store(at) == store; at++) {
-        RunInfo info = runs.run(at);
-        visitor.accept(segment, at, info, later);
-        floors = Floor.with(floors, info);
-      }
-    }
-  }
-
   /** Gives all of one store's rows, those of a split's other half too. */
   public void scan(long store, SegmentSettings settings, Consumer<Batch> out) {
     StateTree tree = new StateTree(_ -> true, settings);

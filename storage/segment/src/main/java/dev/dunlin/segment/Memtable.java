@@ -97,7 +97,9 @@ final class Memtable {
         throw new AssertionError("version %d of a store that keeps none".formatted(version));
       }
       if (run == null) {
-        run = new Run(encoded.info(), ByteSource.of(encoded.bytes().array()), 0, null, cache);
+        run =
+            new Run(
+                encoded.info(), ByteSource.of(encoded.bytes().array()), 0, null, cache, _ -> {});
       }
       runs.add(run);
     }

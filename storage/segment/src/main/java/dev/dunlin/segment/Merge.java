@@ -7,19 +7,33 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges some neighbouring segments of a manifest into one, with one run for each store. It leaves
- * out what cancels, what belongs to another shard, and what is dropped or discarded at the
- * manifest's cut. So the outcome serves for that cut and later ones. Any one thread at a time may
- * run a step.
+ * Merges some neighbouring segments of a manifest into one. It leaves out what cancels, what
+ * belongs to another shard, and what is dropped or discarded at the manifest's cut. So the outcome
+ * serves for that cut and later ones. Any one thread at a time may run a step.
+ *
+ * <p>A store gets one run, unless joining its runs would gain little: they are long, few of their
+ * rows can fold, and this process seldom reads them. Such runs keep their bytes, and are joined
+ * once there are many. That spares them every other level of merges.
  */
 public final class Merge implements RunStream {
   /** What a step costs for each run before its first row, counted in rows. */
   private static final int RUN_COST_ROWS = 16;
 
-  private static final long CACHE_BYTES_MAX = 1 << 20;
+  static final int COPIED_BYTES_FOR_EACH_ROW = 32;
+
+  /** Room for the index page that each run is at. */
+  private static final long CACHE_BYTES_FOR_EACH_RUN = 32 << 10;
+
+  /** Runs may stay apart only if they have this many blocks on average, and few negative rows. */
+  private static final int APART_BLOCKS_MIN = 4;
+
+  private static final int ROWS_FOR_EACH_NEGATIVE_MIN = 16;
+
+  /** The outcome will be read for about this many times as long as the inputs have been. */
+  private static final int LIFE_FACTOR = 16;
 
   private final Manifest manifest;
-  private final MergePolicy.Choice choice;
+  private final List<Segment> inputs;
   private final LongPredicate isLive;
   private final LongPredicate shardHolds;
   private final SegmentSettings settings;
@@ -34,60 +48,89 @@ public final class Merge implements RunStream {
   private @Nullable StoreMerge current;
 
   private final class StoreMerge {
-    final long store;
+    final long discardedBefore;
     final Sources sources;
     final RunWriter writer;
-
-    /** Those that the inputs record, which go on to cover the segments before them. */
-    List<Floor> floors = List.of();
-
+    final boolean keepsBytes;
     long position;
+    int runsCopied;
     int pagesCopied;
 
     StoreMerge(long store) {
-      this.store = store;
       Layout layout = manifest.layoutOf(store).orElseThrow();
-      PageCache cache = new PageCache(CACHE_BYTES_MAX);
+      discardedBefore = manifest.discardedBefore(store);
+      TimeRange kept = TimeRange.since(discardedBefore);
+      PageCache cache = new PageCache(Long.MAX_VALUE);
       List<Run> runs = new ArrayList<>();
-      manifest.forEachRun(
-          store,
-          choice.from(),
-          (segment, place, info, later) -> {
-            if (segment < choice.to()) {
-              floors = Floor.with(floors, info);
-              Segment input =
-                  info.length() <= ReadAhead.RUN_BYTES_MAX
-                      ? buffered.get(segment - choice.from())
-                      : manifest.segments().get(segment);
-              Run run = input.open(place, info, shardHolds, cache);
-              if (run.setFloors(later)) {
-                runs.add(run);
-              }
-            }
-          });
-      sources = new Sources(layout, Long.MAX_VALUE, TimeRange.ALL, runs, List.of());
+      long visitCost = 0;
+      for (int input = 0; input < buffered.size(); input++) {
+        Directory directory = buffered.get(input).directory();
+        for (int place = directory.placeOf(store);
+            place < directory.size() && directory.store(place) == store;
+            place++) {
+          boolean isShort =
+              directory.offset(place + 1) - directory.offset(place) <= ReadAhead.RUN_BYTES_MAX;
+          runs.add((isShort ? buffered : inputs).get(input).open(place, shardHolds, cache));
+          visitCost += directory.visitCost(place);
+        }
+      }
+      runs.removeIf(
+          run -> run.info.rowCount() == 0 || !run.info.timesIn(layout.timeColumn()).overlaps(kept));
+      cache.limitTo(CACHE_BYTES_FOR_EACH_RUN * (runs.size() + 1));
+      sources = new Sources(layout, Long.MAX_VALUE, kept, runs, List.of());
       writer = new RunWriter(store, layout, settings, output::add);
+      keepsBytes =
+          !runs.isEmpty()
+              && runs.stream().allMatch(this::losesNothing)
+              && (runs.size() == 1 || gainsLittle(visitCost));
     }
 
-    /** A run that has nothing to meet and nothing to lose keeps its bytes. */
-    boolean isCopy() {
-      return sources.runs().size() == 1
-          && sources.runs().getFirst().countsAllRows()
-          && sources.runs().getFirst().info.layout().equals(sources.layout());
+    private boolean losesNothing(Run run) {
+      return !run.isMixed()
+          && run.info.layout().equals(sources.layout())
+          && run.liesWithin(sources.layout().timeColumn(), sources.times());
+    }
+
+    private boolean gainsLittle(long visitCost) {
+      List<Run> runs = sources.runs();
+      long negativeRows = runs.stream().mapToLong(run -> run.info.negativeRows()).sum();
+      long length = runs.stream().mapToLong(run -> run.info.length()).sum();
+      long rowCount = sources.rowCount();
+      long blockCount = Math.max(rowCount / settings.blockRows(), length / settings.blockBytes());
+      return sources.layout().sumCount() == 0
+          && runs.size() <= MergePolicy.RUNS_OF_A_STORE_MAX
+          && blockCount >= (long) APART_BLOCKS_MIN * runs.size()
+          && negativeRows * ROWS_FOR_EACH_NEGATIVE_MIN <= rowCount
+          && visitCost * LIFE_FACTOR < rowCount;
     }
 
     /** Does a step, and says how many rows it was worth. */
     long advance() {
-      if (isCopy()) {
-        Run run = sources.runs().getFirst();
-        byte[] bytes = run.readPage(pagesCopied++);
-        output.add(bytes);
-        if (pagesCopied == run.pageCount()) {
-          finish(run.info);
+      return keepsBytes ? copyPage() : joinRows();
+    }
+
+    private long copyPage() {
+      Run run = sources.runs().get(runsCopied);
+      byte[] bytes = run.readPage(pagesCopied++);
+      output.add(bytes);
+      if (pagesCopied == run.pageCount()) {
+        written.add(run.info.withDiscardedBefore(discardedBefore));
+        pagesCopied = 0;
+        if (++runsCopied == sources.runs().size()) {
+          endStore();
         }
-        return RUN_COST_ROWS + (long) bytes.length / SegmentSettings.ROW_BYTES;
       }
-      long end = sources.stepEnd(position, settings.stepRows());
+      return RUN_COST_ROWS + (long) bytes.length / COPIED_BYTES_FOR_EACH_ROW;
+    }
+
+    private long joinRows() {
+      int runCount = sources.runs().size();
+      // A step reads a block of every run, and should use most of each.
+      int stepRows =
+          Math.max(
+              settings.stepRows(),
+              Math.min(2 * runCount * settings.blockRows(), settings.memtableRows()));
+      long end = sources.stepEnd(position, stepRows);
       try (RowBuffer rows = sources.gather(position, end).sort(position, end)) {
         if (rows != null) {
           writer.add(rows);
@@ -95,26 +138,18 @@ public final class Merge implements RunStream {
       }
       position = end;
       if (end == Positions.END) {
-        finish(writer.finish(Long.MIN_VALUE));
+        RunInfo run = writer.finish(discardedBefore);
+        if (run.saysAnything()) {
+          written.add(run);
+        }
+        endStore();
       }
-      return Math.min(sources.rowCount(), settings.stepRows())
-          + RUN_COST_ROWS * (sources.runs().size() + 1L);
+      // Wide rows count as several, so a step that does not end its store takes its whole budget.
+      return (end < Positions.END ? stepRows : Math.min(sources.rowCount(), stepRows))
+          + RUN_COST_ROWS * (runCount + 1L);
     }
 
-    /** A run records one floor, so that of another time column takes a run with no rows. */
-    void finish(RunInfo run) {
-      long discardedBefore = Long.MIN_VALUE;
-      for (Floor floor : floors) {
-        if (floor.column() == run.layout().timeColumn()) {
-          discardedBefore = floor.time();
-        } else {
-          written.add(RunInfo.ofFloor(store, run.layout().withTime(floor.column()), floor.time()));
-        }
-      }
-      RunInfo merged = run.withDiscardedBefore(discardedBefore);
-      if (merged.saysAnything()) {
-        written.add(merged);
-      }
+    private void endStore() {
       current = null;
       storesDone++;
     }
@@ -161,11 +196,11 @@ public final class Merge implements RunStream {
       LongPredicate shardHolds,
       SegmentSettings settings) {
     this.manifest = manifest;
-    this.choice = choice;
+    inputs = manifest.segments().subList(choice.from(), choice.to());
     this.isLive = isLive;
     this.shardHolds = shardHolds;
     this.settings = settings;
-    for (Segment input : manifest.segments().subList(choice.from(), choice.to())) {
+    for (Segment input : inputs) {
       buffered.add(input.withBytes(new ReadAhead(input)));
     }
   }

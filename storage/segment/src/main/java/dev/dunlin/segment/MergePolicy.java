@@ -1,7 +1,6 @@
 package dev.dunlin.segment;
 
-import com.carrotsearch.hppc.LongObjectHashMap;
-import java.util.ArrayList;
+import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -16,7 +15,8 @@ import java.util.stream.IntStream;
  *   <li>Segments of about one size are merged once there are {@code fanIn} of them. A row is then
  *       written once for each such factor of growth.
  *   <li>Segments are merged sooner if much of them is garbage, which levels the disk off.
- *   <li>A segment from before a split, or with many runs of one store, is merged by itself.
+ *   <li>A segment from before a split, or whose several runs of one store slow reads down, is
+ *       merged by itself.
  * </ul>
  *
  * @param chargeBytes what a segment weighs on top of its length, so that small ones count as alike
@@ -27,6 +27,12 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
 
   /** So low that a few hundred rows reach every rule. For simulations. */
   public static final MergePolicy TINY = new MergePolicy(3, 256, 512);
+
+  /** In one segment. */
+  static final int RUNS_OF_A_STORE_MAX = 64;
+
+  /** Joining so few runs of a store is not worth a merge of its own. */
+  private static final int FEW_RUNS = 3;
 
   /** The largest input may be this many times its even share. */
   private static final double UNEVENNESS_MAX = 4.0 / 3;
@@ -56,8 +62,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   }
 
   /**
-   * @param deadBytes of the runs that a merge would drop unread, and most of those that it would
-   *     halve
+   * @param deadBytes of the runs that a merge would drop unread
    * @param retractionBytes of the rows that take back others
    */
   private record Usage(long bytes, long deadBytes, double retractionBytes, boolean isUntidy) {}
@@ -155,46 +160,60 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   }
 
   private List<Usage> usages(Manifest manifest, LongPredicate isLive) {
-    LongObjectHashMap<List<Floor>> floors = new LongObjectHashMap<>();
-    List<Usage> usages = new ArrayList<>();
-    for (Segment segment : manifest.segments().reversed()) {
-      usages.add(usage(segment, isLive, floors));
+    LongLongHashMap discardedBefore = new LongLongHashMap();
+    for (Segment segment : manifest.segments()) {
       Directory runs = segment.directory();
       for (int place = 0; place < runs.size(); place++) {
-        if (runs.discardedBefore(place) > Long.MIN_VALUE) {
-          long store = runs.store(place);
-          floors.put(store, Floor.with(floors.getOrDefault(store, List.of()), runs.run(place)));
+        long time = runs.discardedBefore(place);
+        if (time > Long.MIN_VALUE
+            && time > discardedBefore.getOrDefault(runs.store(place), Long.MIN_VALUE)) {
+          discardedBefore.put(runs.store(place), time);
         }
       }
     }
-    return new ArrayList<>(usages.reversed());
+    return manifest.segments().stream().map(each -> usage(each, isLive, discardedBefore)).toList();
   }
 
-  /** {@code floors} are those of the later segments, by store. */
-  private Usage usage(
-      Segment segment, LongPredicate isLive, LongObjectHashMap<List<Floor>> floors) {
+  /**
+   * Whether a store has too many runs in a segment, or reads have spent more on its several runs
+   * than it would take to join them and copy the rest.
+   */
+  private static boolean hasSplinters(Directory runs) {
+    long lossRows = 0;
+    for (int from = 0, to = 0; from < runs.size(); from = to) {
+      long visitCost = 0;
+      long rowCount = 0;
+      while (to < runs.size() && runs.store(to) == runs.store(from)) {
+        to++;
+      }
+      for (int place = from; to - from > FEW_RUNS && place < to; place++) {
+        visitCost += runs.visitCost(place);
+        rowCount += runs.rowCount(place);
+      }
+      if (to - from > RUNS_OF_A_STORE_MAX) {
+        return true;
+      }
+      lossRows += Math.max(0, visitCost - rowCount);
+    }
+    return lossRows > runs.offset(runs.size()) / Merge.COPIED_BYTES_FOR_EACH_ROW;
+  }
+
+  private static Usage usage(
+      Segment segment, LongPredicate isLive, LongLongHashMap discardedBefore) {
     Directory runs = segment.directory();
     long deadBytes = 0;
     double retractionBytes = 0;
-    boolean isUntidy = segment.isMixed();
     for (int place = 0; place < runs.size(); place++) {
       long store = runs.store(place);
       long length = runs.offset(place + 1) - runs.offset(place);
-      long floor = Long.MIN_VALUE;
-      for (Floor each : floors.getOrDefault(store, List.of())) {
-        floor = each.column() == runs.timeColumn(place) ? each.time() : floor;
-      }
-      if (!isLive.test(store) || runs.latest(place) < floor) {
+      if (!isLive.test(store)
+          || runs.latest(place) < discardedBefore.getOrDefault(store, Long.MIN_VALUE)) {
         deadBytes += length;
       } else {
-        if (floor == Long.MIN_VALUE) {
-          retractionBytes += (double) length * runs.negativeShare(place);
-        } else if (runs.medianTime(place) < floor) {
-          deadBytes += length - length / 4;
-        }
-        isUntidy |= place >= 2 * fanIn && runs.store(place - 2 * fanIn) == store;
+        retractionBytes += (double) length * runs.negativeShare(place);
       }
     }
+    boolean isUntidy = segment.isMixed() || hasSplinters(runs);
     return new Usage(runs.offset(runs.size()), deadBytes, retractionBytes, isUntidy);
   }
 }

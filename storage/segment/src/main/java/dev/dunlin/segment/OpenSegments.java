@@ -40,31 +40,26 @@ final class OpenSegments {
     manifest = next;
   }
 
-  /** Those that may have rows which count. */
+  /** Those that have rows. */
   List<Run> runsOf(long store) {
     List<Run> known = byStore.get(store);
     if (known != null) {
       return known;
     }
     List<Run> runs = new ArrayList<>();
-    manifest.forEachRun(
-        store,
-        0,
-        (segment, place, info, floors) -> {
-          Run run = open(manifest.segments().get(segment), place, info);
-          if (run.setFloors(floors)) {
-            runs.add(run);
-          }
-        });
+    for (Segment segment : manifest.segments()) {
+      segment.forEachRun(store, place -> runs.add(open(segment, place)));
+    }
+    runs.removeIf(run -> run.info.rowCount() == 0);
     byStore.put(store, runs);
     return runs;
   }
 
-  private Run open(Segment segment, int place, RunInfo info) {
+  private Run open(Segment segment, int place) {
     IntObjectHashMap<Run> runs = opened.computeIfAbsent(segment, _ -> new IntObjectHashMap<>());
     Run run = runs.get(place);
     if (run == null) {
-      run = segment.open(place, info, shardHolds, cache);
+      run = segment.open(place, shardHolds, cache);
       runs.put(place, run);
     }
     return run;

@@ -43,13 +43,9 @@ public final class RowSet {
   }
 
   /**
-   * Says that the rows before a time no longer count, in the segments before the one that gets this
-   * epoch. Reads leave them out once that one is read from a file, and merges drop them, and whole
-   * runs unread. Rows that are added with or after it stay, whatever their times.
-   *
-   * <p>Either those rows add up to nothing, or every read leaves them out by {@link
-   * Snapshot#within}. In the first case every owner must say the same in the same cut, since
-   * replicas mix the deltas of different owners.
+   * Promises that from this epoch's version on, every read leaves out the rows before a time, by
+   * {@link Snapshot#within}. Merges then drop those, and whole runs unread. It holds for good, also
+   * for rows that are added later, so the time column must stay the same.
    */
   public void discardBefore(long epoch, long time) {
     check(layout.timeColumn() != Layout.NO_TIME, "the store has no time column");

@@ -2,8 +2,8 @@ package dev.dunlin.segment;
 
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Hashing;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +14,8 @@ final class Run {
     void accept(Block block, int from, int to);
   }
 
+  private static final int READ_COST_ROWS = 40;
+
   final RunInfo info;
 
   private final ByteSource source;
@@ -21,7 +23,7 @@ final class Run {
   private final @Nullable LongPredicate shardHolds;
   private final PageCache cache;
   private final Shape shape;
-  private List<Floor> floors = List.of();
+  private final LongConsumer visits;
   private @Nullable Footer footer;
   private @Nullable PageFinder finder;
   private @Nullable Page[] pages = new Page[0];
@@ -34,13 +36,16 @@ final class Run {
 
   /**
    * {@code shardHolds} is given if the run was written before a split, and has others' rows too.
+   * {@code visits} hears what it costs that this is a run of its own, counted in merged rows.
    */
   Run(
       RunInfo info,
       ByteSource source,
       long offset,
       @Nullable LongPredicate shardHolds,
-      PageCache cache) {
+      PageCache cache,
+      LongConsumer visits) {
+    this.visits = visits;
     this.info = info;
     this.source = source;
     this.offset = offset;
@@ -49,29 +54,15 @@ final class Run {
     shape = Shape.of(info.layout());
   }
 
-  /** Takes the floors of the later segments, and says whether any of its rows may still count. */
-  boolean setFloors(List<Floor> later) {
-    if (later.isEmpty()) {
-      floors = later;
-      return info.rowCount() > 0;
-    }
-    floors = later.stream().filter(floor -> floor.coversAny(info)).toList();
-    return info.rowCount() > 0 && floors.stream().noneMatch(floor -> floor.coversAll(info));
+  /** Whether all its rows are sure to have their times in a range. */
+  boolean liesWithin(int timeColumn, TimeRange times) {
+    TimeRange stored = info.timesIn(timeColumn);
+    return times.holds(stored.earliest()) && times.holds(stored.latest());
   }
 
-  /** Those that may cover some of its rows. */
-  List<Floor> floors() {
-    return floors;
-  }
-
-  /** Whether no row of it is discarded, or another shard's. */
-  boolean countsAllRows() {
-    return floors.isEmpty() && shardHolds == null;
-  }
-
-  /** Rows that take back discarded ones are discarded too, though they are still counted. */
-  long estimatedWeight() {
-    return info.weight() + (floors.isEmpty() ? 0 : info.negativeRows());
+  /** Whether it was written before a split. */
+  boolean isMixed() {
+    return shardHolds != null;
   }
 
   /** Moves the shard's own among the first rows of an array to its start, and counts them. */
@@ -99,6 +90,7 @@ final class Run {
 
   /** Lists the targets that the filters do not rule out, in order, and says how many those are. */
   int filter(Targets targets, int[] passed) {
+    visits.accept(1L + targets.size());
     PageFinder finder = finder();
     long[] starts = targets.starts();
     long[] probes = targets.probes(info.layout());
@@ -162,6 +154,7 @@ final class Run {
 
   /** Gives some neighbouring blocks, with one read for each page. */
   void read(int fromBlock, int toBlock, Consumer<Block> out) {
+    visits.accept(READ_COST_ROWS);
     if (blockCount() == 1) {
       out.accept(onlyBlock());
       return;

@@ -6,7 +6,6 @@ package dev.dunlin.segment;
  * @param footerLength 0 if the run is one block, with no index
  * @param negativeRows how many of the rows take back others, which a merge with those would remove
  * @param weight the sum of the rows' weights
- * @param medianTime of a sample of its rows, which tells when most of them are discarded
  * @param discardedBefore see {@link RowSet#discardBefore}. A run with no rows only records this
  */
 public record RunInfo(
@@ -18,25 +17,11 @@ public record RunInfo(
     long negativeRows,
     long weight,
     TimeRange times,
-    long medianTime,
     long discardedBefore) {
-
-  static RunInfo ofFloor(long store, Layout layout, long discardedBefore) {
-    return new RunInfo(store, layout, 0, 0, 0, 0, 0, TimeRange.NONE, 0, discardedBefore);
-  }
 
   RunInfo withDiscardedBefore(long time) {
     return new RunInfo(
-        store,
-        layout,
-        length,
-        footerLength,
-        rowCount,
-        negativeRows,
-        weight,
-        times,
-        medianTime,
-        time);
+        store, layout, length, footerLength, rowCount, negativeRows, weight, times, time);
   }
 
   /** Whether it has to be kept. */

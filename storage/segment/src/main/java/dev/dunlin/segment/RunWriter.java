@@ -6,9 +6,6 @@ import java.util.function.Consumer;
 
 /** Encodes a run as its rows come, in memory that hardly grows with it. */
 final class RunWriter {
-  private static final int SAMPLES_FROM_A_BLOCK = 5;
-  private static final int SAMPLES_MAX = 45;
-
   private final long store;
   private final Layout layout;
   private final SegmentSettings settings;
@@ -22,7 +19,7 @@ final class RunWriter {
   private final LongArrayList pageFirsts = new LongArrayList();
   private final LongArrayList pageOffsets = new LongArrayList();
   private final LongArrayList pageLengths = new LongArrayList();
-  private final LongArrayList sampledTimes = new LongArrayList(SAMPLES_FROM_A_BLOCK);
+
   private int blockCount;
   private long length;
   private long rowCount;
@@ -69,7 +66,9 @@ final class RunWriter {
   private void addProbes(RowBuffer rows, int from, int to) {
     long[] cells = rows.cells();
     int at = rows.at(RowBuffer.KEY_HASHES);
-    probes.ensureCapacity(probes.size() + to - from);
+    if (probes.buffer.length == 0) {
+      probes.ensureCapacity(Math.min(rows.size(), Page.BLOCKS * settings.blockRows()));
+    }
     for (int row = from; row < to; row++) {
       if (row == from || cells[at + row] != cells[at + row - 1]) {
         probes.add(BloomFilter.probeOfKey(cells[at + row]));
@@ -95,10 +94,6 @@ final class RunWriter {
       latest = Math.max(latest, time);
     }
     times = new TimeRange(earliest, latest);
-    int stride = Math.ceilDiv(to - from, SAMPLES_FROM_A_BLOCK);
-    for (int row = from; row < to && sampledTimes.size() < SAMPLES_MAX; row += stride) {
-      sampledTimes.add(rows.time(column, row));
-    }
   }
 
   RunInfo finish(long discardedBefore) {
@@ -119,7 +114,6 @@ final class RunWriter {
         negativeRows,
         weight,
         times,
-        sampledTimes.isEmpty() ? 0 : sampledTimes.sort().get(sampledTimes.size() / 2),
         discardedBefore);
   }
 

@@ -55,7 +55,13 @@ public record Segment(ByteSource bytes, Directory directory, boolean isMixed) {
     return new Segment(others, directory, isMixed);
   }
 
-  Run open(int place, RunInfo info, LongPredicate shardHolds, PageCache cache) {
-    return new Run(info, bytes, directory.offset(place), isMixed ? shardHolds : null, cache);
+  Run open(int place, LongPredicate shardHolds, PageCache cache) {
+    return new Run(
+        directory.run(place),
+        bytes,
+        directory.offset(place),
+        isMixed ? shardHolds : null,
+        cache,
+        cost -> directory.noteVisit(place, cost));
   }
 }

@@ -118,13 +118,13 @@ public final class Snapshot {
   /** What a scan would take, counted in rows. A wide row in a file counts as several. */
   public long scanCostRows() {
     return sum(
-        run -> Math.max(run.info.rowCount(), run.info.length() / SegmentSettings.ROW_BYTES),
+        run -> Math.max(run.rowCount(), run.length() / SegmentSettings.ROW_BYTES),
         recent -> recent.rowCount(version));
   }
 
   /** The sum of all weights. It counts discarded rows, and a split's other half, until merges. */
   public long estimatedWeight() {
-    return sum(Run::estimatedWeight, recent -> recent.weight(version));
+    return sum(RunInfo::weight, recent -> recent.weight(version));
   }
 
   /** Bounds of the rows' times, which may be loose. {@link TimeRange#NONE} if there are no rows. */
@@ -141,11 +141,11 @@ public final class Snapshot {
     return all;
   }
 
-  private long sum(ToLongFunction<Run> ofRun, ToLongFunction<RecentRows> ofRecent) {
+  private long sum(ToLongFunction<RunInfo> ofRun, ToLongFunction<RecentRows> ofRecent) {
     Sources sources = sources();
     long sum = 0;
     for (Run run : sources.runs()) {
-      sum += ofRun.applyAsLong(run);
+      sum += ofRun.applyAsLong(run.info);
     }
     for (RecentRows recent : sources.recents()) {
       sum += ofRecent.applyAsLong(recent);

@@ -7,6 +7,8 @@ import java.util.function.LongConsumer;
 /** The runs and recent rows that add up to a store at one version, within some times. */
 record Sources(
     Layout layout, long version, TimeRange times, List<Run> runs, List<RecentRows> recents) {
+  private static final int MANY_RUNS = 32;
+
   /** Where a step of a scan is to end, so that it takes about this many rows. */
   long stepEnd(long from, int stepRows) {
     long rowCount = 0;
@@ -29,6 +31,12 @@ record Sources(
       end =
           Positions.after((from >>> Positions.ROW_BITS))
               + Arc.TURN * stepRows / recentRows * Positions.KEY_SPAN;
+    }
+    if (runs.size() > MANY_RUNS) {
+      // Even one block of each would be too many rows. Hashes are even, so a share of the circle
+      // serves.
+      long points = Math.round(stepRows / rows * Arc.TURN) + 1;
+      end = Math.min(end, from + points * Positions.KEY_SPAN);
     }
     for (Run run : runs) {
       long blocks = 2 + (long) (run.blockCount() * (stepRows / rows));

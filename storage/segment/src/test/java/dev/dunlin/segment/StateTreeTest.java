@@ -98,46 +98,40 @@ class StateTreeTest {
   }
 
   @Test
-  void aFloorHidesOnlyEarlierSegmentsAndMergesKeepThatTrue() {
-    Layout layout = Layout.keyed(List.of(1)).withTime(0);
-    List<Segment> saved = new ArrayList<>();
-    StateTree writer = new StateTree(_ -> true, SETTINGS);
-    // The first rows have no time column yet. Epoch 4 adds rows from under the floor again.
-    writer.open(1, layout.withTime(Layout.NO_TIME)).add(1, timed(0, 40, 1));
-    saved.add(save(writer, 1));
-    writer.open(1, layout).add(2, timed(40, 100, 1));
-    saved.add(save(writer, 2));
-    writer.open(1, layout).add(3, timed(0, 60, -1));
-    saved.add(save(writer, 3));
-    writer.open(1, layout).discardBefore(4, 60);
-    writer.open(1, layout).add(4, timed(10, 20, 1));
-    saved.add(save(writer, 4));
-    writer.open(1, layout.withTime(1)).add(5, timed(100, 110, 1));
-    saved.add(save(writer, 5));
-    List<Long> expected =
-        LongStream.concat(LongStream.range(10, 20), LongStream.range(60, 110)).boxed().toList();
-
-    for (int from = 0; from < saved.size(); from++) {
-      for (int to = from + 1; to <= saved.size(); to++) {
-        List<Segment> segments = new ArrayList<>(saved);
-        Merge merge =
-            new Merge(
-                new Manifest(5, saved, () -> {}),
-                new MergePolicy.Choice(from, to),
-                _ -> true,
-                _ -> true,
-                SETTINGS);
-        segments.subList(from, to).clear();
-        segments.add(from, Segment.inMemory(merge));
-        StateTree reader = new StateTree(_ -> true, SETTINGS);
-        reader.startFrom(new Manifest(5, segments, () -> {}));
-        Snapshot rows = reader.open(1, layout).latest();
-
-        assertThat(times(out -> rows.scan(Arc.WHOLE, out))).isEqualTo(expected);
-        assertThat(times(out -> rows.get(List.of(timed(0, 110, 1).column(1)), 110, out)))
-            .isEqualTo(expected);
-      }
+  void longRunsStayApartUntilTheyAreReadOftenOrAreMany() {
+    List<Segment> segments = new ArrayList<>();
+    for (long cut = 0; cut < 10; cut++) {
+      segments.add(longSegment(cut));
     }
+    merge(segments);
+    assertThat(segments).hasSize(1);
+    assertThat(segments.getFirst().directory().size()).isEqualTo(10);
+
+    StateTree tree = new StateTree(_ -> true, SegmentSettings.DEFAULT);
+    tree.startFrom(new Manifest(1, List.copyOf(segments), () -> {}));
+    Snapshot rows = tree.open(1, Layout.keyed(List.of(1))).latest();
+    for (long first = 0; first < 20_000; first += 100) {
+      Batch some = timed(first, first + 100, 1);
+      assertThat(times(out -> rows.get(List.of(some.column(1)), 100, out))).hasSize(100);
+    }
+    merge(segments);
+    assertThat(segments.getFirst().directory().size()).isOne();
+
+    segments.clear();
+    for (long cut = 0; cut < 100; cut++) {
+      segments.add(longSegment(cut));
+      merge(segments);
+    }
+    assertThat(segments.getFirst().directory().size()).isOne();
+    List<Batch> all = new ArrayList<>();
+    new Manifest(1, segments, () -> {}).scan(1, SegmentSettings.DEFAULT, all::add);
+    assertThat(times(all::forEach)).isEqualTo(LongStream.range(0, 200_000).boxed().toList());
+  }
+
+  private static Segment longSegment(long cut) {
+    Batch rows = timed(2000 * cut, 2000 * (cut + 1), 1);
+    return Segment.inMemory(
+        List.of(EncodedRun.of(1, Layout.keyed(List.of(1)), rows, SegmentSettings.DEFAULT)));
   }
 
   @Test
