@@ -9,7 +9,10 @@ import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,9 @@ final class CacheWarmer {
   private final Deque<Increment> increments = new ArrayDeque<>();
 
   private @Nullable BooleanSupplier steps;
+
+  /** The stores of the tables that those increments wrote to. Every write asks their filters. */
+  private final SequencedSet<Long> writtenTables = new LinkedHashSet<>();
 
   /** What the tree reads. It is released here, since each increment extends it. */
   private Manifest base = Manifest.EMPTY;
@@ -108,17 +114,26 @@ final class CacheWarmer {
   }
 
   private void step() {
-    Goal goal = goals.getFirst();
-    if (increments.isEmpty()) {
-      reach(goal);
+    boolean isAwaited = goals.getLast().isLast();
+    if (!increments.isEmpty()) {
+      takeIncrement(goals.getFirst().rules());
+    } else if (isAwaited || writtenTables.isEmpty()) {
+      reach(goals.getFirst());
       return;
+    } else if (!state.loadIndex(writtenTables.getFirst())) {
+      writtenTables.removeFirst();
     }
+    if (!isAwaited && !caches.fitInSpareRoom()) {
+      rest();
+    }
+    queueStep();
+  }
+
+  private void takeIncrement(Rules rules) {
     if (steps == null) {
-      steps =
-          flow.warm(
-              goal.rules().plan(),
-              goal.rules().watches().views(),
-              new Increment.Reader(increments.getFirst(), shard::holds, settings));
+      Increment.Reader rows = new Increment.Reader(increments.getFirst(), shard::holds, settings);
+      steps = flow.warm(rules.plan(), rules.watches().views(), rows);
+      Arrays.stream(rows.stores()).filter(Store.TABLE::has).forEach(writtenTables::add);
     }
     if (!steps.getAsBoolean()) {
       steps = null;
@@ -129,16 +144,13 @@ final class CacheWarmer {
               Lists.concat(base.segments(), List.of(taken.segment())),
               base.release()));
     }
-    if (!goals.getLast().isLast() && !caches.fitInSpareRoom()) {
-      rest();
     }
-    queueStep();
-  }
 
   private void rest() {
     steps = null;
     increments.clear();
-    flow.dropCaches();
+writtenTables.clear();
+flow.dropCaches();
     restingCuts = restCuts;
     restCuts = Math.min(REST_CUTS_MAX, 2 * restCuts);
   }

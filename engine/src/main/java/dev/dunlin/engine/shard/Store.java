@@ -112,6 +112,10 @@ enum Store {
     return RowIds.stored((Relation.Table) rules.catalog().require(tableOf(number)));
   }
 
+  boolean has(long number) {
+    return number >>> ID_BITS == code;
+  }
+
   long number(long id) {
     return code << ID_BITS | id;
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.plan.AggregateCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -143,11 +145,26 @@ class RecoveryTest {
 
   @Test
   void aWarmHeirReadsFarLessThanAColdOne() {
+    ScriptedRun run = runWithGroups(_ -> Command.Interest.KEEP);
+    long coldReads = run.readsOfHeir(1, false);
+    assertThat(run.readsOfHeir(1, true)).isLessThan(coldReads / 8);
+  }
+
+  @Test
+  void aWarmHeirForgetsWhatItCachedBeforeAViewLostItsSubscribers() {
+    ScriptedRun run =
+        runWithGroups(epoch -> epoch == 4 ? Command.Interest.NONE : Command.Interest.KEEP);
+    assertThat(run.readsOfHeir(1, true)).isLessThan(run.readsOfHeir(1, false));
+  }
+
+  /** Every epoch changes all groups of one view. The last few come after the last cut. */
+  private static ScriptedRun runWithGroups(LongFunction<Command.Interest> interestAfter) {
     Script script = scriptWithTable();
     RelationId table = RandomPlans.TABLES.getFirst();
     Rel scan = new Rel.Scan(table, RandomPlans.TABLE_TYPES);
-    script.createView(new Rel.Aggregate(scan, List.of(new Expr.Input(1, Type.BIGINT)), List.of()));
-    script.notice(new Command.Watch(Script.GATEWAY, 0, new RelationId(2), Command.Interest.KEEP));
+    AggregateCall count =
+        new AggregateCall(AggregateCall.Kind.COUNT, Ops.TRUE, false, Ops.TRUE, Type.BIGINT);
+    script.createView(new Rel.Aggregate(scan, List.of(new Expr.Input(1, Type.BIGINT)), List.of(count)));
     script.closeEpoch();
     for (long epoch = 0; epoch < 12; epoch++) {
       BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
@@ -155,7 +172,8 @@ class RecoveryTest {
         rows.add(1, 300 * epoch + group, group, 0L, "a");
       }
       script.write(new WriteId("p", epoch), table, false, new Mutation.Put(rows.build()));
-      if (epoch < 8) {
+      script.notice(new Command.Watch(Script.GATEWAY, epoch, new RelationId(2), interestAfter.apply(epoch)));
+      if (epoch < 9) {
         script.notice(new Command.Cut());
       }
       script.closeEpoch();
@@ -164,8 +182,7 @@ class RecoveryTest {
     ScriptedRun run = new ScriptedRun(script, new Random(1), observations);
     run.runCalmly();
     observations.stopRecording();
-    long coldReads = run.readsOfHeir(1, false);
-    assertThat(run.readsOfHeir(1, true)).isLessThan(coldReads / 4);
+    return run;
   }
 
   private static Script scriptWithTable() {

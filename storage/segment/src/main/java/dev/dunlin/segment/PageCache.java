@@ -36,6 +36,11 @@ final class PageCache {
     return filterBytes + moreBytes <= bytesMax / 2;
   }
 
+  /** Whether a page that nobody has asked for yet may be loaded. */
+  boolean hasSpareRoom() {
+    return bytes < bytesMax / 2;
+  }
+
   void filtersChanged(long byBytes) {
     filterBytes += byBytes;
     bytes += byBytes;

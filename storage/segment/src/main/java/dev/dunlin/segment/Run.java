@@ -200,6 +200,18 @@ final class Run {
     return bytes;
   }
 
+  /** Loads at most so many of the pages that it lacks, and counts them. */
+  int loadPages(int countMax) {
+    int count = 0;
+    for (int number = 0; number < pageCount() && count < countMax; number++) {
+      if (pages[number] == null && cache.hasSpareRoom()) {
+        var _ = load(number);
+        count++;
+      }
+    }
+    return count;
+  }
+
   long cachedBytes() {
     return cachedBytes;
   }

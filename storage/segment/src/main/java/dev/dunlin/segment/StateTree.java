@@ -24,6 +24,8 @@ public final class StateTree {
   /** What a step of encoding costs before its first row, counted in rows. */
   private static final int STEP_COST_ROWS = 32;
 
+  private static final int STEP_PAGES = 16;
+
   /** How often it looks for the key filters of stores that are gone. */
   private static final int SWITCHES_BETWEEN_SWEEPS = 16;
 
@@ -210,6 +212,15 @@ public final class StateTree {
     while (generations.getFirst().through <= files.manifest().cut()) {
       generations.removeFirst().memtables.forEach(this::remove);
     }
+  }
+
+  /** Loads some of a store's indexes and filters ahead of its reads, and says if more may be left. */
+  public boolean loadIndex(long store) {
+    int pagesLeft = STEP_PAGES;
+    for (Run run : files.runsOf(store)) {
+      pagesLeft -= run.loadPages(pagesLeft);
+    }
+    return pagesLeft == 0;
   }
 
   /** How much memory the segments' indexes and filters may take. Any thread may call. */
