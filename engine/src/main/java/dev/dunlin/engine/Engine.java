@@ -352,6 +352,7 @@ public final class Engine {
       residents.reportTo(run);
       run.queueTurn();
     }
+    pauseForCatchUp();
     keeper.adopt(next);
     log.adopt(next.roster, next.self);
     // The log is short, so an old copy would save nothing, and it would keep segments from going.
@@ -363,12 +364,22 @@ public final class Engine {
     log.flush();
   }
 
+  /**
+   * A failure starts copies to new replicas, just when the heirs need all cores for their replay.
+   */
+  private void pauseForCatchUp() {
+    if (run != null && run.epochs().isInHurry()) {
+      keeper.pause(2 * TICK_MILLIS);
+    }
+  }
+
   private void tick() {
     membership.hubMoved();
     health.probe(logDisk);
     workerTimes.tick(seat == null ? List.of() : seat.ring.ownedBy(seat.self));
     gateway.events().tick();
     standDownIfCutOff();
+    pauseForCatchUp();
     shadows.tick();
     if (health.takeLateSync() || !residents.haveSlack()) {
       keeper.giveWay();

@@ -71,6 +71,10 @@ final class Keeper implements Archive {
     onKeeper(Checkpoints::giveWay);
   }
 
+  void pause(long millis) {
+    onKeeper(files -> files.pause(millis));
+  }
+
   void suspend() {
     onKeeper(files -> {
       seat = null;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Says which replica is to take each of a node's shards if that node fails. It follows from the
@@ -19,15 +20,17 @@ import java.util.TreeMap;
  */
 public final class Heirs {
   private final Roster roster;
+  private final Set<NodeId> owners;
   private final List<Shard> shards;
   private final Map<ShardId, NodeId> chosen = new TreeMap<>();
 
   private Heirs(Roster roster, NodeId owner) {
     this.roster = roster;
+    owners = roster.shards().stream().map(Shard::owner).collect(Collectors.toSet());
     shards = roster.shards().stream().filter(shard -> shard.owner().equals(owner)).toList();
   }
 
-  /** The heirs of a node's shards. A shard has none if its replicas are all leaving or slow. */
+  /** The heirs of a node's shards. A shard has none if no replica is fit for it. */
   public static Map<ShardId, NodeId> of(Roster roster, NodeId owner) {
     Heirs heirs = new Heirs(roster, owner);
     int gainMax = 1;
@@ -67,7 +70,9 @@ public final class Heirs {
         .orElseGet(() -> shard.group().stream().skip(1).filter(this::isFit).toList());
   }
 
+  /** A node that owns nothing hears of no cuts, and its code may not be compiled yet. */
   private boolean isFit(NodeId node) {
-    return roster.member(node).filter(member -> member.isTaker() && !member.slow()).isPresent();
+    return owners.contains(node)
+        && roster.member(node).filter(member -> member.isTaker() && !member.slow()).isPresent();
   }
 }

@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Epochs {
+  /** A failed replica is replaced after this long, even if results are still late. */
+  private static final long HURRY_MILLIS_MAX = 5_000;
+
   private final Ring ring;
   private final boolean isActive;
   private final Residents residents;
@@ -115,6 +118,11 @@ public final class Epochs {
   /** Whether it is live, and all of this node's shards have finished an epoch of this term. */
   public boolean hasCaughtUp() {
     return start != null && isLive() && residents.finished() >= start.firstLive();
+  }
+
+  /** Whether the owners have just changed, and this node has yet to get back to its usual pace. */
+  public boolean isInHurry() {
+    return isActive && !timeline.isOver() && timeline.elapsedMillis() < HURRY_MILLIS_MAX;
   }
 
   /** The version at which the cluster stands still, once this node has got there. */
@@ -258,7 +266,7 @@ public final class Epochs {
     if (start != null && replay != null) {
       timeline.note(Timeline.Step.HANDSHAKE, true);
       timeline.note(Timeline.Step.STATE, replay.areAllConnected());
-      timeline.note(Timeline.Step.REPLAY, residents.finished() >= start.newestFinished());
+      timeline.note(Timeline.Step.REPLAY, residents.finished() >= start.lastClosed());
       timeline.note(Timeline.Step.NEW_VERSION, hasCaughtUp());
       if (hasCaughtUp() && ledger.current() - residents.finished() <= Closer.UNFINISHED_MAX) {
         timeline.end(replay.repeatedEpochs());

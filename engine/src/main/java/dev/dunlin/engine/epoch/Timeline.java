@@ -38,6 +38,10 @@ public final class Timeline {
     startMillis = clock.nowMillis();
   }
 
+  long elapsedMillis() {
+    return clock.nowMillis() - startMillis;
+  }
+
   boolean isOver() {
     return isOver;
   }
@@ -45,7 +49,7 @@ public final class Timeline {
   /** Only the first time counts. */
   void note(Step step, boolean hasEnded) {
     if (hasEnded) {
-      millis.putIfAbsent(step, clock.nowMillis() - startMillis);
+      millis.putIfAbsent(step, elapsedMillis());
     }
   }
 
@@ -55,7 +59,7 @@ public final class Timeline {
       log.accept(
           "caught up %d ms after roster %d, with a replay of %d epochs: %s"
               .formatted(
-                  clock.nowMillis() - startMillis,
+                  elapsedMillis(),
                   roster,
                   replayedEpochs,
                   millis.entrySet().stream()

@@ -94,7 +94,7 @@ public final class Residents {
     this.hub = hub;
     this.threads = threads.stream().map(WorkerThread::new).toList();
     loader = new Loader(ledger, archive, hub, new FromLoader());
-    warm = new WarmReplicas(loader);
+    warm = new WarmReplicas(loader, hub, this::newResident);
   }
 
   /** {@code canGoOn} hears when a shadow has opened or finished an epoch, or a barrier has come. */
@@ -211,7 +211,7 @@ public final class Residents {
         .filter(id -> !residents.containsKey(id))
         .forEach(this::renew);
     listOwned();
-    warm.keep(toKeepWarm(ring, self), this::newResident);
+    warm.keep(toKeepWarm(ring, self));
   }
 
   /** A node that owns no shard hears of no cuts, and one that is still copying cannot open them. */
@@ -232,7 +232,7 @@ public final class Residents {
   private long enter(Histories histories) {
     long sharedEpoch = histories.sharedWith(history);
     if (history != histories.current()) {
-      warm.clear();
+      warm.keep(List.of());
     }
     history = histories.current();
     // Shards can be loaded again, but the catalog and what clients were sent cannot be taken back.
@@ -474,7 +474,7 @@ public final class Residents {
 
     @Override
     public void damaged(ShardId shard, String why) {
-      if (warm.drop(shard)) {
+      if (warm.restart(shard)) {
         return;
       }
       // Nobody has relied on a shadow, so no term need end with it.

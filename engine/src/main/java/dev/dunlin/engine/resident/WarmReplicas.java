@@ -1,5 +1,6 @@
 package dev.dunlin.engine.resident;
 
+import dev.dunlin.core.Loop;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Shard;
@@ -7,9 +8,11 @@ import dev.dunlin.segment.Manifest;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,23 +22,40 @@ import org.jspecify.annotations.Nullable;
  * filled and current from each safe cut's checkpoint, so that a failover replays at full speed.
  * Used on the hub.
  *
- * <p>This is work for the node's slack. One shard takes one cut at a time, and only while the owned
- * shards keep up. Meanwhile the cuts wait, with their files held open.
+ * <p>This is work for the node's slack. One shard takes one cut at a time, with a rest after it,
+ * and only while the owned shards keep up. Meanwhile the cuts wait, with their files held open. To
+ * fill the caches costs far more than to keep them, so shards begin one by one, when none waits.
  */
 final class WarmReplicas {
-  /** A shard with more cuts waiting skips the oldest, which costs it its caches. */
+  /** A shard with more cuts waiting is given up, and begins again when there is time. */
   private static final int WAITING_CUTS_MAX = 16;
+
+  /** How many times its own length a turn is followed by rest. */
+  private static final int REST_FACTOR = 1;
+
+  /** No shard begins until the node has kept up for this long. */
+  private static final long CALM_MILLIS = 5_000;
 
   private record Cut(Resident resident, Manifest manifest, Rules rules) {}
 
   private final Loader loader;
+  private final Loop hub;
   private final Map<ShardId, Resident> replicas = new TreeMap<>();
   private final Deque<Cut> waiting = new ArrayDeque<>();
-  private @Nullable Resident working;
-  private boolean hasSlack;
 
-  WarmReplicas(Loader loader) {
+  /** The shards that have not begun, and so take no cuts. */
+  private final SequencedMap<ShardId, Shard> cold = new LinkedHashMap<>();
+
+  private final Function<Shard, Resident> newResident;
+  private @Nullable Resident working;
+  private boolean isResting;
+  private boolean hasSlack;
+  private long calmAtMillis = Long.MIN_VALUE;
+
+  WarmReplicas(Loader loader, Loop hub, Function<Shard, Resident> newResident) {
     this.loader = loader;
+    this.hub = hub;
+    this.newResident = newResident;
   }
 
   Collection<Resident> all() {
@@ -43,27 +63,23 @@ final class WarmReplicas {
   }
 
   /** Keeps these shards warm from now on, and no others. */
-  void keep(List<Shard> shards, Function<Shard, Resident> newResident) {
+  void keep(List<Shard> shards) {
+    cold.clear();
+    shards.forEach(shard -> cold.put(shard.id(), shard));
     for (ShardId id : List.copyOf(replicas.keySet())) {
-      if (shards.stream().noneMatch(shard -> shard.id().equals(id))) {
-        var _ = drop(id);
-      }
-    }
-    for (Shard shard : shards) {
-      if (!replicas.containsKey(shard.id())) {
-        replicas.put(shard.id(), newResident.apply(shard));
+      if (cold.remove(id) == null) {
+        take(id).ifPresent(Resident::abandon);
       }
     }
   }
 
-  void clear() {
-    List.copyOf(replicas.keySet()).forEach(this::drop);
-  }
-
-  /** Says whether it had the shard. */
-  boolean drop(ShardId shard) {
+  /** Lets a shard begin again with nothing. Says whether it had begun. */
+  boolean restart(ShardId shard) {
     Optional<Resident> dropped = take(shard);
-    dropped.ifPresent(Resident::abandon);
+    dropped.ifPresent(resident -> {
+      resident.abandon();
+      cold.put(shard, resident.range);
+    });
     return dropped.isPresent();
   }
 
@@ -82,6 +98,10 @@ final class WarmReplicas {
 
   /** A cut that these rules govern has become safe. */
   void safe(long cut, Rules rules) {
+    if (!cold.isEmpty() && waiting.isEmpty() && hasSlack && hub.nowMillis() >= calmAtMillis) {
+      Shard shard = cold.pollFirstEntry().getValue();
+      replicas.put(shard.id(), newResident.apply(shard));
+    }
     for (Resident resident : replicas.values()) {
       loader.open(
           resident,
@@ -94,6 +114,7 @@ final class WarmReplicas {
   /** Says whether the node's own shards keep up. */
   void setSlack(boolean slack) {
     hasSlack = slack;
+    calmAtMillis = slack ? calmAtMillis : hub.nowMillis() + CALM_MILLIS;
     advance();
   }
 
@@ -103,25 +124,33 @@ final class WarmReplicas {
       return;
     }
     waiting.add(cut);
-    List<Cut> own = cutsOf(cut.resident());
-    if (own.size() > WAITING_CUTS_MAX) {
-      waiting.remove(own.getFirst());
-      own.getFirst().manifest().release().run();
+    if (cutsOf(cut.resident()).size() > WAITING_CUTS_MAX) {
+      var _ = restart(cut.resident().id());
     }
     advance();
   }
 
   private void advance() {
-    if (working == null && hasSlack && !waiting.isEmpty()) {
+    if (working == null && !isResting && hasSlack && !waiting.isEmpty()) {
       Cut cut = waiting.removeFirst();
+      long startMillis = hub.nowMillis();
       working = cut.resident();
-      cut.resident().worker().warm(cut.manifest(), cut.rules(), () -> done(cut.resident()));
+      working.worker().warm(cut.manifest(), cut.rules(), () -> rest(cut.resident(), startMillis));
     }
   }
 
-  private void done(Resident resident) {
-    working = resident.equals(working) ? null : working;
-    advance();
+  /** The turn is timed by the clock, so a node that is short of cores rests longer. */
+  private void rest(Resident resident, long startMillis) {
+    if (resident.equals(working)) {
+      working = null;
+      isResting = true;
+      hub.schedule(
+          Math.min(CALM_MILLIS, REST_FACTOR * (hub.nowMillis() - startMillis)),
+          () -> {
+            isResting = false;
+            advance();
+          });
+    }
   }
 
   private List<Cut> cutsOf(Resident resident) {

@@ -12,8 +12,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -144,13 +144,13 @@ final class CacheWarmer {
               Lists.concat(base.segments(), List.of(taken.segment())),
               base.release()));
     }
-    }
+  }
 
   private void rest() {
     steps = null;
     increments.clear();
-writtenTables.clear();
-flow.dropCaches();
+    writtenTables.clear();
+    flow.dropCaches();
     restingCuts = restCuts;
     restCuts = Math.min(REST_CUTS_MAX, 2 * restCuts);
   }

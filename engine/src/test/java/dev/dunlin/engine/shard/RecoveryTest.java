@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.plan.AggregateCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
@@ -15,6 +14,7 @@ import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import java.util.HashMap;
@@ -164,7 +164,8 @@ class RecoveryTest {
     Rel scan = new Rel.Scan(table, RandomPlans.TABLE_TYPES);
     AggregateCall count =
         new AggregateCall(AggregateCall.Kind.COUNT, Ops.TRUE, false, Ops.TRUE, Type.BIGINT);
-    script.createView(new Rel.Aggregate(scan, List.of(new Expr.Input(1, Type.BIGINT)), List.of(count)));
+    script.createView(
+        new Rel.Aggregate(scan, List.of(new Expr.Input(1, Type.BIGINT)), List.of(count)));
     script.closeEpoch();
     for (long epoch = 0; epoch < 12; epoch++) {
       BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
@@ -172,7 +173,8 @@ class RecoveryTest {
         rows.add(1, 300 * epoch + group, group, 0L, "a");
       }
       script.write(new WriteId("p", epoch), table, false, new Mutation.Put(rows.build()));
-      script.notice(new Command.Watch(Script.GATEWAY, epoch, new RelationId(2), interestAfter.apply(epoch)));
+      script.notice(
+          new Command.Watch(Script.GATEWAY, epoch, new RelationId(2), interestAfter.apply(epoch)));
       if (epoch < 9) {
         script.notice(new Command.Cut());
       }

@@ -115,6 +115,12 @@ public final class Checkpoints {
     merges.keep(keptCount);
   }
 
+  /** Holds up merges, and the copies of history that no shard waits for, for this long. */
+  public void pause(long millis) {
+    host.historyCopies.pause(millis);
+    host.mergeSteps.pause(millis);
+  }
+
   /** This node is not up in the newest roster. It sends nothing until it adopts another. */
   public void suspend() {
     replicas.values().forEach(Replica::suspend);

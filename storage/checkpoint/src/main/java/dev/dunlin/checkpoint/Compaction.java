@@ -27,8 +27,8 @@ final class Compaction {
     /** Whether it is to go on. */
     boolean isWanted();
 
-    /** How many times its own length a step is followed by rest. */
-    double restFactor();
+    /** How long a step of this length is followed by rest. */
+    long restMillis(long workMillis);
 
     /** The outcome is in the chain, or there will be none. */
     void ended();
@@ -90,7 +90,7 @@ final class Compaction {
       return;
     }
     bytes.forEach(output::append);
-    long restMillis = (long) (schedule.restFactor() * (double) workMillis);
+    long restMillis = schedule.restMillis(workMillis);
     if (output.length() - syncedBytes > (long) UNSYNCED_PIECES_MAX * host.settings.pieceBytes()) {
       syncedBytes = output.length();
       host.disk.sync(() -> host.loop.schedule(restMillis, this::step));

@@ -30,6 +30,9 @@ final class Host {
 
   final Pacer fullSpeed;
 
+  /** It only ever pauses. Merges have a pace of their own. */
+  final Pacer mergeSteps;
+
   /** Those of the newest roster. */
   Histories histories = Histories.FIRST;
 
@@ -55,6 +58,7 @@ final class Host {
     recentCopies = ofNewDeltas(spread::copyMillis);
     historyCopies = new Pacer(loop, (bytes, _) -> copyRate.millis(bytes, loop.nowMillis()));
     fullSpeed = new Pacer(loop, (_, _) -> 0);
+    mergeSteps = new Pacer(loop, (_, _) -> 0);
   }
 
   private Pacer ofNewDeltas(Pacer.Price price) {

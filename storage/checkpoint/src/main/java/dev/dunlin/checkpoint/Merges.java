@@ -187,7 +187,7 @@ final class Merges {
 
     /** All shards fall due at about the same time, and in one burst would hold up the live work. */
     @Override
-    public double restFactor() {
+    public long restMillis(long workMillis) {
       Map<Span, Long> lengths = replica.chain.inventory().lengths();
       long grownBytes = 0;
       for (Map.Entry<Span, Long> delta : lengths.entrySet()) {
@@ -196,7 +196,8 @@ final class Merges {
       boolean isBehind =
           lengths.size() > host.settings.merges().crowd() || (double) grownBytes > lateBytes;
       double cores = Math.max(CORES_MIN, (double) replicaCount / REPLICAS_FOR_EACH_CORE);
-      return isBehind ? 0 : Math.max(0, running.size() / cores - 1);
+      double factor = isBehind ? 0 : running.size() / cores - 1;
+      return Math.max(host.mergeSteps.waitMillis(), (long) (factor * (double) workMillis));
     }
 
     @Override

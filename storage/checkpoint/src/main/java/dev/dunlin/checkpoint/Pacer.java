@@ -23,6 +23,11 @@ final class Pacer {
     return (long) Math.max(0, freeAtMillis - (double) clock.nowMillis());
   }
 
+  /** Gives no turn for this long. */
+  void pause(long millis) {
+    freeAtMillis = Math.max(freeAtMillis, (double) (clock.nowMillis() + millis));
+  }
+
   /** Takes the next turn. */
   void spend(long bytes, long deltaBytes) {
     freeAtMillis =

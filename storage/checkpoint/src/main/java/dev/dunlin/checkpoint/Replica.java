@@ -300,7 +300,7 @@ final class Replica {
     }
 
     @Override
-    public double restFactor() {
+    public long restMillis(long workMillis) {
       return 0;
     }
 

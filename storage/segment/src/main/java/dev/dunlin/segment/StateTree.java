@@ -214,7 +214,9 @@ public final class StateTree {
     }
   }
 
-  /** Loads some of a store's indexes and filters ahead of its reads, and says if more may be left. */
+  /**
+   * Loads some of a store's indexes and filters ahead of its reads, and says if more may be left.
+   */
   public boolean loadIndex(long store) {
     int pagesLeft = STEP_PAGES;
     for (Run run : files.runsOf(store)) {
