@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.Consumer;
 
 /**
@@ -78,6 +79,14 @@ public record Bench(
       RateSearch.Runner runner = next -> runOne(testbed, next, faults, log);
       faults.start(trial.warmUp());
       Figures figures = findsRate ? RateSearch.search(trial, runner) : runner.run(trial);
+      OptionalDouble part =
+          faults.isDone() && testbed.findFailure().isEmpty()
+              ? faults.startMore(trial.warmUp())
+              : OptionalDouble.empty();
+      if (part.isPresent()) {
+        long rate = Math.max(1, Math.round(part.getAsDouble() * (double) trial.rate()));
+        var _ = runner.run(new Trial(rate, trial.warmUp(), trial.length(), trial.limit(), false));
+      }
       List<FaultSource.Mark> marks = faults.finish();
       List<FaultFigures> byFault =
           marks.isEmpty() ? List.of() : FaultFigures.of(marks, testbed.times(), trial.limit());

@@ -278,6 +278,15 @@ public record Report(
               fault.drainRate(),
               fault.times()));
     }
+    for (FaultFigures fault : faults) {
+      if (fault.busiestOverMean() > 0) {
+        lines.add(
+            line(
+                "  " + fault.event(),
+                "the busiest used %.2f times the mean CPU",
+                fault.busiestOverMean()));
+      }
+    }
     return lines;
   }
 
@@ -289,6 +298,9 @@ public record Report(
         .put("p99_ms", fault.p99Millis())
         .put("refused", fault.refused())
         .put("saved_per_second", fault.drainRate());
+    if (fault.busiestOverMean() > 0) {
+      node.put("busiest_over_mean_cpu", fault.busiestOverMean());
+    }
   }
 
   private static void putOutage(ObjectNode node, Outages.Outage outage) {

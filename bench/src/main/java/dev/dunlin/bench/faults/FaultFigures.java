@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
  * @param p99Millis freshness at the last subscriber, over all inputs
  * @param drainRate the inputs saved each second until the last late write was, or 0 if none was
  *     late
+ * @param busiestOverMean the CPU time of the busiest node, or 0 if it was not measured
  */
 public record FaultFigures(
     String event,
@@ -26,7 +27,8 @@ public record FaultFigures(
     long freshMillis,
     long refused,
     long p99Millis,
-    long drainRate) {
+    long drainRate,
+    double busiestOverMean) {
 
   /**
    * One for each name, in the order of first use. A write is late if it took over {@code limit}.
@@ -72,7 +74,8 @@ public record FaultFigures(
         late.stream().mapToLong(Trace.Times::shownMillis).reduce(start, Math::max) - start,
         rows(met, write -> write.refusals() > 0),
         p99(met),
-        drained == start ? 0 : 1000 * saved / (drained - start));
+        drained == start ? 0 : 1000 * saved / (drained - start),
+        mark.busiestOverMean());
   }
 
   private static long rows(List<Trace.Times> writes, Predicate<Trace.Times> counts) {
@@ -96,6 +99,7 @@ public record FaultFigures(
         Math.max(freshMillis, other.freshMillis),
         Math.max(refused, other.refused),
         Math.max(p99Millis, other.p99Millis),
-        LongStream.of(drainRate, other.drainRate).filter(rate -> rate > 0).min().orElse(0));
+        LongStream.of(drainRate, other.drainRate).filter(rate -> rate > 0).min().orElse(0),
+        Math.max(busiestOverMean, other.busiestOverMean));
   }
 }

@@ -21,11 +21,11 @@ class FaultFiguresTest {
     List<FaultSource.Mark> marks =
         List.of(
             new FaultSource.Mark(5_000, "kill"),
-            new FaultSource.Mark(10_000, "return"),
+            new FaultSource.Mark(10_000, "return", 1.2),
             new FaultSource.Mark(20_000, "kill"));
     assertThat(FaultFigures.of(marks, writes, Duration.ofSeconds(2)))
         .containsExactly(
-            new FaultFigures("kill", 2, 3_000, 3_050, 10, 3_000, 1_000),
-            new FaultFigures("return", 1, 5, 0, 0, 55, 0));
+            new FaultFigures("kill", 2, 3_000, 3_050, 10, 3_000, 1_000, 0),
+            new FaultFigures("return", 1, 5, 0, 0, 55, 0, 1.2));
   }
 }

@@ -19,7 +19,7 @@ final class FaultOptions {
       paramLabel = "KIND",
       split = ",",
       description =
-          "In faults: some of kill, pause, cut, link, slow, join, rolling and outage. Default: all.")
+          "In faults: some of kill, pause, cut, link, slow, disk, join, rolling, outage and grow. Default: all.")
   @Nullable List<String> kinds;
 
   @Option(

@@ -87,9 +87,9 @@ final class Scratch implements AutoCloseable {
    * Nodes that have yet to be started, with so many ports and folders. They go with the folder too.
    */
   ChaosLauncher launcher(ClusterOptions options, int places) throws IOException {
-    sizeHeaps(options);
     options.coresPerNode = options.withDefaults().coresPerNode();
     options.nodes = places;
+    sizeHeaps(options);
     options.port = options.port == null ? 0 : options.port;
     ClusterSettings settings = options.withDefaults();
     Path directory = Files.createDirectories(clusterFolder()).toRealPath();

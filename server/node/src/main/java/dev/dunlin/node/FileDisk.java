@@ -232,6 +232,7 @@ final class FileDisk implements Disk, AutoCloseable {
         batch.clear();
         if (!waiting.isEmpty()) {
           syncChanged();
+          SyncDelay.await();
           waiting.forEach(caller::execute);
           waiting.clear();
         }

@@ -10,6 +10,7 @@ import dev.dunlin.core.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -182,6 +183,25 @@ public final class Cluster implements AutoCloseable {
         .collect(Collectors.joining());
   }
 
+  /** Of each process that runs, so far. */
+  synchronized Map<Integer, Duration> cpuTimes() {
+    Map<Integer, Duration> times = new TreeMap<>();
+    running.forEach((node, process) ->
+        times.put(node, process.info().totalCpuDuration().orElse(Duration.ZERO)));
+    return times;
+  }
+
+  /** From now on, each sync of the node's disk takes so much longer. */
+  void delaySyncs(int node, Duration delay) throws IOException {
+    Path draft = syncDelayFile(node).resolveSibling("sync-delay.draft");
+    Files.writeString(draft, Long.toString(delay.toMillis()));
+    Files.move(draft, syncDelayFile(node), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Path syncDelayFile(int node) {
+    return launcher.folder(node).resolveSibling("node-" + node + ".sync-delay");
+  }
+
   /** The node has left the cluster, or is about to, and so may end by itself. */
   void forget(int node) {
     members.remove(node);
@@ -270,7 +290,8 @@ public final class Cluster implements AutoCloseable {
         node,
         launcher.launch(
             node,
-            List.of("-Djdk.net.hosts.file=" + hosts),
+            List.of(
+                "-Djdk.net.hosts.file=" + hosts, "-Ddunlin.syncDelayFile=" + syncDelayFile(node)),
             network.advertised(node),
             join.stream().map(network::advertised).toList()));
   }

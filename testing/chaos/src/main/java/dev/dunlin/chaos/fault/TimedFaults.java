@@ -14,8 +14,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,9 +37,11 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
     CUT,
     LINK,
     SLOW,
+    DISK,
     JOIN,
     ROLLING,
-    OUTAGE;
+    OUTAGE,
+    GROW;
 
     public static Kind named(String name) {
       return Stream.of(values())
@@ -43,7 +49,7 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
           .findAny()
           .orElseThrow(() ->
               new IllegalArgumentException(
-                  "there is no fault \"%s\": choose kill, pause, cut, link, slow, join, rolling or outage"
+                  "there is no fault \"%s\": choose kill, pause, cut, link, slow, disk, join, rolling, outage or grow"
                       .formatted(name)));
     }
   }
@@ -58,14 +64,21 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
 
     /** How many ports and folders a cluster of so many nodes needs. */
     public int places(int nodes) {
+      if (kinds.contains(Kind.GROW)) {
+        return GROWTH * nodes;
+      }
       return kinds.contains(Kind.JOIN) ? nodes + 1 : nodes;
     }
   }
 
+  private static final int FEWEST_NODES = 3;
+  private static final int GROWTH = 4;
+  private static final Duration SLOW_SYNC = Duration.ofMillis(400);
   private static final long RUN_MILLIS = 20;
   private static final long STOP_MILLIS = 2 * RUN_MILLIS;
 
   private final Plan plan;
+  private final int nodes;
   private final Recorder recorder;
   private final Cluster cluster;
   private final Random random;
@@ -77,6 +90,7 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
   public TimedFaults(Plan plan, Launcher launcher, int nodes, Path folder, Consumer<String> log)
       throws IOException {
     this.plan = plan;
+    this.nodes = nodes;
     random = new Random(plan.seed());
     recorder = new Recorder(folder.resolve("faults.jsonl"), log);
     boolean cutsLinks = plan.kinds().contains(Kind.CUT) || plan.kinds().contains(Kind.LINK);
@@ -91,7 +105,18 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
 
   @Override
   public void start(Duration warmUp) {
-    author = Thread.ofPlatform().name("faults").daemon().start(() -> causeAll(warmUp));
+    List<Kind> kinds = plan.kinds().stream().filter(kind -> kind != Kind.GROW).toList();
+    begin(warmUp, "no fault", kinds);
+  }
+
+  /** Growth starts from three nodes, so it comes last, with their part of the load. */
+  @Override
+  public OptionalDouble startMore(Duration warmUp) {
+    if (failure != null || !plan.kinds().contains(Kind.GROW)) {
+      return OptionalDouble.empty();
+    }
+    begin(warmUp, "less load", List.of(Kind.GROW));
+    return OptionalDouble.of((double) FEWEST_NODES / nodes);
   }
 
   @Override
@@ -122,12 +147,16 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
     recorder.close();
   }
 
-  private void causeAll(Duration warmUp) {
+  private void begin(Duration warmUp, String calm, List<Kind> kinds) {
+    author = Thread.ofPlatform().name("faults").daemon().start(() -> causeAll(warmUp, calm, kinds));
+  }
+
+  private void causeAll(Duration warmUp, String calm, List<Kind> kinds) {
     try {
       Thread.sleep(warmUp);
-      hold("no fault", plan.length());
+      hold(calm, plan.length());
       for (int time = 0; time < plan.times(); time++) {
-        for (Kind kind : plan.kinds()) {
+        for (Kind kind : kinds) {
           cause(kind);
           settle();
         }
@@ -173,7 +202,21 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
         slow(one, "slow node, later", plan.length());
         mark("return from slow");
       }
-      case JOIN -> joinAndDrain(node);
+      case DISK -> {
+        cluster.delaySyncs(node, SLOW_SYNC);
+        try {
+          hold("slow disk, at first", plan.length().multipliedBy(2));
+          hold("slow disk, later", plan.length());
+        } finally {
+          cluster.delaySyncs(node, Duration.ZERO);
+        }
+        mark("return from slow disk");
+      }
+      case JOIN -> {
+        join("join", 1);
+        drain("drain", one);
+      }
+      case GROW -> growAndShrink();
       case ROLLING -> {
         mark("rolling restart");
         for (int next : members) {
@@ -225,21 +268,76 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
     commands.flush();
   }
 
-  private void joinAndDrain(int leaver) throws IOException, InterruptedException {
-    int newcomer = cluster.vacant().getFirst();
-    Folders.delete(cluster.launcher.folder(newcomer));
-    mark("join");
-    cluster.start(newcomer);
-    settle();
-    mark("drain");
-    cluster.forget(leaver);
-    Optional<String> error =
-        cluster.launcher.command(
-            "drain", cluster.network.advertised(leaver), "--connect", cluster.address(newcomer));
-    if (error.isPresent()) {
-      throw new BenchException(error.get());
+  private void growAndShrink() throws IOException, InterruptedException {
+    int most = plan.places(nodes);
+    drainTo(FEWEST_NODES);
+    join("%d nodes to %d".formatted(FEWEST_NODES, most), most - FEWEST_NODES);
+    compareNodes();
+    drainTo(nodes);
+    compareNodes();
+  }
+
+  private void drainTo(int count) throws InterruptedException {
+    List<Integer> members = cluster.members();
+    if (members.size() > count) {
+      drain(
+          "%d nodes to %d".formatted(members.size(), count),
+          members.subList(count, members.size()));
     }
-    cluster.kill(List.of(leaver));
+  }
+
+  private void join(String event, int count) throws IOException, InterruptedException {
+    List<Integer> newcomers = cluster.vacant().subList(0, count);
+    for (int newcomer : newcomers) {
+      Folders.delete(cluster.launcher.folder(newcomer));
+    }
+    mark(event);
+    for (int newcomer : newcomers) {
+      cluster.start(newcomer);
+    }
+    settle();
+  }
+
+  /** All at once. */
+  private void drain(String event, List<Integer> leavers) throws InterruptedException {
+    mark(event);
+    leavers.forEach(cluster::forget);
+    String contact = cluster.address(cluster.members().getFirst());
+    List<CompletableFuture<Optional<String>>> commands =
+        leavers.stream()
+            .map(leaver ->
+                CompletableFuture.supplyAsync(
+                    () ->
+                        cluster.launcher.command(
+                            "drain", cluster.network.advertised(leaver), "--connect", contact),
+                    Thread.ofPlatform().daemon()::start))
+            .toList();
+    for (CompletableFuture<Optional<String>> command : commands) {
+      Optional<String> error = command.join();
+      if (error.isPresent()) {
+        throw new BenchException(error.get());
+      }
+    }
+    cluster.kill(leavers);
+    settle();
+  }
+
+  /** Measures how evenly the nodes work, with nothing under way. */
+  private void compareNodes() throws InterruptedException {
+    Map<Integer, Duration> before = cluster.cpuTimes();
+    hold("at %d nodes".formatted(before.size()), plan.length());
+    LongSummaryStatistics used =
+        cluster.cpuTimes().entrySet().stream()
+            .mapToLong(node ->
+                node.getValue().minus(before.getOrDefault(node.getKey(), Duration.ZERO)).toMillis())
+            .summaryStatistics();
+    Mark last = marks.getLast();
+    marks.set(
+        marks.size() - 1,
+        new Mark(
+            last.atMillis(),
+            last.event(),
+            (double) used.getMax() / Math.max(1, used.getAverage())));
   }
 
   private static List<Network.Way> waysBetween(int node, List<Integer> others) {
