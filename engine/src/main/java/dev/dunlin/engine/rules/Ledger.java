@@ -35,6 +35,9 @@ public final class Ledger {
   /** Other stores have their kind in the top byte. */
   private static final long NOTICE_STORES = 1L << 56;
 
+  private static final long SETTLED_EPOCHS = 100;
+  private static final long SETTLED_PART = 16;
+
   private final Rulebook.Listener listener;
   private final NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
   private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
@@ -44,6 +47,7 @@ public final class Ledger {
   private Rulebook rulebook;
   private long recapBytes;
   private long lastingBytes;
+  private long lastLastingEpoch;
   private long current = 1;
   private long safeCut;
 
@@ -66,9 +70,13 @@ public final class Ledger {
     return store == PASSING_STORE || store >= lastingStore(rules);
   }
 
-  /** Whether a recap would now save more than it costs. */
+  /**
+   * Whether a recap would now save more than it costs. Once definitions have stopped coming, far
+   * fewer are worth one: a starting node reads a recap in a quarter of the time that it plans them.
+   */
   public boolean isDueForRecap() {
-    return lastingBytes > Math.max(recapBytesMin, recapBytes);
+    boolean hasSettled = current - lastLastingEpoch > SETTLED_EPOCHS;
+    return lastingBytes > Math.max(recapBytesMin, recapBytes) / (hasSettled ? SETTLED_PART : 1);
   }
 
   /** The epoch after the last that every shard is known to have closed. */
@@ -113,7 +121,10 @@ public final class Ledger {
         case Command.Cut _ -> cuts.add(current);
         case Command.Notice notice -> {
           changes.add(notice);
-          lastingBytes += Rulebook.isLasting(notice) ? encoded.array().length : 0;
+          if (Rulebook.isLasting(notice)) {
+lastingBytes += encoded.array().length;
+lastLastingEpoch = epoch;
+}
         }
         case Command.OfPiece _, Command.Tick _, Command.Forget _ ->
             throw new IllegalStateException("a write came as a notice");
@@ -186,6 +197,7 @@ public final class Ledger {
     recapsByEpoch.putAll(other.recapsByEpoch);
     recapBytes = other.recapBytes;
     lastingBytes = other.lastingBytes;
+lastLastingEpoch = other.lastLastingEpoch;
     current = other.current;
     safeCut = Math.max(safeCut, other.safeCut);
   }
