@@ -252,6 +252,7 @@ public final class Epochs {
       trim();
     }
     pace.setCutAwaited(residents.isCutAwaited());
+    residents.allowWarming(timeline.isOver() && pace.isPrompt());
     if (hasCaughtUp()) {
       closer.callForCutIfDue();
     }

@@ -34,6 +34,14 @@ public final class Pace {
   /** Such an epoch stays open this many times as long as the last ones took to finish. */
   private static final double LENGTH_OVER_WORK = 3;
 
+  /** An epoch that takes longer to finish is late. A large cluster gets more. */
+  private static final long PROMPT_MILLIS = 300;
+
+  private static final int PROMPT_SLACK_FACTOR = 8;
+
+  /** For this long after a late epoch, the node counts as having no time to spare. */
+  private static final long WARY_MILLIS = 1_000;
+
   private record Closing(long epoch, long atMillis) {}
 
   private final long epochMillis;
@@ -47,6 +55,7 @@ public final class Pace {
   private final long hurriedMillis;
 
   private final long idleMillis;
+  private final long promptMillis;
   private final long cutMillis;
   private boolean isCutAwaited;
   private final Loop clock;
@@ -55,6 +64,7 @@ public final class Pace {
   private double usualMillis;
   private double workMillis;
   private long cutAtMillis;
+  private long waryUntilMillis = Long.MIN_VALUE;
   private boolean hasInputSinceCut;
   private boolean isHurried;
   private long wanted;
@@ -70,6 +80,7 @@ public final class Pace {
         epochMillis + (settings.epochMillis() == Settings.BY_SIZE ? SLOW_PLAN_MILLIS_MAX : 0);
     idleMillis = IDLE_EPOCH_MILLIS + IDLE_SLACK_FACTOR * Sizing.slackMillis(roster);
     hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
+    promptMillis = PROMPT_MILLIS + PROMPT_SLACK_FACTOR * Sizing.slackMillis(roster);
     cutMillis = settings.checkpointMillis();
     this.clock = clock;
     closedAtMillis = clock.nowMillis();
@@ -92,11 +103,20 @@ public final class Pace {
 
   /** This node's shards have finished this epoch. */
   void finished(long epoch) {
+    if (!unfinished.isEmpty()
+        && clock.nowMillis() - unfinished.getFirst().atMillis() > promptMillis) {
+      waryUntilMillis = clock.nowMillis() + WARY_MILLIS;
+    }
     while (!unfinished.isEmpty() && unfinished.getFirst().epoch() <= epoch) {
       long millis =
           Math.clamp(clock.nowMillis() - unfinished.removeFirst().atMillis(), 0, longestMillis);
       workMillis += (millis - workMillis) / USUAL_EPOCHS;
     }
+  }
+
+  /** Whether epochs finish in good time. In an overload they grow longer, so few are unfinished. */
+  boolean isPrompt() {
+    return clock.nowMillis() >= waryUntilMillis;
   }
 
   /** Others wait for the epoch, so keeping it open would gather nothing. */

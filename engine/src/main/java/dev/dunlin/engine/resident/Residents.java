@@ -48,7 +48,7 @@ public final class Residents {
     void horizonMoved(long oldestWanted);
   }
 
-  /** With more epochs unfinished, a node has no time for the shards that it keeps warm. */
+  /** With more epochs unfinished, a node has no time for work that can wait. */
   private static final int SLACK_EPOCHS_MAX = 4;
 
   /** Whoever streams the owned shards' steps to their shadows. */
@@ -174,6 +174,11 @@ public final class Residents {
   /** Whether the owned shards keep up with the epochs, so that other work does no harm. */
   public boolean haveSlack() {
     return ledger.current() - finished() <= SLACK_EPOCHS_MAX;
+  }
+
+  /** Says whether epochs finish so promptly that there is time for the shards of other nodes. */
+  public void allowWarming(boolean isPrompt) {
+    warm.setSlack(isPrompt && haveSlack());
   }
 
   /** Keeps what is still of use under a new roster, and makes room for what is new. */
@@ -465,7 +470,7 @@ public final class Residents {
         shadowsCanGoOn.run();
         return;
       }
-      warm.setSlack(haveSlack());
+
       moveHorizon();
       if (listener != null) {
         listener.queueTurn();

@@ -122,9 +122,9 @@ public final class Ledger {
         case Command.Notice notice -> {
           changes.add(notice);
           if (Rulebook.isLasting(notice)) {
-lastingBytes += encoded.array().length;
-lastLastingEpoch = epoch;
-}
+            lastingBytes += encoded.array().length;
+            lastLastingEpoch = epoch;
+          }
         }
         case Command.OfPiece _, Command.Tick _, Command.Forget _ ->
             throw new IllegalStateException("a write came as a notice");
@@ -197,7 +197,7 @@ lastLastingEpoch = epoch;
     recapsByEpoch.putAll(other.recapsByEpoch);
     recapBytes = other.recapBytes;
     lastingBytes = other.lastingBytes;
-lastLastingEpoch = other.lastLastingEpoch;
+    lastLastingEpoch = other.lastLastingEpoch;
     current = other.current;
     safeCut = Math.max(safeCut, other.safeCut);
   }
