@@ -42,10 +42,12 @@ final class Backlog {
   private long nextSequence;
   private long movedAtMillis;
   private long bytes;
+  private long droppedThrough;
 
   Backlog(long stream, long after) {
     this.stream = stream;
     this.after = after;
+    droppedThrough = after;
   }
 
   void add(long sequence, List<Step> steps, long nowMillis) {
@@ -66,6 +68,11 @@ final class Backlog {
 
   long bytes() {
     return bytes;
+  }
+
+  /** No step up to this epoch is wanted. */
+  long droppedThrough() {
+    return droppedThrough;
   }
 
   /** How long later frames have waited for one that is missing. */
@@ -113,6 +120,7 @@ final class Backlog {
 
   /** Drops all steps up to an epoch that the shadow has finished, or will be opened at. */
   void dropThrough(long epoch) {
+    droppedThrough = Math.max(droppedThrough, epoch);
     while (!logged.isEmpty() && logged.getFirst().epoch() <= epoch) {
       popLogged();
     }

@@ -44,6 +44,10 @@ final class Readiness {
     hasWrites = true;
   }
 
+  boolean hasWrites() {
+    return hasWrites;
+  }
+
   void measured(long lagMillis, long nowMillis) {
     if (lagMillis > RELAPSE_MILLIS) {
       stopped(nowMillis);

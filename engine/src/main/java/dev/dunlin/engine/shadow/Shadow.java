@@ -17,7 +17,9 @@ import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.overlay.Ring;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shadow {
   private static final long REQUEST_MILLIS = 300;
+  private static final long REPORT_MILLIS = 5_000;
   private static final long GAP_MILLIS_MAX = 2_000;
 
   /** So few epochs wait on the worker that a live shard on the same thread is not held up. */
@@ -46,7 +49,9 @@ final class Shadow {
   private final Ledger ledger;
   private final Shadows.Post post;
   private final Readiness readiness = new Readiness();
+  private final NavigableMap<Long, Rules> rulesByEpoch = new TreeMap<>();
   private Resident resident;
+  private long reportAtMillis;
   private long attempt;
   private long requestAtMillis;
   private @Nullable Backlog backlog;
@@ -68,16 +73,31 @@ final class Shadow {
     return readiness.isReady(urgency, nowMillis());
   }
 
+  /** Whether anybody could notice its takeover. */
+  boolean hasWrites() {
+    return readiness.hasWrites();
+  }
+
   /** Whether it works as fast as it can, to get level with the owner. */
   boolean isCatchingUp() {
     return isOpened && !readiness.isLevel();
   }
 
   void tick(NodeId owner) {
-    // A meter may halt an operator here that the owner runs well, and would then suspend its views.
-    if (!resident.worker().overruns().isEmpty()
-        || (backlog != null && backlog.gapMillis(nowMillis()) > GAP_MILLIS_MAX)) {
-      startOver();
+    if (!resident.worker().overruns().isEmpty()) {
+      // The owner may run that operator well, and its views must not be suspended for this.
+      startOver("a meter has halted an operator");
+    } else if (backlog != null && backlog.gapMillis(nowMillis()) > GAP_MILLIS_MAX) {
+      startOver("a message from the owner was lost");
+    }
+    if (backlog != null
+        && resident.hasRun()
+        && !readiness.isLevel()
+        && nowMillis() >= reportAtMillis) {
+      reportAtMillis = nowMillis() + REPORT_MILLIS;
+      log(
+          "is %d ms behind its owner"
+              .formatted(backlog.lagMillis(resident.finished(), nowMillis())));
     }
     if (residents.hasCatalog(id) && nowMillis() >= requestAtMillis) {
       readiness.asked(nowMillis());
@@ -93,8 +113,10 @@ final class Shadow {
     if (backlog == null) {
       backlog = new Backlog(frame.stream(), frame.after());
     }
-    if (backlog.stream != frame.stream() || backlog.bytes() > backlogBytesMax) {
-      startOver();
+    if (backlog.stream != frame.stream()) {
+      startOver("the owner has begun another stream");
+    } else if (backlog.bytes() > backlogBytesMax) {
+      startOver("it is too far behind");
     } else {
       backlog.add(frame.sequence(), frame.steps(), nowMillis());
     }
@@ -103,13 +125,14 @@ final class Shadow {
   /** Does all that can be done now. */
   void advance(Ring ring, boolean mayOpen) {
     if (!resident.equals(residents.resident(id))) {
-      startOver();
+      startOver("its files were damaged or have gone");
     }
     Backlog steps = backlog;
     if (steps == null) {
       return;
     }
     takeBarriers(steps);
+    keepRules(steps);
     if (resident.hasRun()) {
       if (!isConnected) {
         connect(steps, ring);
@@ -122,6 +145,7 @@ final class Shadow {
       steps.dropThrough(resident.loadTarget());
       if (mayOpen && resident.loadTarget() >= steps.after) {
         isOpened = true;
+        reportAtMillis = nowMillis() + REPORT_MILLIS;
         residents.open(resident);
       }
     }
@@ -138,6 +162,18 @@ final class Shadow {
     }
   }
 
+  /** The ledger forgets all but the last seconds, and a shadow with cold caches may lag further. */
+  private void keepRules(Backlog steps) {
+    rulesByEpoch.headMap(steps.droppedThrough(), true).clear();
+    long first = (rulesByEpoch.isEmpty() ? steps.droppedThrough() : rulesByEpoch.lastKey()) + 1;
+    for (long epoch = first; epoch <= ledger.current(); epoch++) {
+      Rules rules = ledger.rulesAt(epoch).orElse(null);
+      if (rules != null) {
+        rulesByEpoch.put(epoch, rules);
+      }
+    }
+  }
+
   private void run(Backlog steps) {
     steps.dropThrough(resident.finished());
     for (Step step = steps.peekLogged(); step != null && isDue(step); step = steps.peekLogged()) {
@@ -146,10 +182,9 @@ final class Shadow {
           "a shadow got epoch %d after %d",
           step.epoch(),
           resident.closed());
-      Rules rules = ledger.rulesAt(step.epoch()).orElse(null);
+      Rules rules = rulesByEpoch.get(step.epoch());
       if (rules == null) {
-        // It is so far behind that the catalog of that time is forgotten.
-        startOver();
+        startOver("this node has skipped the catalog of an epoch");
         return;
       }
       if (step instanceof Step.Input input) {
@@ -198,13 +233,19 @@ final class Shadow {
     return step.epoch() <= Math.min(ledger.current(), resident.finished() + LEAD_EPOCHS_MAX);
   }
 
-  private void startOver() {
+  private void startOver(String why) {
+    log("starts over, because " + why);
+    rulesByEpoch.clear();
     resident = residents.unopened(id);
     attempt = environment.random().nextLong();
     backlog = null;
     isOpened = false;
     isConnected = false;
     readiness.stopped(nowMillis());
+  }
+
+  private void log(String news) {
+    environment.observer().log("the shadow of shard %d %s".formatted(id.number(), news));
   }
 
   private long nowMillis() {

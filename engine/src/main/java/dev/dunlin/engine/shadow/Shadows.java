@@ -37,6 +37,12 @@ public final class Shadows {
   /** A catch-up takes a whole worker, and a new process needs cores for its compiler too. */
   private static final int WORKERS_FOR_EACH_CATCH_UP = 8;
 
+  /**
+   * Each switch holds all versions up for a moment. So one that can wait comes no sooner than this
+   * after the last, and all that have got ready meanwhile share its roster.
+   */
+  private static final long SWITCH_GAP_MILLIS = 2_000;
+
   private record Running(Shadow shadow, Ring ring, NodeId owner, Urgency urgency) {}
 
   private final Environment environment;
@@ -44,6 +50,8 @@ public final class Shadows {
   private final Outbox out;
   private final Mirrors mirrors;
   private Map<ShardId, Running> running = new TreeMap<>();
+  private long routing;
+  private long switchedAtMillis;
   private boolean advanceQueued;
   private volatile Optional<NodeId> self = Optional.empty();
 
@@ -67,6 +75,10 @@ public final class Shadows {
   public void adopt(Ring ring, NodeId node) {
     self = Optional.of(node);
     mirrors.adopt(ring, node);
+    if (routing != ring.roster().routing()) {
+      routing = ring.roster().routing();
+      switchedAtMillis = environment.hub().nowMillis();
+    }
     Map<ShardId, Running> before = running;
     running = new TreeMap<>();
     for (Shard shard : ring.keptBy(node)) {
@@ -89,7 +101,11 @@ public final class Shadows {
   /** Whether waiting longer would not make a shadow's takeover smoother. */
   public boolean isReady(ShardId part) {
     Running one = running.get(part);
-    return one != null && one.shadow().isReady(one.urgency());
+    return one != null
+        && one.shadow().isReady(one.urgency())
+        && (one.urgency().isPressing()
+            || !one.shadow().hasWrites()
+            || environment.hub().nowMillis() - switchedAtMillis >= SWITCH_GAP_MILLIS);
   }
 
   public void tick() {

@@ -24,6 +24,10 @@ enum Urgency {
     this.patienceMillis = patienceMillis;
   }
 
+  boolean isPressing() {
+    return this == SLOW_OWNER || this == STOP;
+  }
+
   static Urgency of(Shard shard, Roster roster) {
     Member owner = roster.member(shard.owner()).orElseThrow();
     if (owner.slow() && !shard.splitting()) {

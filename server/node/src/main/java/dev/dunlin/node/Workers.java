@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * A node's threads for computing: one for each shard, up to two for each core, and a pool for
+ * A node's threads for computing: one for each shard, up to three for each core, and a pool for
  * one-off queries.
  */
 final class Workers implements AutoCloseable {
@@ -32,10 +32,11 @@ final class Workers implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   /**
-   * A node usually has a shard for each core. Those that it gets beyond that, as after a failure,
-   * have threads of their own too, so that the system spreads their work over all the cores.
+   * A node usually has a shard for each core, and keeps as many warm. Those, and what it gets
+   * beyond that, have threads of their own too, so that no write waits while another shard fills a
+   * cache.
    */
-  private static final int THREADS_FOR_EACH_CORE = 2;
+  private static final int THREADS_FOR_EACH_CORE = 3;
 
   private final Guard guard;
   private final Background background;
