@@ -313,8 +313,11 @@ final class JoinHolder implements Multiplier {
     }
     Batch rows = Batch.concat(changes);
     if (lineage.multiplies()) {
-      // Its fuse must count the same pairs however the rows were folded on their way.
-      return Folding.consolidate(rows);
+      // Its fuse must count the same pairs however the rows were folded on their way. The readers
+      // of an arrangement have only tables' rows, which nothing folds.
+      return step.storage() == Step.Join.Storage.RIGHT_ARRANGED && !rows.hasDeletes()
+          ? rows
+          : Folding.consolidate(rows);
     } else if (side != manySide) {
       return rows.hasDeletes() ? Folding.consolidate(withoutUnread(side, stores, rows)) : rows;
     }

@@ -11,6 +11,9 @@ final class Running {
   /** Whether views can be read from it. */
   final boolean scanned;
 
+  /** As {@link Blame#isOpenEnded}. */
+  final boolean isOpenEnded;
+
   final Router router;
 
   /** A halted join gets an empty one. */
@@ -52,6 +55,7 @@ final class Running {
 
     router = new Router(shard.ringShare());
     scanned = node.operator().step().canBeScanned();
+isOpenEnded = Blame.isOpenEnded(node.operator().step());
   }
 
   /** Drops what {@link Warming} has cached. */

@@ -256,7 +256,7 @@ final class StagePass {
   private boolean advance(Running operator) {
     if (operator.scanned
         && !hasReaders(operator)
-        && !Blame.isOpenEnded(operator.node.operator().step())) {
+        && !operator.isOpenEnded) {
       return ((StateHolder) operator.holder).absorb(epoch.number);
     }
     return operator.holder.advance(epoch.number, changes -> pass(operator, changes));

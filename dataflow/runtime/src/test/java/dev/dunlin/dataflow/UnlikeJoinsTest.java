@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -62,10 +63,36 @@ class UnlikeJoinsTest {
     assertThat(run.operators(Step.Keep.class)).isEmpty();
   }
 
+  @Test
+  void aJoinBoundedInTimeReadsAnArrangementOfTheNextWiderBuckets() {
+    Random random = new Random(1);
+    CheckedRun run = new CheckedRun(1, 2);
+    
+    for (int band : List.of(40, 50, 60, 3, 5, 6)) {
+      run.add(
+          sql.view(
+              "SELECT x.id, y.id AS other, y.s FROM t x JOIN t y ON y.a = x.a AND y.b BETWEEN x.b - 1 AND x.b + %d WHERE y.id > %d"
+                  .formatted(band, band)));
+    }
+    for (int epoch = 0; epoch < 8; epoch++) {
+      BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
+      for (long id = 30L * epoch; id < 30L * (epoch + 1); id++) {
+        rows.add(1, id, (long) random.nextInt(4), (long) random.nextInt(-100, 100), "s");
+      }
+      run.change(RandomPlans.TABLES.getFirst(), rows.build());
+      run.epoch();
+    }
+    assertThat(run.finish()).isGreaterThan(1_000);
+    assertThat(run.plan().nodes().values()).filteredOn(node -> node.operator().isArrangement()).hasSize(1);
+    assertThat(run.plan().nodes().values())
+        .filteredOn(node -> node.operator().step() instanceof Step.Join join && join.storage() == Step.Join.Storage.RIGHT_ARRANGED)
+        .hasSize(4);
+  }
+
   /** Column b is a time that moves on, while some rows come late, early, or are taken back. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
-  void joinsThatLookForwardFindEveryPartnerAndShareTheirSections(long seed) {
+  void joinsThatLookForwardFindEveryPartner(long seed) {
     Random random = new Random(seed);
     CheckedRun run = new CheckedRun(seed, 2);
     if (seed % 2 == 0) {

@@ -35,19 +35,24 @@ final class RowCache implements Partners {
 
   void add(Batch changes) {
     long[] keyHashes = Hashing.hash(changes.columns(key), changes.size());
-    long[] rowHashes = Hashing.hash(changes.columns(), changes.size());
+    
     Column[] keys = array(changes.columns(key));
     Column[] columns = array(changes.columns());
+    // Many sides have one row for nearly every key.
+    long[] rowHashes = null;
     for (int row = 0; row < changes.size(); row++) {
       heads.warmAhead(keyHashes, row);
-      followers.warmAhead(rowHashes, row);
+      if (rowHashes != null) {
+        followers.warmAhead(rowHashes, row);
+      }
       int head = heads.find(keys, row, keyHashes[row]);
       int id = head;
       if (head == NONE) {
         id = rows.add(columns, row);
         heads.add(keyHashes[row], id);
       } else if (!rows.sameRow(head, columns, row)) {
-        id = followers.find(columns, row, rowHashes[row]);
+        rowHashes = rowHashes == null ? Hashing.hash(changes.columns(), changes.size()) : rowHashes;
+id = followers.find(columns, row, rowHashes[row]);
         if (id == NONE) {
           id = rows.add(columns, row);
           followers.add(rowHashes[row], id);
@@ -56,7 +61,7 @@ final class RowCache implements Partners {
         }
       }
       if (rows.addNumber(id, WEIGHT, changes.weights()[row]) == 0) {
-        remove(id, keyHashes[row], rowHashes[row]);
+        remove(id, keyHashes[row]);
       }
     }
   }
@@ -106,11 +111,11 @@ final class RowCache implements Partners {
     }
   }
 
-  private void remove(int id, long keyHash, long rowHash) {
+  private void remove(int id, long keyHash) {
     int previous = rows.link(id, PREVIOUS);
     int next = next(id);
     if (previous != NONE) {
-      followers.remove(rowHash, id);
+      followers.remove(followers.hash(id), id);
       link(previous, next);
     } else if (next == NONE) {
       heads.remove(keyHash, id);

@@ -1,5 +1,6 @@
 package dev.dunlin.operators.rewrite;
 
+import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -17,7 +18,7 @@ import java.util.function.IntUnaryOperator;
  * row is in one bucket. A right row can match two, and goes to both. So each pair meets once, a row
  * meets about twice the rows that are in its range, and a busy key's past is spread over the ring.
  */
-final class BandJoins {
+public final class BandJoins {
   /** Standard widths are the powers of this. */
   private static final int WIDTH_FACTOR = 8;
 
@@ -47,7 +48,22 @@ final class BandJoins {
         || Rels.inputs(rel).stream().anyMatch(BandJoins::hasBuckets);
   }
 
-  private static boolean isBucket(Expr key) {
+  /** For a right row's bucket, that of the next standard width, if the buckets nest. */
+  public static @Nullable Expr widened(Expr bucket) {
+    List<Expr> arguments = ((Expr.Call) bucket).arguments();
+    return arguments.get(1) instanceof Expr.Literal(Type _, Long width)
+            && width <= Long.MAX_VALUE / WIDTH_FACTOR
+            && arguments.getLast().equals(new Expr.Literal(Type.BIGINT, 0L))
+        ? bucket(arguments.getFirst(), WIDTH_FACTOR * width, 0)
+        : null;
+  }
+
+  /** The number of the bucket of the next standard width that holds the one of this number. */
+  public static Expr widerThan(Expr number) {
+    return bucket(number, WIDTH_FACTOR, 0);
+  }
+
+  public static boolean isBucket(Expr key) {
     return key instanceof Expr.Call call && call.function().equals(PlanFunctions.BUCKET);
   }
 

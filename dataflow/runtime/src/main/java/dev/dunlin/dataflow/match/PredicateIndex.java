@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow.match;
 
+import dev.dunlin.core.LongColumn;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -31,7 +32,7 @@ final class PredicateIndex {
 
   private record Hashed(int condition) implements Check {}
 
-  private record Bounded(int index, int level, boolean below) implements Check {}
+  private record Bounded(int index, long bound, int level, boolean below) implements Check {}
 
   private record Evaluated(int condition, Term term, int users) implements Check {}
 
@@ -40,6 +41,9 @@ final class PredicateIndex {
    * better to compute it for the rows that its filter's other conditions have left.
    */
   private static final int COMPUTED_USERS_MIN = 6;
+
+  /** A bound is compared with each candidate if no more than this many in 64 rows are left. */
+  private static final int COMPARED_PER_WORD = 16;
 
   private final List<EqualityIndex> equalities = new ArrayList<>();
   private final List<RangeIndex> ranges = new ArrayList<>();
@@ -120,7 +124,7 @@ final class PredicateIndex {
           new RangeIndex(
               value, group.values().stream().mapToLong(Comparison.Bound::bound).toArray());
       group.forEach((term, bound) ->
-          checks.put(term, new Bounded(ranges.size(), index.level(bound.bound()), bound.below())));
+          checks.put(term, new Bounded(ranges.size(), bound.bound(), index.level(bound.bound()), bound.below())));
       ranges.add(index);
     });
     users.forEach(
@@ -143,7 +147,8 @@ final class PredicateIndex {
     private final Matches matches;
     private final long[] @Nullable [] rowsByCondition = new long[woken.length][];
     private final long[] @Nullable [] reachedByIndex = new long[ranges.size()][];
-    private final long[] all;
+    private final @Nullable LongColumn[] valuesByIndex = new LongColumn[ranges.size()];
+private final long[] all;
     private final long[] candidates;
 
     Probe(Batch batch, IntPredicate isWanted, Matches matches) {
@@ -172,9 +177,7 @@ final class PredicateIndex {
                 long[] rows = rowsByCondition[hashed.condition()];
                 yield rows != null && RowSets.retain(candidates, rows);
               }
-              case Bounded bounded ->
-                  RangeIndex.retain(
-                      candidates, reached(bounded.index()), bounded.level(), bounded.below());
+              case Bounded bounded -> retain(bounded);
               case Evaluated evaluated -> RowSets.retain(candidates, evaluate(evaluated));
             };
         if (!anyLeft) {
@@ -184,16 +187,26 @@ final class PredicateIndex {
       return true;
     }
 
-    private long[] reached(int index) {
+    /** The sets of all levels take a word for each bound and 64 rows, so few candidates do without. */
+    private boolean retain(Bounded check) {
+      int index = check.index();
+      LongColumn values = valuesByIndex[index];
+      if (values == null) {
+        values = ranges.get(index).values(batch);
+        valuesByIndex[index] = values;
+      }
       long[] reached = reachedByIndex[index];
+      if (reached == null && RowSets.count(candidates) <= COMPARED_PER_WORD * candidates.length) {
+        return RangeIndex.compare(candidates, values, check.bound(), check.below());
+      }
       if (reached == null) {
-        reached = ranges.get(index).probe(batch);
+        reached = ranges.get(index).probe(values);
         reachedByIndex[index] = reached;
       }
-      return reached;
+      return RangeIndex.retain(candidates, reached, check.level(), check.below());
     }
 
-    /** A set that holds the candidates that meet the condition, and no candidate that does not. */
+/** A set that holds the candidates that meet the condition, and no candidate that does not. */
     private long[] evaluate(Evaluated check) {
       long[] known = rowsByCondition[check.condition()];
       if (known != null) {

@@ -34,9 +34,28 @@ final class RangeIndex {
     return (int) (~isBelow >>> (Long.SIZE - 1));
   }
 
+  LongColumn values(Batch batch) {
+    return (LongColumn) value.evaluate(batch);
+  }
+
+  /** As {@link #retain}, by comparing each row of the set with a bound. */
+  static boolean compare(long[] set, LongColumn column, long bound, boolean below) {
+    long[] values = column.values();
+    long left = 0;
+    for (int word = 0; word < set.length; word++) {
+      long kept = 0;
+      for (long bits = set[word]; bits != 0; bits &= bits - 1) {
+        int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        kept |= ((values[row] < bound) == below && column.mark(row) == Marks.VALUE ? 1L : 0L) << row;
+      }
+      set[word] = kept;
+      left |= kept;
+    }
+    return left != 0;
+  }
+
   /** For each level, end to end, the set of rows that reach it. All that have a value reach 0. */
-  long[] probe(Batch batch) {
-    LongColumn column = (LongColumn) value.evaluate(batch);
+  long[] probe(LongColumn column) {
     long[] values = column.values();
     int words = RowSets.words(values.length);
     long[] reached = new long[(bounds.length + 1) * words];

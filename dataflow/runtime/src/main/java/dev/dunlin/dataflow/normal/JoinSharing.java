@@ -105,8 +105,7 @@ final class JoinSharing {
       return join(leftInput, rightInput, false);
     }
     boolean leftOnly = kind == Rel.JoinKind.SEMI || kind == Rel.JoinKind.ANTI;
-    return operators
-        .share(isFirstVersion ? join : new SharedArrangements(operators).apply(join))
+    return (isFirstVersion ? operators.share(join) : new SharedArrangements(operators).share(join))
         .filter(after)
         .project(leftOnly ? left.columns() : both);
   }

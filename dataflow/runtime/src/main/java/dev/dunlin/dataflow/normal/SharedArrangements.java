@@ -1,5 +1,8 @@
 package dev.dunlin.dataflow.normal;
 
+import dev.dunlin.operators.rewrite.Renumbering;
+import dev.dunlin.operators.rewrite.BandJoins;
+import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Step.Join.Storage;
 import dev.dunlin.expr.Expr;
@@ -25,18 +28,78 @@ final class SharedArrangements {
     this.operators = operators;
   }
 
-  /** The join as it is, or else with its right rows in a shared arrangement. */
-  Step.Join apply(Step.Join join) {
+  /** All rows of a join, whose right rows may be those of a shared arrangement. */
+  Arm share(Step.Join join) {
     if (!canShare(join)) {
-      return join;
+      return operators.share(join);
     }
+    Step.Join wider = isArranged(join) ? null : inWiderBuckets(join);
+    if (wider == null || !isArranged(wider)) {
+      return operators.share(arranged(join));
+    }
+    int leftWidth = Arm.types(join.left()).size();
+    return operators
+        .share(arranged(wider))
+        .project(Ops.identity(join.types()).stream().map(column -> skipping(leftWidth, column)).toList());
+  }
+
+  /** Whether some join reads an arrangement that would serve this one. */
+  private boolean isArranged(Step.Join join) {
+    return alike(join).anyMatch(other -> other.storage() == Storage.RIGHT_ARRANGED);
+  }
+
+  private Stream<Step.Join> alike(Step.Join join) {
+    List<Expr> key = keyOf(join);
+    int table = tableOf(join);
+    return operators.multiplyingJoins().filter(other -> hasRightLike(other, table, key));
+  }
+
+  /**
+   * A join whose key ends with a bucket of time, by the next wider buckets. Reading some more rows
+   * costs less than one more copy of the table. Each side gains a last column, and the narrow
+   * buckets must still be equal, since a left row's two may lie in one wide bucket.
+   */
+  private static Step.@Nullable Join inWiderBuckets(Step.Join join) {
+    Expr bucket = keyOf(join).getLast();
+    if (!BandJoins.isBucket(bucket)) {
+      return null;
+    }
+    List<Expr> left = Ops.identity(Arm.types(join.left()));
+    List<Expr> right = Ops.identity(Arm.types(join.right()));
+    Expr leftBucket = left.get(join.leftKey().getLast());
+    Expr rightBucket = right.get(join.rightKey().getLast()).shifted(left.size() + 1);
+    Arm rows = join.right().getFirst();
+    Expr wideBucket = BandJoins.widened(bucket);
+    return wideBucket == null
+        ? null
+        : new Step.Join(
+            join.kind(),
+            Arm.project(join.left(), Step.concat(left, List.of(BandJoins.widerThan(leftBucket)))),
+            List.of(new Arm(rows.source(), rows.conditions(), Step.concat(rows.columns(), List.of(wideBucket)))),
+            withLast(join.leftKey(), left.size()),
+            withLast(join.rightKey(), right.size()),
+            join.nullsMatch(),
+            Ops.and(
+                List.of(
+                    skipping(left.size(), join.condition()),
+                    new Expr.Call(Ops.EQUAL, List.of(leftBucket, rightBucket), Type.BOOLEAN))),
+            join.storage());
+  }
+
+  /** An expression over columns that have gained one at a place. */
+  private static Expr skipping(int place, Expr expression) {
+    return Renumbering.map(expression, column -> column < place ? column : column + 1);
+  }
+
+  private static List<Integer> withLast(List<Integer> key, int column) {
+    return Step.concat(key.subList(0, key.size() - 1), List.of(column));
+  }
+
+  /** The join with its right rows in a shared arrangement, unless it is among the first of its kind. */
+  private Step.Join arranged(Step.Join join) {
     Arm right = join.right().getFirst();
     Arm whole = whole(join);
-    List<Step.Join> alike =
-        operators
-            .multiplyingJoins()
-            .filter(other -> hasRightLike(other, whole, keyOf(join)))
-            .toList();
+    List<Step.Join> alike = alike(join).toList();
     if (!whole.conditions().containsAll(right.conditions())
         && alike.size() < FILTERED_COPIES_MAX
         && alike.stream().noneMatch(other -> other.storage() == Storage.RIGHT_ARRANGED)) {
@@ -93,10 +156,10 @@ final class SharedArrangements {
         .project(Step.concat(columns, keyOf(join)).stream().distinct().toList());
   }
 
-  private boolean hasRightLike(Step.Join other, Arm whole, List<Expr> key) {
+  private boolean hasRightLike(Step.Join other, int table, List<Expr> key) {
     return !other.isOfFirstPlanVersion()
         && other.right().size() == 1
-        && tableOf(other) == whole.source()
+        && tableOf(other) == table
         && keyOf(other).equals(key);
   }
 
