@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
@@ -46,13 +47,21 @@ final class ChangePairing {
     this.endsVersion = endsVersion;
     this.queryVersion = queryVersion;
     this.version = version;
+    Batch all = parts.isEmpty() ? Batch.empty(relation.types()) : Batch.concat(parts);
+    Batch replaces = all.where(row -> all.weights()[row] == Replaces.WEIGHT);
+    Batch others = Folding.consolidate(all.where(row -> all.weights()[row] != Replaces.WEIGHT));
+    picked = new int[others.size() + replaces.size()];
+    pair(others, relation.key(), removal);
+    for (int row = others.size(); row < picked.length; row++) {
+      say(ChangeOp.REPLACE, row);
+    }
     rows =
-        parts.isEmpty() ? Batch.empty(relation.types()) : Folding.consolidate(Batch.concat(parts));
-    picked = new int[rows.size()];
-    pair(relation.key(), removal);
+        replaces.isEmpty()
+            ? others
+            : Batch.concat(List.of(others, Batch.inserts(replaces.columns(), replaces.size())));
   }
 
-  /**
+/**
    * The next part, until one is complete. Deletes come first. Parts are made as they are read,
    * because one row may stand for billions of copies.
    */
@@ -82,7 +91,7 @@ final class ChangePairing {
     return done == ops.size();
   }
 
-  private void pair(Optional<List<Integer>> key, ChangeOp removal) {
+  private void pair(Batch rows, Optional<List<Integer>> key, ChangeOp removal) {
     long[] weights = rows.weights();
     int size = weights.length;
     Batch keys = rows.withColumns(key.map(rows::columns).orElse(rows.columns()));

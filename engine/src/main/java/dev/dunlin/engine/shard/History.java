@@ -66,7 +66,7 @@ final class History {
   private final RowSet stored;
 
   /** Stages finish their epochs out of order, and the tree takes rows best in order. */
-  private final NavigableMap<Long, List<Batch>> unfinished = new TreeMap<>();
+  private final NavigableMap<Long, BatchBuilder> unfinished = new TreeMap<>();
 
   /** The version up to which changes are to go when the next epoch finishes, or -1. */
   private long toForget;
@@ -76,45 +76,30 @@ final class History {
     stored = state.open(Store.CHANGES.number(0), LAYOUT).withoutPastVersions();
   }
 
-  /** One relation's changes in an epoch, as rows of the store. */
-  private static Batch rows(RelationId relation, long epoch, ShardId maker, List<Bytes> parts) {
-    BatchBuilder rows = new BatchBuilder(TYPES, parts.size());
-    for (Bytes part : parts) {
-      rows.add(
-          1,
-          (long) relation.number(),
-          epoch / SPAN_EPOCHS,
-          epoch,
-          (long) maker.number(),
-          (long) rows.size(),
-          part);
-    }
-    return rows.build();
+  /** Adds one part of a relation's changes in an epoch, as a row of the store. */
+  private static BatchBuilder add(
+      BatchBuilder rows, long relation, long epoch, long maker, long part, Bytes changes) {
+    return rows.add(1, relation, epoch / SPAN_EPOCHS, epoch, maker, part, changes);
   }
 
-  /**
+/**
    * Converts rows of a {@link Store#HISTORY} store: relation, epoch, changes and their maker. One
    * with no changes says where the checkpoint of that cut starts.
    */
   static Batch fromFormat4(long cut, Batch old) {
-    List<Batch> rows = new ArrayList<>(List.of(Batch.empty(TYPES)));
+    BatchBuilder rows = new BatchBuilder(TYPES, old.size());
     for (int row = 0; row < old.size(); row++) {
       long epoch = longs(old, 1)[row];
-      rows.add(
-          old.column(2).cell(row) instanceof Bytes changes
-              ? rows(
-                  new RelationId((int) longs(old, 0)[row]),
-                  epoch,
-                  new ShardId((int) longs(old, 3)[row]),
-                  List.of(changes))
-              : new BatchBuilder(TYPES, 1)
-                  .add(1, FORMAT_4_STARTS, 0L, cut, 0L, epoch, null)
-                  .build());
+      if (old.column(2).cell(row) instanceof Bytes changes) {
+        add(rows, longs(old, 0)[row], epoch, longs(old, 3)[row], 0, changes);
+      } else {
+        rows.add(1, FORMAT_4_STARTS, 0L, cut, 0L, epoch, null);
+      }
     }
-    return Batch.concat(rows);
+    return rows.build();
   }
 
-  /**
+/**
    * The tree now starts from a cut. Every shard records a horizon in its first epoch, so one with
    * none is of format 4. There, any checkpoint's changes may be gone, which loses all before them
    * too.
@@ -147,22 +132,22 @@ final class History {
     if (changes.isEmpty()) {
       return List.of();
     }
-    List<Bytes> parts = new ArrayList<>(1);
+    BatchBuilder rows = unfinished.computeIfAbsent(epoch, _ -> new BatchBuilder(TYPES, 0));
+    List<Tagged> parts = new ArrayList<>(1);
     for (int from = 0, to; from < changes.size(); from = to) {
       to = RowBytes.endOfRun(changes, from, PART_BYTES_MAX);
-      parts.add(BatchCodec.encode(changes.slice(from, to)));
+      Bytes part = BatchCodec.encode(changes.slice(from, to));
+      add(rows, relation.number(), epoch, shard.number(), parts.size(), part);
+      parts.add(new Tagged(epoch, part, Optional.of(shard)));
     }
-    unfinished
-        .computeIfAbsent(epoch, _ -> new ArrayList<>())
-        .add(rows(relation, epoch, shard, parts));
-    return parts.stream().map(part -> new Tagged(epoch, part, Optional.of(shard))).toList();
+    return parts;
   }
 
-  /** To be called before the epoch is sealed in the tree. Says whether it had changes. */
+/** To be called before the epoch is sealed in the tree. Says whether it had changes. */
   boolean finished(long epoch) {
-    List<Batch> rows = unfinished.remove(epoch);
+    BatchBuilder rows = unfinished.remove(epoch);
     if (rows != null) {
-      stored.add(epoch, Batch.concat(rows));
+      stored.add(epoch, rows.build());
     }
     if (toForget >= 0) {
       stored.discardBefore(epoch, toForget + 1);
@@ -200,11 +185,12 @@ final class History {
   private Stream<Tagged> inSpan(RelationId relation, long span) {
     List<Batch> found = new ArrayList<>(List.of(Batch.empty(TYPES)));
     stored.latest().get(key(relation.number(), span), 1, found::add);
-    for (List<Batch> epoch :
-        unfinished.subMap(span * SPAN_EPOCHS, (span + 1) * SPAN_EPOCHS).values()) {
-      epoch.stream().filter(rows -> longs(rows, 0)[0] == relation.number()).forEach(found::add);
+    for (BatchBuilder epoch : unfinished.subMap(span * SPAN_EPOCHS, (span + 1) * SPAN_EPOCHS).values()) {
+      Batch all = epoch.build();
+      found.add(all.where(row -> longs(all, 0)[row] == relation.number()));
     }
-    Batch rows = Batch.concat(found);
+
+Batch rows = Batch.concat(found);
     long[] epochs = longs(rows, EPOCH);
     long[] parts = longs(rows, PART);
     return IntStream.range(0, rows.size())

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.engine.message.Replaces;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -52,7 +53,7 @@ final class Outputs {
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
-  List<Section> finish(int stage, long epoch, Watches watches) {
+  List<Section> finish(int stage, long epoch, Rules rules) {
     List<Part> gathered = gathering.remove(new StageEpoch(stage, epoch));
     if (gathered == null) {
       return List.of();
@@ -64,8 +65,8 @@ final class Outputs {
       RelationId relation = gathered.get(index).origin();
       parts.add(gathered.get(index).changes());
       if (index + 1 == gathered.size() || !gathered.get(index + 1).origin().equals(relation)) {
-        for (Tagged kept : history.keep(relation, epoch, Batch.concat(parts))) {
-          for (NodeId node : requireNonNull(watches.byRelation().get(relation)).pushTo()) {
+        for (Tagged kept : history.keep(relation, epoch, shortened(Batch.concat(parts), relation, rules))) {
+          for (NodeId node : requireNonNull(rules.watches().byRelation().get(relation)).pushTo()) {
             parcels.add(node, relation, kept);
           }
         }
@@ -73,5 +74,14 @@ final class Outputs {
       }
     }
     return parcels.sections();
+  }
+
+  private static Batch shortened(Batch changes, RelationId origin, Rules rules) {
+    return rules
+        .catalog()
+        .findByOrigin(origin)
+        .flatMap(Relation::key)
+        .map(key -> Replaces.mark(changes, key))
+        .orElse(changes);
   }
 }

@@ -496,7 +496,7 @@ public final class ShardWorker {
 
   private void feed(int stage, long epoch) {
     Watches watches = rulesOf(epoch).watches();
-    List<Section> sections = outputs.finish(stage, epoch, watches);
+    List<Section> sections = outputs.finish(stage, epoch, rulesOf(epoch));
     if (stage == Routes.SWITCH_STAGE || watches.feeds().contains(Routes.feedOf(stage))) {
       sender.feed(Routes.feedOf(stage), epoch, sections);
     }

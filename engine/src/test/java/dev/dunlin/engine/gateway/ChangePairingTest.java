@@ -1,5 +1,8 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.stream.IntStream;
+import dev.dunlin.engine.message.Replaces;
+import dev.dunlin.core.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -48,6 +51,33 @@ class ChangePairingTest {
     Changes first = pairing(new BatchBuilder(TYPES, 1).add(1L << 40, 7L)).next();
     assertThat(first.complete()).isFalse();
     assertThat(first.ops()).containsOnly(ChangeOp.INSERT);
+  }
+
+  /** Keys 1 and 2 are replaced, 3 is unchanged, 4 and 5 come and go, and 6 moves to another shard. */
+  @Test
+  void replacesThatAShardHasShortenedAreToldAsTheOthersAre() {
+    List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
+    Relation keyed =
+        new Relation.View(
+            new RelationId(1),
+            "v",
+            List.of(new Field("k", Type.BIGINT, true), new Field("n", Type.BIGINT, true)),
+            Optional.of(List.of(0)),
+            Relation.View.Text.NONE,
+            new Rel.Values(types, List.of()));
+    BatchBuilder own = new BatchBuilder(types, 0);
+    own.add(1, 1L, 11L).add(-1, 1L, 10L);
+    own.add(-1, 2L, 20L).add(1, 2L, 21L).add(-1, 2L, 21L).add(1, 2L, 22L);
+    own.add(-1, 3L, 30L).add(1, 3L, 30L).add(1, 4L, 40L).add(-1, 5L, 50L).add(-1, 6L, 60L);
+    Batch marked = Replaces.mark(own.build(), List.of(0));
+    Batch other = new BatchBuilder(types, 1).add(1, 6L, 61L).build();
+
+    Changes told = new ChangePairing(keyed, 1, 1, List.of(marked, other), ChangeOp.DELETE, true).next();
+
+    assertThat(marked.size()).isEqualTo(own.size() - 3);
+    assertThat(IntStream.range(0, told.ops().size()).mapToObj(row -> told.ops().get(row) + " " + told.rows().row(row)))
+        .containsExactlyInAnyOrder(
+            "DELETE [5, 50]", "REPLACE [1, 11]", "REPLACE [2, 22]", "INSERT [4, 40]", "REPLACE [6, 61]");
   }
 
   private static ChangePairing pairing(BatchBuilder rows) {
