@@ -71,7 +71,7 @@ class UnlikeJoinsTest {
     for (int band : List.of(40, 50, 60, 3, 5, 6)) {
       run.add(
           sql.view(
-              "SELECT x.id, y.id AS other, y.s FROM t x JOIN t y ON y.a = x.a AND y.b BETWEEN x.b - 1 AND x.b + %d WHERE y.id > %d"
+              "SELECT x.id, y.id AS other, y.s FROM t x JOIN t y ON y.a = x.a AND y.b BETWEEN x.b - 1 AND x.b + %d WHERE x.id > 2 AND y.id > %d"
                   .formatted(band, band)));
     }
     for (int epoch = 0; epoch < 8; epoch++) {

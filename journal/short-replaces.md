@@ -1,0 +1,15 @@
+# Replaces without their old rows
+
+## The problem
+
+A change of a group is two weighted rows. Both were encoded, kept for an hour, merged on three replicas, sent and decoded, and the subscriber's node then dropped the old one.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Trust the operator, whose old row comes just before the new one. Argued, not built | It needs no hashing, but holds only for aggregates, and not in the epoch in which a view gets its first rows |
+| Keep only the key of every row that goes. Argued, not built | A `delete` is told with its last values |
+| **The shard finds the keys that have one row of each sign, and keeps the new one with a weight of 0** | It costs a hash of each key. Rows that change shard, and errors, are paired at the subscriber's node as before |
+
+The shard may decide alone because a view's part on a shard has no negative rows at any version. So a shard that takes back a key's row and gives another is the only one that has this key.
