@@ -55,7 +55,7 @@ final class Running {
 
     router = new Router(shard.ringShare());
     scanned = node.operator().step().canBeScanned();
-isOpenEnded = Blame.isOpenEnded(node.operator().step());
+    isOpenEnded = Blame.isOpenEnded(node.operator().step());
   }
 
   /** Drops what {@link Warming} has cached. */

@@ -254,9 +254,7 @@ final class StagePass {
   }
 
   private boolean advance(Running operator) {
-    if (operator.scanned
-        && !hasReaders(operator)
-        && !operator.isOpenEnded) {
+    if (operator.scanned && !hasReaders(operator) && !operator.isOpenEnded) {
       return ((StateHolder) operator.holder).absorb(epoch.number);
     }
     return operator.holder.advance(epoch.number, changes -> pass(operator, changes));

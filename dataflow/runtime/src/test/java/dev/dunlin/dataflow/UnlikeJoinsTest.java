@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -8,6 +7,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,7 +67,7 @@ class UnlikeJoinsTest {
   void aJoinBoundedInTimeReadsAnArrangementOfTheNextWiderBuckets() {
     Random random = new Random(1);
     CheckedRun run = new CheckedRun(1, 2);
-    
+
     for (int band : List.of(40, 50, 60, 3, 5, 6)) {
       run.add(
           sql.view(
@@ -83,9 +83,13 @@ class UnlikeJoinsTest {
       run.epoch();
     }
     assertThat(run.finish()).isGreaterThan(1_000);
-    assertThat(run.plan().nodes().values()).filteredOn(node -> node.operator().isArrangement()).hasSize(1);
     assertThat(run.plan().nodes().values())
-        .filteredOn(node -> node.operator().step() instanceof Step.Join join && join.storage() == Step.Join.Storage.RIGHT_ARRANGED)
+        .filteredOn(node -> node.operator().isArrangement())
+        .hasSize(1);
+    assertThat(run.plan().nodes().values())
+        .filteredOn(node ->
+            node.operator().step() instanceof Step.Join join
+                && join.storage() == Step.Join.Storage.RIGHT_ARRANGED)
         .hasSize(4);
   }
 

@@ -1,12 +1,12 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Marks;
+import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,7 +61,7 @@ final class ChangePairing {
             : Batch.concat(List.of(others, Batch.inserts(replaces.columns(), replaces.size())));
   }
 
-/**
+  /**
    * The next part, until one is complete. Deletes come first. Parts are made as they are read,
    * because one row may stand for billions of copies.
    */

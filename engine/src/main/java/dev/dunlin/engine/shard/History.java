@@ -82,7 +82,7 @@ final class History {
     return rows.add(1, relation, epoch / SPAN_EPOCHS, epoch, maker, part, changes);
   }
 
-/**
+  /**
    * Converts rows of a {@link Store#HISTORY} store: relation, epoch, changes and their maker. One
    * with no changes says where the checkpoint of that cut starts.
    */
@@ -99,7 +99,7 @@ final class History {
     return rows.build();
   }
 
-/**
+  /**
    * The tree now starts from a cut. Every shard records a horizon in its first epoch, so one with
    * none is of format 4. There, any checkpoint's changes may be gone, which loses all before them
    * too.
@@ -143,7 +143,7 @@ final class History {
     return parts;
   }
 
-/** To be called before the epoch is sealed in the tree. Says whether it had changes. */
+  /** To be called before the epoch is sealed in the tree. Says whether it had changes. */
   boolean finished(long epoch) {
     BatchBuilder rows = unfinished.remove(epoch);
     if (rows != null) {
@@ -185,12 +185,13 @@ final class History {
   private Stream<Tagged> inSpan(RelationId relation, long span) {
     List<Batch> found = new ArrayList<>(List.of(Batch.empty(TYPES)));
     stored.latest().get(key(relation.number(), span), 1, found::add);
-    for (BatchBuilder epoch : unfinished.subMap(span * SPAN_EPOCHS, (span + 1) * SPAN_EPOCHS).values()) {
+    for (BatchBuilder epoch :
+        unfinished.subMap(span * SPAN_EPOCHS, (span + 1) * SPAN_EPOCHS).values()) {
       Batch all = epoch.build();
       found.add(all.where(row -> longs(all, 0)[row] == relation.number()));
     }
 
-Batch rows = Batch.concat(found);
+    Batch rows = Batch.concat(found);
     long[] epochs = longs(rows, EPOCH);
     long[] parts = longs(rows, PART);
     return IntStream.range(0, rows.size())

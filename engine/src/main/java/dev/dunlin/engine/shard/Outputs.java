@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.engine.message.Replaces;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -8,6 +7,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.engine.message.FeedParcels;
+import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
@@ -65,7 +65,8 @@ final class Outputs {
       RelationId relation = gathered.get(index).origin();
       parts.add(gathered.get(index).changes());
       if (index + 1 == gathered.size() || !gathered.get(index + 1).origin().equals(relation)) {
-        for (Tagged kept : history.keep(relation, epoch, shortened(Batch.concat(parts), relation, rules))) {
+        for (Tagged kept :
+            history.keep(relation, epoch, shortened(Batch.concat(parts), relation, rules))) {
           for (NodeId node : requireNonNull(rules.watches().byRelation().get(relation)).pushTo()) {
             parcels.add(node, relation, kept);
           }

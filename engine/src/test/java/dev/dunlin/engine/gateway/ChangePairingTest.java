@@ -1,21 +1,21 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.stream.IntStream;
-import dev.dunlin.engine.message.Replaces;
-import dev.dunlin.core.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ChangePairingTest {
@@ -53,7 +53,9 @@ class ChangePairingTest {
     assertThat(first.ops()).containsOnly(ChangeOp.INSERT);
   }
 
-  /** Keys 1 and 2 are replaced, 3 is unchanged, 4 and 5 come and go, and 6 moves to another shard. */
+  /**
+   * Keys 1 and 2 are replaced, 3 is unchanged, 4 and 5 come and go, and 6 moves to another shard.
+   */
   @Test
   void replacesThatAShardHasShortenedAreToldAsTheOthersAre() {
     List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
@@ -72,12 +74,19 @@ class ChangePairingTest {
     Batch marked = Replaces.mark(own.build(), List.of(0));
     Batch other = new BatchBuilder(types, 1).add(1, 6L, 61L).build();
 
-    Changes told = new ChangePairing(keyed, 1, 1, List.of(marked, other), ChangeOp.DELETE, true).next();
+    Changes told =
+        new ChangePairing(keyed, 1, 1, List.of(marked, other), ChangeOp.DELETE, true).next();
 
     assertThat(marked.size()).isEqualTo(own.size() - 3);
-    assertThat(IntStream.range(0, told.ops().size()).mapToObj(row -> told.ops().get(row) + " " + told.rows().row(row)))
+    assertThat(
+            IntStream.range(0, told.ops().size())
+                .mapToObj(row -> told.ops().get(row) + " " + told.rows().row(row)))
         .containsExactlyInAnyOrder(
-            "DELETE [5, 50]", "REPLACE [1, 11]", "REPLACE [2, 22]", "INSERT [4, 40]", "REPLACE [6, 61]");
+            "DELETE [5, 50]",
+            "REPLACE [1, 11]",
+            "REPLACE [2, 22]",
+            "INSERT [4, 40]",
+            "REPLACE [6, 61]");
   }
 
   private static ChangePairing pairing(BatchBuilder rows) {

@@ -35,7 +35,7 @@ final class RowCache implements Partners {
 
   void add(Batch changes) {
     long[] keyHashes = Hashing.hash(changes.columns(key), changes.size());
-    
+
     Column[] keys = array(changes.columns(key));
     Column[] columns = array(changes.columns());
     // Many sides have one row for nearly every key.
@@ -52,7 +52,7 @@ final class RowCache implements Partners {
         heads.add(keyHashes[row], id);
       } else if (!rows.sameRow(head, columns, row)) {
         rowHashes = rowHashes == null ? Hashing.hash(changes.columns(), changes.size()) : rowHashes;
-id = followers.find(columns, row, rowHashes[row]);
+        id = followers.find(columns, row, rowHashes[row]);
         if (id == NONE) {
           id = rows.add(columns, row);
           followers.add(rowHashes[row], id);

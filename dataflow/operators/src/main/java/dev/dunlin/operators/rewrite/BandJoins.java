@@ -1,6 +1,5 @@
 package dev.dunlin.operators.rewrite;
 
-import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -12,6 +11,7 @@ import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a join that is bounded in time one more key: a bucket of time as wide as the band. A left

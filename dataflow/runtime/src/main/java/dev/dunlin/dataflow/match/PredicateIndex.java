@@ -1,10 +1,10 @@
 package dev.dunlin.dataflow.match;
 
-import dev.dunlin.core.LongColumn;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.expr.Expr;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,7 +124,10 @@ final class PredicateIndex {
           new RangeIndex(
               value, group.values().stream().mapToLong(Comparison.Bound::bound).toArray());
       group.forEach((term, bound) ->
-          checks.put(term, new Bounded(ranges.size(), bound.bound(), index.level(bound.bound()), bound.below())));
+          checks.put(
+              term,
+              new Bounded(
+                  ranges.size(), bound.bound(), index.level(bound.bound()), bound.below())));
       ranges.add(index);
     });
     users.forEach(
@@ -148,7 +151,7 @@ final class PredicateIndex {
     private final long[] @Nullable [] rowsByCondition = new long[woken.length][];
     private final long[] @Nullable [] reachedByIndex = new long[ranges.size()][];
     private final @Nullable LongColumn[] valuesByIndex = new LongColumn[ranges.size()];
-private final long[] all;
+    private final long[] all;
     private final long[] candidates;
 
     Probe(Batch batch, IntPredicate isWanted, Matches matches) {
@@ -187,7 +190,9 @@ private final long[] all;
       return true;
     }
 
-    /** The sets of all levels take a word for each bound and 64 rows, so few candidates do without. */
+    /**
+     * The sets of all levels take a word for each bound and 64 rows, so few candidates do without.
+     */
     private boolean retain(Bounded check) {
       int index = check.index();
       LongColumn values = valuesByIndex[index];
@@ -206,7 +211,7 @@ private final long[] all;
       return RangeIndex.retain(candidates, reached, check.level(), check.below());
     }
 
-/** A set that holds the candidates that meet the condition, and no candidate that does not. */
+    /** A set that holds the candidates that meet the condition, and no candidate that does not. */
     private long[] evaluate(Evaluated check) {
       long[] known = rowsByCondition[check.condition()];
       if (known != null) {

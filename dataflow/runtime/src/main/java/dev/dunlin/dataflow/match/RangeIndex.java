@@ -46,7 +46,8 @@ final class RangeIndex {
       long kept = 0;
       for (long bits = set[word]; bits != 0; bits &= bits - 1) {
         int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        kept |= ((values[row] < bound) == below && column.mark(row) == Marks.VALUE ? 1L : 0L) << row;
+        kept |=
+            ((values[row] < bound) == below && column.mark(row) == Marks.VALUE ? 1L : 0L) << row;
       }
       set[word] = kept;
       left |= kept;

@@ -1,18 +1,18 @@
 package dev.dunlin.dataflow.normal;
 
-import dev.dunlin.operators.rewrite.Renumbering;
-import dev.dunlin.operators.rewrite.BandJoins;
-import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Step.Join.Storage;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.operators.rewrite.BandJoins;
+import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.plan.Rel;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets many-to-many joins read one arrangement of a table by their key, in place of a filtered copy
@@ -40,7 +40,10 @@ final class SharedArrangements {
     int leftWidth = Arm.types(join.left()).size();
     return operators
         .share(arranged(wider))
-        .project(Ops.identity(join.types()).stream().map(column -> skipping(leftWidth, column)).toList());
+        .project(
+            Ops.identity(join.types()).stream()
+                .map(column -> skipping(leftWidth, column))
+                .toList());
   }
 
   /** Whether some join reads an arrangement that would serve this one. */
@@ -75,7 +78,11 @@ final class SharedArrangements {
         : new Step.Join(
             join.kind(),
             Arm.project(join.left(), Step.concat(left, List.of(BandJoins.widerThan(leftBucket)))),
-            List.of(new Arm(rows.source(), rows.conditions(), Step.concat(rows.columns(), List.of(wideBucket)))),
+            List.of(
+                new Arm(
+                    rows.source(),
+                    rows.conditions(),
+                    Step.concat(rows.columns(), List.of(wideBucket)))),
             withLast(join.leftKey(), left.size()),
             withLast(join.rightKey(), right.size()),
             join.nullsMatch(),
@@ -95,7 +102,9 @@ final class SharedArrangements {
     return Step.concat(key.subList(0, key.size() - 1), List.of(column));
   }
 
-  /** The join with its right rows in a shared arrangement, unless it is among the first of its kind. */
+  /**
+   * The join with its right rows in a shared arrangement, unless it is among the first of its kind.
+   */
   private Step.Join arranged(Step.Join join) {
     Arm right = join.right().getFirst();
     Arm whole = whole(join);
