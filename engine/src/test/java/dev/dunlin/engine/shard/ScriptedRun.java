@@ -103,7 +103,10 @@ final class ScriptedRun {
     shards.set(index, heir);
     exchange = newExchange();
     settle(script.epochCount());
-    return reads[0];
+    long replayReads = reads[0];
+    heir.askAbout(heir.finished, 1);
+    settle(script.epochCount());
+    return replayReads;
   }
 
   private void settle(long lastEpoch) {
