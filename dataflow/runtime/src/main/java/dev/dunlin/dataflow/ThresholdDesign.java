@@ -43,8 +43,8 @@ final class ThresholdDesign {
   private static final List<Type.Kind> EXACT =
       List.of(Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.NUMERIC);
 
-  /** The bound on one of an aggregate's calls. It has no value if it is on a count. */
-  record Limit(int call, Optional<Expr> value, long least) {}
+  /** The bound on one of an aggregate's calls. It has no value if it is on a count of rows. */
+  record Limit(int call, Optional<Expr> value, boolean isDistinct, long least) {}
 
   private record Member(
       Operator aggregate, Arm input, Expr window, FixedWindow fixed, List<Limit> limits) {}
@@ -154,7 +154,10 @@ final class ThresholdDesign {
     CallShape shape = measure.shape();
     Type type = shape.argument();
     if (shape.kind() == AggregateCall.Kind.COUNT) {
-      return Optional.of(new Limit(call, Optional.empty(), unscaled(least, 0)))
+      boolean isDistinct = shape.distinct() && type != null && type.heldAsLong();
+      Optional<Expr> value =
+          isDistinct ? Optional.of(measure.operands().getFirst().getFirst()) : Optional.empty();
+      return Optional.of(new Limit(call, value, isDistinct, unscaled(least, 0)))
           .filter(limit -> limit.least() > 1);
     }
     if (shape.kind() != AggregateCall.Kind.SUM
@@ -165,7 +168,7 @@ final class ThresholdDesign {
     }
     long bound = unscaled(least, type.kind() == Type.Kind.NUMERIC ? type.scale() : 0);
     return Optional.of(
-            new Limit(call, Optional.of(measure.operands().getFirst().getFirst()), bound))
+            new Limit(call, Optional.of(measure.operands().getFirst().getFirst()), false, bound))
         .filter(limit -> limit.least() > 0);
   }
 
@@ -203,6 +206,19 @@ final class ThresholdDesign {
     columns.add(outer.window());
     int keyCount = columns.size();
     columns.add(outer.fixed().time());
+    for (Member member : members) {
+      for (Limit limit : member.limits()) {
+        limit.value().ifPresent(value -> placeAfter(keyCount, value, columns));
+      }
+      Step.Aggregate step = (Step.Aggregate) member.aggregate().step();
+      Family.of(member.aggregate())
+          .input(step)
+          .getFirst()
+          .columns()
+          .forEach(each -> over(each, columns));
+    }
+    int givenCount = columns.size();
+
     Set<Expr> common = new LinkedHashSet<>(outer.input().conditions());
     members.forEach(member -> common.retainAll(member.input().conditions()));
     Set<Expr> filters = new LinkedHashSet<>();
@@ -218,7 +234,7 @@ final class ThresholdDesign {
                 .value()
                 .map(value -> placeAfter(keyCount, value, columns))
                 .orElse(GroupBound.Total.ROWS);
-        totals.add(new GroupBound.Total(limit.call(), column, limit.least()));
+        totals.add(new GroupBound.Total(limit.call(), column, limit.isDistinct(), limit.least()));
       }
       bounds.add(
           new GroupBound(
@@ -226,18 +242,15 @@ final class ThresholdDesign {
               own.stream().map(condition -> over(condition, columns)).toList(),
               member.fixed().strideMicros(),
               totals));
-      Step.Aggregate step = (Step.Aggregate) member.aggregate().step();
-      Family.of(member.aggregate())
-          .input(step)
-          .getFirst()
-          .columns()
-          .forEach(each -> over(each, columns));
     }
     if (filters.size() > 1 && filters.size() <= EARLY_FILTERS_MAX && !filters.contains(Ops.TRUE)) {
       common.add(new Expr.Call(Ops.OR, List.copyOf(filters), Type.BOOLEAN));
     }
     return new Step.Threshold(
-        List.of(new Arm(outer.input().source(), common, List.copyOf(columns))), keyCount, bounds);
+        List.of(new Arm(outer.input().source(), common, List.copyOf(columns))),
+        keyCount,
+        givenCount,
+        bounds);
   }
 
   private static int placeOf(Expr value, List<Expr> columns) {

@@ -74,12 +74,14 @@ record ThresholdMove(Node node, Step.Threshold step, List<Operator> members) {
     if (phase == Phase.ALL_ROWS) {
       conditions.addAll(boundOf(step, member).conditions());
     }
+    // A column that only filters read may equal a part of an operand, and is not given.
+    List<Expr> given = stored.subList(0, step.givenCount());
     Arm own = Family.of(member).input((Step.Aggregate) member.step()).getFirst();
     return List.of(
         new Arm(
             threshold.number(),
             conditions,
-            own.columns().stream().map(column -> ThresholdDesign.over(column, stored)).toList()));
+            own.columns().stream().map(column -> ThresholdDesign.over(column, given)).toList()));
   }
 
   Operator threshold() {

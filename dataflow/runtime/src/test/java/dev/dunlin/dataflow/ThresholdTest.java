@@ -101,6 +101,26 @@ class ThresholdTest {
     assertThat(shop.run.operators(Step.Threshold.class)).as("after it has cooled").isEmpty();
   }
 
+  @Test
+  void manyRowsWithFewDistinctValuesStayBehindTheThreshold() {
+    Shop shop = new Shop(1, 2);
+    List<RelationId> views = new ArrayList<>();
+    for (int modulus = 2; modulus < 8; modulus++) {
+      views.add(
+          shop.add(
+              "SELECT card, date_trunc('minute', at) FROM t WHERE id %% %d > 0 GROUP BY 1, 2 HAVING count(DISTINCT price / 5) >= 3"
+                  .formatted(modulus)));
+    }
+    shop.appendAndFollowAdvice(() -> shop.random.nextLong(1_000_000));
+    long before = shop.rowsOf(views.getFirst());
+    // Each of these cards gets about 18 rows, which have two values.
+    shop.appendAndFollowAdvice(() -> -1 - shop.random.nextLong(500));
+    assertThat(shop.thresholds())
+        .singleElement()
+        .matches(move -> move.phase() == ThresholdMove.Phase.BOUNDED_GROUPS);
+    assertThat(shop.rowsOf(views.getFirst())).as("rows that reach an aggregate").isEqualTo(before);
+  }
+
   private static final class Shop {
     final SqlViews sql = new SqlViews();
     final RelationId table =
@@ -229,7 +249,7 @@ class ThresholdTest {
           .toList();
     }
 
-    private RelationId add(String select) {
+    RelationId add(String select) {
       Relation.View view = sql.view(select);
       run.add(view);
       return view.id();

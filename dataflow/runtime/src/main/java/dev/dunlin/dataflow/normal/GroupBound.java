@@ -17,10 +17,10 @@ import java.util.List;
 public record GroupBound(
     int aggregate, List<Expr> conditions, long strideMicros, List<Total> totals) {
   /**
-   * The sum of a column's positive values, or the number of rows. That is at least the result of
-   * the aggregate's {@code call}.
+   * The sum of a column's positive values, the number of its distinct values, or the number of
+   * rows. That is at least the result of the aggregate's {@code call}.
    */
-  public record Total(int call, int column, long least) {
+  public record Total(int call, int column, boolean isDistinct, long least) {
     /** In place of a column, for the number of rows. */
     public static final int ROWS = -1;
 
@@ -33,7 +33,8 @@ public record GroupBound(
         in.readInt(),
         RelCodec.readExpressions(in),
         in.readLong(),
-        in.readList(from -> new Total(from.readInt(), from.readInt(), from.readLong())));
+        in.readList(from ->
+            new Total(from.readInt(), from.readInt(), from.readBoolean(), from.readLong())));
   }
 
   void write(WireWriter out) {
@@ -42,6 +43,9 @@ public record GroupBound(
         .writeList(
             totals,
             (total, to) ->
-                to.writeInt(total.call()).writeInt(total.column()).writeLong(total.least()));
+                to.writeInt(total.call())
+                    .writeInt(total.column())
+                    .writeBoolean(total.isDistinct())
+                    .writeLong(total.least()));
   }
 }

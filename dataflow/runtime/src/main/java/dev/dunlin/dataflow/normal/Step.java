@@ -144,8 +144,11 @@ public sealed interface Step {
    * @param input the key that places its rows, a window that holds each aggregate's whole, the time
    *     in that window, and the other columns that are read
    * @param keyCount the columns up to that window
+   * @param givenCount the columns before those that only filters read. Those are NULL in the rows
+   *     that it gives to one aggregate
    */
-  record Threshold(List<Arm> input, int keyCount, List<GroupBound> bounds) implements Step {
+  record Threshold(List<Arm> input, int keyCount, int givenCount, List<GroupBound> bounds)
+      implements Step {
     public static final long ALL_ROWS = -1;
   }
 

@@ -51,6 +51,7 @@ public final class StepCodec {
           out.writeByte(THRESHOLD)
               .writeList(threshold.input(), StepCodec::writeArm)
               .writeInt(threshold.keyCount())
+              .writeInt(threshold.givenCount())
               .writeList(threshold.bounds(), GroupBound::write);
     }
   }
@@ -78,7 +79,10 @@ public final class StepCodec {
       case KEEP -> new Step.Keep(in.readList(StepCodec::readArm), in.readInt());
       case THRESHOLD ->
           new Step.Threshold(
-              in.readList(StepCodec::readArm), in.readInt(), in.readList(GroupBound::read));
+              in.readList(StepCodec::readArm),
+              in.readInt(),
+              in.readInt(),
+              in.readList(GroupBound::read));
       default -> throw new MalformedException("unknown kind of step " + tag);
     };
   }

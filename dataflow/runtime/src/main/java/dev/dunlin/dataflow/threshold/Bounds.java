@@ -12,7 +12,6 @@ import dev.dunlin.dataflow.normal.GroupBound;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 
 /**
  * A threshold's bounds, compiled. Its aggregates are its <em>members</em>, numbered from 0, and a
@@ -21,31 +20,53 @@ import java.util.TreeMap;
 final class Bounds {
   final List<Type> types;
   final int keyCount;
+  final int givenCount;
   final List<GroupBound> members;
   final int maskWords;
 
-  /** The lowest bound of any member on each column, or on the number of rows. */
-  final List<GroupBound.Total> lowest;
+  /** The lowest bound of any member on each <em>sort</em> of total, such as the sum of a column. */
+  final List<GroupBound.Total> lowest = new ArrayList<>();
 
   private final Filters filters;
 
   Bounds(Step.Threshold step) {
     types = Arm.types(step.input());
     keyCount = step.keyCount();
+    givenCount = step.givenCount();
     members = step.bounds();
     maskWords = Math.ceilDiv(members.size(), Long.SIZE);
-    TreeMap<Integer, GroupBound.Total> byColumn = new TreeMap<>();
+
     Terms terms = new Terms();
     List<List<Term>> conditions = new ArrayList<>();
     for (GroupBound member : members) {
       for (GroupBound.Total total : member.totals()) {
-        byColumn.merge(
-            total.column(), total, (one, other) -> one.least() <= other.least() ? one : other);
+        int sort = sortOf(total);
+        if (sort == lowest.size()) {
+          lowest.add(total);
+        } else if (total.least() < lowest.get(sort).least()) {
+          lowest.set(sort, total);
+        }
       }
       conditions.add(terms.acquire(member.conditions()));
     }
-    lowest = List.copyOf(byColumn.values());
+
     filters = new Filters(conditions);
+  }
+
+  /** The place in {@link #lowest} for a total. */
+  int sortOf(GroupBound.Total total) {
+    int sort = 0;
+    while (sort < lowest.size()
+        && (lowest.get(sort).column() != total.column()
+            || lowest.get(sort).isDistinct() != total.isDistinct())) {
+      sort++;
+    }
+    return sort;
+  }
+
+  /** A class for each member, as {@link Filters#spreadOver} gives. */
+  int[] spreadOver(int classCount) {
+    return filters.spreadOver(classCount);
   }
 
   int windowColumn() {
@@ -70,11 +91,11 @@ final class Bounds {
   }
 
   Batch withoutMask(Batch masked) {
-    return masked.withColumns(masked.columns().subList(0, types.size()));
+    return masked.withColumns(0, types.size());
   }
 
   /** What a value adds to a {@link GroupBound.Total}. A NULL or an error is held as 0. */
   static long share(long value) {
-    return Math.clamp(value, 0, GroupBound.Total.MAX);
+    return Math.min(Math.max(value, 0), GroupBound.Total.MAX);
   }
 }

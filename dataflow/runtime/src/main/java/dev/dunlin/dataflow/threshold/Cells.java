@@ -6,19 +6,18 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
-import dev.dunlin.dataflow.normal.GroupBound;
 import dev.dunlin.operators.state.KeyTable;
 import dev.dunlin.operators.state.Stores;
 import dev.dunlin.segment.Snapshot;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cache of some of a threshold's cells. A <em>cell</em> is the rows of one key in one of its
- * windows, so each member's group lies within a cell. A cell's totals over all its rows are at
- * least those of any group in it. Most changes leave them below every bound, and then no row is
- * looked at.
+ * windows, so each member's group lies within a cell. Most changes leave a cell's {@link Tallies}
+ * below the bounds of the members that they concern, and then no row is looked at.
  */
 final class Cells {
   /** A cell with more rows is <em>large</em>, and releases them all. */
@@ -29,14 +28,19 @@ final class Cells {
 
   private static final int WARM_CELLS = 64;
 
-  // The numbers of a cell. Its totals come last, in the order of the lowest bounds.
+  // The numbers of a cell. Its tallies come last.
   private static final int ROW_COUNT = 0;
   private static final int CHAIN = 1;
-  private static final int TOTALS = 2;
+  private static final int TALLIES = 2;
+
+  /** In a cell's chain, while a change is added: one of its groups may be at its bound. */
+  private static final long MAY_REACH = Long.MIN_VALUE;
 
   private final Bounds bounds;
 
   private final KeyTable table;
+  private final int numberCount;
+  private final Tallies tallies;
   private final RowPool pool;
   private final Releases releases;
 
@@ -52,14 +56,20 @@ final class Cells {
   Cells(Bounds bounds, boolean isComplete) {
     this.bounds = bounds;
     complete = isComplete ? Arc.WHOLE : Arc.EMPTY;
-    table =
-        new KeyTable(bounds.types.subList(0, bounds.keyCount), TOTALS + bounds.lowest.size(), 0);
-    pool = new RowPool(bounds);
+    numberCount = TALLIES + Tallies.numberCount(bounds);
+    table = new KeyTable(bounds.types.subList(0, bounds.keyCount), numberCount, 0);
+    tallies = new Tallies(bounds, TALLIES);
+    pool = new RowPool(bounds, tallies);
     releases = new Releases(bounds, pool);
   }
 
   long bytes() {
     return table.bytes() + pool.bytes();
+  }
+
+  /** Of the part that is copied whole when it grows. */
+  long indexBytes() {
+    return table.bytes();
   }
 
   /** The cell of each row. To be called before the rows are stored. */
@@ -98,22 +108,25 @@ final class Cells {
     complete = new Arc(0, next.to());
   }
 
-  /** Adds rows that have been stored to their cells, and gives what that releases or takes back. */
-  void add(Batch masked, int[] cells, Stores stores, Consumer<Batch> out) {
+  /**
+   * Adds rows that have been stored to their cells, and gives what that releases or takes back, if
+   * anything takes it.
+   */
+  void add(Batch masked, int[] cells, Stores stores, @Nullable Consumer<Batch> out) {
     int firstNew = pool.addAll(masked);
     LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
     // For the first row of each cell, how the cell was before.
     IntArrayList firstRows = new IntArrayList(cells.length);
     boolean[] wasLarge = new boolean[cells.length];
-    boolean[] couldReach = new boolean[cells.length];
     for (int row = 0; row < cells.length; row++) {
       int cell = cells[row];
       if (head(cell) < firstNew) {
         firstRows.add(row);
         wasLarge[row] = isLarge(cell, windows, row);
-        couldReach[row] = canReach(cell);
       }
-      push(cell, firstNew + row);
+      if (push(cell, firstNew + row) && out != null) {
+        table.setNumber(cell, CHAIN, table.number(cell, CHAIN) | MAY_REACH);
+      }
     }
     IntArrayList staleRows = new IntArrayList(0);
     for (int at = 0; at < firstRows.size(); at++) {
@@ -125,12 +138,12 @@ final class Cells {
       long window = windows.values()[row];
       boolean isLarge = isLarge(cell, windows, row);
       if (isLarge || wasLarge[row]) {
-        int oldHead = releaseNewRows(cell, firstNew);
-        if (!wasLarge[row]) {
-          releases.review(cell, window, oldHead, firstNew, Releases.Change.BECOMES_LARGE);
+        if (out != null) {
+          releaseChange(cell, window, firstNew, wasLarge[row]);
         }
         table.setNumber(cell, CHAIN, 0);
-      } else if (couldReach[row] || canReach(cell)) {
+      } else if (mayReach(cell)) {
+        table.setNumber(cell, CHAIN, table.number(cell, CHAIN) & ~MAY_REACH);
         releases.review(cell, window, head(cell), firstNew, Releases.Change.STAYS_SMALL);
       }
       if (!isLarge && (wasLarge[row] || chainLength(cell) > CHAIN_ROWS_MAX)) {
@@ -139,6 +152,9 @@ final class Cells {
     }
     int[] stale = staleRows.toArray();
     load(IntStream.of(stale).map(row -> cells[row]).toArray(), stores);
+    if (out == null) {
+      return;
+    }
     for (int row : stale) {
       if (wasLarge[row]) {
         releases.review(
@@ -157,20 +173,22 @@ final class Cells {
     int count = 0;
     for (int at = from; at < Math.min(firstRows.size(), from + WARM_CELLS); at++) {
       int cell = cells[firstRows.get(at)];
-      if (canReach(cell)) {
+      if (mayReach(cell)) {
         heads[count++] = head(cell);
       }
     }
     pool.warm(heads, count);
   }
 
-  /** Gives the row that follows them in the chain. */
-  private int releaseNewRows(int cell, int firstNew) {
+  /** For a cell that is large, or was before the rows from {@code firstNew} on. */
+  private void releaseChange(int cell, long window, int firstNew, boolean wasLarge) {
     int row = head(cell);
     for (; row >= firstNew; row = pool.next(row)) {
       releases.releaseToAll(cell, row);
     }
-    return row;
+    if (!wasLarge) {
+      releases.review(cell, window, row, firstNew, Releases.Change.BECOMES_LARGE);
+    }
   }
 
   /** Makes some cells what the store has. */
@@ -179,7 +197,7 @@ final class Cells {
       return;
     }
     for (int cell : cells) {
-      for (int number = 0; number < TOTALS + bounds.lowest.size(); number++) {
+      for (int number = 0; number < numberCount; number++) {
         table.setNumber(cell, number, 0);
       }
     }
@@ -194,14 +212,13 @@ final class Cells {
     }
   }
 
-  private void push(int cell, int row) {
-    pool.link(row, head(cell));
-    table.setNumber(cell, CHAIN, ((chainLength(cell) + 1) << Integer.SIZE) | (row + 1));
+  /** Says whether one of the row's groups may be at its bound, with or without it. */
+  private boolean push(int cell, int row) {
+    int head = head(cell);
+    pool.link(row, head);
+    table.addNumber(cell, CHAIN, (1L << Integer.SIZE) + (row - head));
     table.addNumber(cell, ROW_COUNT, pool.weight(row));
-    for (int total = 0; total < bounds.lowest.size(); total++) {
-      table.addNumber(
-          cell, TOTALS + total, releases.addition(row, bounds.lowest.get(total).column()));
-    }
+    return tallies.add(table, cell, head == RowPool.NONE, pool, row);
   }
 
   /** The newest row of a cell's chain. The low half of the number has it plus one. */
@@ -210,7 +227,7 @@ final class Cells {
   }
 
   private long chainLength(int cell) {
-    return table.number(cell, CHAIN) >>> Integer.SIZE;
+    return (table.number(cell, CHAIN) & ~MAY_REACH) >>> Integer.SIZE;
   }
 
   /** A time that is NULL or an error has no place among the members' windows. */
@@ -218,13 +235,7 @@ final class Cells {
     return table.number(cell, ROW_COUNT) > SMALL_ROWS_MAX || windows.mark(row) != Marks.VALUE;
   }
 
-  private boolean canReach(int cell) {
-    for (int total = 0; total < bounds.lowest.size(); total++) {
-      GroupBound.Total bound = bounds.lowest.get(total);
-      if (table.number(cell, TOTALS + total) >= bound.least()) {
-        return true;
-      }
-    }
-    return false;
+  private boolean mayReach(int cell) {
+    return (table.number(cell, CHAIN) & MAY_REACH) != 0;
   }
 }

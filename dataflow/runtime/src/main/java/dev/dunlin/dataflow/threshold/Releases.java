@@ -24,16 +24,21 @@ final class Releases {
   private final LongArrayList aggregates = new LongArrayList();
   private final LongArrayList weights = new LongArrayList();
 
-  // The rows of the cell that is looked at, the newest first, with their times and masks.
+  // The rows of the cell that is looked at, the newest first, with their times, masks and weights.
   private int[] chain = new int[0];
   private long[] times = new long[0];
   private long[] masks = new long[0];
+  private long[] chainWeights = new long[0];
   private int length;
 
   /** The places in that chain of one group's rows. */
   private int[] group = new int[0];
 
   private int groupSize;
+
+  // The values that its rows have in one column, each with the sum of their weights.
+  private long[] seenValues = new long[0];
+  private long[] seenWeights = new long[0];
 
   /** How a cell has changed. A large cell releases all its rows. */
   enum Change {
@@ -111,9 +116,13 @@ final class Releases {
         chain = Arrays.copyOf(chain, 2 * length + 1);
         times = Arrays.copyOf(times, chain.length);
         masks = Arrays.copyOf(masks, chain.length * bounds.maskWords);
+        chainWeights = Arrays.copyOf(chainWeights, chain.length);
         group = new int[chain.length];
+        seenValues = new long[chain.length];
+        seenWeights = new long[chain.length];
       }
       chain[length] = row;
+      chainWeights[length] = pool.weight(row);
       times[length] = pool.value(row, bounds.timeColumn());
       for (int word = 0; word < bounds.maskWords; word++) {
         masks[length * bounds.maskWords + word] = pool.mask(row, word);
@@ -143,18 +152,8 @@ final class Releases {
     boolean before = change == Change.BECOMES_SMALL;
     boolean after = change == Change.BECOMES_LARGE;
     for (GroupBound.Total total : bounds.members.get(member).totals()) {
-      long old = 0;
-      long added = 0;
-      for (int at = 0; at < groupSize; at++) {
-        long addition = addition(chain[group[at]], total.column());
-        if (group[at] < newCount) {
-          added += addition;
-        } else {
-          old += addition;
-        }
-      }
-      before |= old >= total.least();
-      after |= old + added >= total.least();
+      before |= totalOf(total, newCount) >= total.least();
+      after |= totalOf(total, 0) >= total.least();
     }
     for (int at = 0; (before || after) && at < groupSize; at++) {
       int sign = (after ? 1 : 0) - (before && group[at] >= newCount ? 1 : 0);
@@ -164,10 +163,47 @@ final class Releases {
     }
   }
 
-  /** What a row adds to a total. Sums may wrap, since they come right when the cell is small. */
-  long addition(int row, int column) {
-    return pool.weight(row)
-        * (column == GroupBound.Total.ROWS ? 1 : Bounds.share(pool.value(row, column)));
+  /** Of the group in hand, without so many of the chain's newest rows. */
+  private long totalOf(GroupBound.Total total, int skipped) {
+    int first = 0;
+    while (first < groupSize && group[first] < skipped) {
+      first++;
+    }
+    if (total.isDistinct()) {
+      return distinctCount(total.column(), first);
+    }
+    // A sum may wrap on the way, since it comes right when the cell is small.
+    long sum = 0;
+    for (int at = first; at < groupSize; at++) {
+      long share =
+          total.column() == GroupBound.Total.ROWS
+              ? 1
+              : Bounds.share(pool.value(chain[group[at]], total.column()));
+      sum += chainWeights[group[at]] * share;
+    }
+    return sum;
+  }
+
+  /** A deleted row is in the chain twice, so a value counts only if its weights do not cancel. */
+  private int distinctCount(int column, int first) {
+    int seenCount = 0;
+    for (int at = first; at < groupSize; at++) {
+      long value = pool.value(chain[group[at]], column);
+      int place = 0;
+      while (place < seenCount && seenValues[place] != value) {
+        place++;
+      }
+      if (place == seenCount) {
+        seenValues[seenCount] = value;
+        seenWeights[seenCount++] = 0;
+      }
+      seenWeights[place] += chainWeights[group[at]];
+    }
+    int count = 0;
+    for (int place = 0; place < seenCount; place++) {
+      count += seenWeights[place] == 0 ? 0 : 1;
+    }
+    return count;
   }
 
   private void release(int cell, int row, int member, int sign) {

@@ -21,12 +21,15 @@ final class RowPool {
   private static final int PAGE_BITS = 9;
   private static final int PAGE_ROWS = 1 << PAGE_BITS;
 
-  // A kind's numbers are its weight, and then its mask.
+  // A kind's words are its weight, its mask, and what the tallies know of that mask.
   private static final int WEIGHT = 0;
   private static final int MASK = 1;
 
   private final Bounds bounds;
+  private final Tallies tallies;
   private final KeyTable kinds;
+  private final int kindStride;
+  private long[] kindWords = {};
 
   /** For each column that is held as longs and follows the key, its place in a row. Else 0. */
   private final int[] places;
@@ -35,9 +38,10 @@ final class RowPool {
   private long[][] pages = new long[1][];
   private int size;
 
-  RowPool(Bounds bounds) {
+  RowPool(Bounds bounds, Tallies tallies) {
     this.bounds = bounds;
-    places = new int[bounds.types.size()];
+    this.tallies = tallies;
+    places = new int[bounds.givenCount];
     int next = 1;
     for (int column = bounds.keyCount; column < places.length; column++) {
       places[column] = bounds.types.get(column).heldAsLong() ? next++ : 0;
@@ -45,7 +49,8 @@ final class RowPool {
     stride = next;
     List<Type> kindTypes = new ArrayList<>(bounds.types.subList(bounds.keyCount, places.length));
     kindTypes.addAll(Collections.nCopies(bounds.maskWords + 1, Type.BIGINT));
-    kinds = new KeyTable(kindTypes, MASK + bounds.maskWords, 0);
+    kinds = new KeyTable(kindTypes, 0, 0);
+    kindStride = MASK + bounds.maskWords + Tallies.descriptionWords(bounds);
   }
 
   int size() {
@@ -53,7 +58,9 @@ final class RowPool {
   }
 
   long bytes() {
-    return (long) Long.BYTES * stride * Math.ceilDiv(size, PAGE_ROWS) * PAGE_ROWS + kinds.bytes();
+    return (long) Long.BYTES * stride * Math.ceilDiv(size, PAGE_ROWS) * PAGE_ROWS
+        + kinds.bytes()
+        + (long) Long.BYTES * kindWords.length;
   }
 
   /**
@@ -107,14 +114,23 @@ final class RowPool {
   }
 
   long weight(int row) {
-    return kinds.number(kind(row), WEIGHT);
+    return kindWords[kind(row) * kindStride + WEIGHT];
   }
 
   long mask(int row, int word) {
-    return kinds.number(kind(row), MASK + word);
+    return kindWords[kind(row) * kindStride + MASK + word];
   }
 
-  /** The columns of some rows, from the first that follows the key. */
+  long[] kindWords() {
+    return kindWords;
+  }
+
+  /** Where those have the {@link Tallies#describe description} of a row's mask. */
+  int descriptionOf(int row) {
+    return kind(row) * kindStride + MASK + bounds.maskWords;
+  }
+
+  /** The columns of some rows, from the first that follows the key. Those not given are NULL. */
   List<Column> columns(int[] rows) {
     int[] kindOfRow = new int[rows.length];
     Arrays.setAll(kindOfRow, at -> kind(rows[at]));
@@ -128,33 +144,42 @@ final class RowPool {
         columns.set(column - bounds.keyCount, new LongColumn(values, marked.marks()));
       }
     }
+    columns.addAll(
+        Batch.nulls(bounds.types.subList(places.length, bounds.types.size()), rows.length));
     return columns;
   }
 
   private int[] kindsOf(Batch masked) {
-    List<Column> shared =
-        new ArrayList<>(masked.columns().subList(bounds.keyCount, masked.width()));
+    List<Column> shared = new ArrayList<>(masked.columns().subList(bounds.keyCount, places.length));
     long[] zeros = new long[masked.size()];
     for (int column = bounds.keyCount; column < places.length; column++) {
       if (masked.column(column) instanceof LongColumn longs) {
         shared.set(column - bounds.keyCount, new LongColumn(zeros, longs.marks()));
       }
     }
+    shared.addAll(masked.columns().subList(bounds.types.size(), masked.width()));
     shared.add(new LongColumn(masked.weights()));
-    int firstNew = kinds.size();
+    int next = kinds.size();
     int[] kindOfRow = kinds.findOrAdd(masked.withColumns(shared));
-    for (int row = 0; row < kindOfRow.length; row++) {
-      if (kindOfRow[row] >= firstNew) {
-        kinds.setNumber(kindOfRow[row], WEIGHT, masked.weights()[row]);
-        for (int word = 0; word < bounds.maskWords; word++) {
-          kinds.setNumber(
-              kindOfRow[row],
-              MASK + word,
-              ((LongColumn) masked.column(places.length + word)).values()[row]);
-        }
+    if (kindWords.length < (long) kinds.size() * kindStride) {
+      kindWords = Arrays.copyOf(kindWords, Math.multiplyExact(2 * kindStride, kinds.size()));
+    }
+    for (int row = 0; next < kinds.size(); row++) {
+      if (kindOfRow[row] == next) {
+        describe(next++, masked, row);
       }
     }
     return kindOfRow;
+  }
+
+  private void describe(int kind, Batch masked, int row) {
+    long[] mask = new long[bounds.maskWords];
+    Arrays.setAll(
+        mask, word -> ((LongColumn) masked.column(bounds.types.size() + word)).values()[row]);
+    int first = kind * kindStride;
+    kindWords[first + WEIGHT] = masked.weights()[row];
+    System.arraycopy(mask, 0, kindWords, first + MASK, mask.length);
+    tallies.describe(mask, kindWords, first + MASK + mask.length);
   }
 
   private void addPage() {

@@ -38,7 +38,10 @@ public final class ThresholdState implements OperatorState, Warmable {
   private static final int WINDOWS_MAX = 64;
 
   /** Bounds the pause in which a cache grows. */
-  private static final long CACHE_BYTES_MAX = 256L << 20;
+  private static final long INDEX_BYTES_MAX = 256L << 20;
+
+  /** The memory budget usually comes first. This keeps the numbers of a cache's rows in range. */
+  private static final long CACHE_BYTES_MAX = 4L << 30;
 
   /** A cache that took less than one in so many of an age's rows only serves late revisions. */
   private static final int QUIET_ONE_IN = 256;
@@ -84,12 +87,13 @@ public final class ThresholdState implements OperatorState, Warmable {
 
   @Override
   public void apply(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes) {
-    Consumer<Batch> out = changes == null ? _ -> {} : changes;
+
     for (InputPart part : input) {
       Batch rows = part.rows();
-      add(bounds.mask(rows.hasDeletes() ? Folding.consolidate(rows) : rows), stores, out);
+      add(bounds.mask(rows.hasDeletes() ? Folding.consolidate(rows) : rows), stores, changes);
     }
-    evict(cache -> cache.cells.bytes() > CACHE_BYTES_MAX);
+    evict(cache ->
+        cache.cells.indexBytes() > INDEX_BYTES_MAX || cache.cells.bytes() > CACHE_BYTES_MAX);
   }
 
   @Override
@@ -136,7 +140,7 @@ public final class ThresholdState implements OperatorState, Warmable {
         + byWindow.values().stream().mapToLong(cache -> cache.cells.bytes()).sum();
   }
 
-  private void add(Batch masked, Stores stores, Consumer<Batch> out) {
+  private void add(Batch masked, Stores stores, @Nullable Consumer<Batch> out) {
     if (masked.isEmpty()) {
       return;
     }
@@ -152,14 +156,19 @@ public final class ThresholdState implements OperatorState, Warmable {
     }
     Batch rows = bounds.withoutMask(masked);
     stores.add(0, rows);
-    out.accept(forAll(rows));
     List<Batch> released = new ArrayList<>();
     for (int at = 0; at < caches.size(); at++) {
-      caches.get(at).cells.add(parts.get(at), cells.get(at), stores, released::add);
+      caches
+          .get(at)
+          .cells
+          .add(parts.get(at), cells.get(at), stores, out == null ? null : released::add);
     }
     count(masked, released.stream().mapToLong(Batch::size).sum());
-    if (!released.isEmpty()) {
-      out.accept(Batch.concat(released));
+    if (out != null) {
+      out.accept(forAll(rows));
+      if (!released.isEmpty()) {
+        out.accept(Batch.concat(released));
+      }
     }
   }
 
@@ -198,7 +207,8 @@ public final class ThresholdState implements OperatorState, Warmable {
     int[] places = new int[masked.size()];
     for (int row = 0; row < places.length; row++) {
       long window = windowAt(windows, row);
-      places[row] = placeOfWindow.getOrDefault(window, -1);
+      boolean isAsBefore = row > 0 && window == windowAt(windows, row - 1);
+      places[row] = isAsBefore ? places[row - 1] : placeOfWindow.getOrDefault(window, -1);
       if (places[row] < 0) {
         Cache cache = cacheOf(window, stores);
         if (!caches.contains(cache)) {
