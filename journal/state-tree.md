@@ -82,7 +82,7 @@ so with four shards the garbage of all grew faster than it went. A large merge n
 A new owner replays the log since the safe cut. Cuts every 500 ms in place of 2 s at first seemed to halve the time until results were fresh after a kill: 6.1 s against 12.2. With the machines swapped it was 9.4 against 8.9,
 so the gain had been the machines'. The default stays at 2 s. The profiles point elsewhere: a new owner's caches are cold, and it spends up to a third of its CPU on reads of single keys.
 
-The other side, a follower that keeps the last seconds in memory, was not built. It would need every parcel delivered twice, and would not warm those caches either unless it ran the operators too.
+The other side, a follower that keeps the last seconds in memory, needs every parcel delivered twice, and must run the operators too. [Warm replicas](warm-replicas.md) compares both with a third way.
 
 ## Format 4
 

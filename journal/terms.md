@@ -90,4 +90,4 @@ On five machines at 100,000 events/s (`78991474`, with the first thresholds for 
 in reads that fill its caches, for about a minute. It replays and catches up on one thread meanwhile. Admission also held writes back while results were late, so it now lets a backlog in after a change of owners. A rehearsal fills no operator's cache, since it is thrown away.
 
 The replay's length is the lever that we know of. At 120,000 events/s (`5923ff56`, one run each on two sets of machines), a kill was acknowledged in 1.7 s and fresh in 12.2 s with a cut every 2 s, and in 0.5 and 6.1 s with one every 500 ms,
-for about 5% more CPU. A pause 70 s later took 17 and 22 s, or 9 and 15 s. Those runs came before the changes to the choice of heirs and to admission. A follower that keeps the last seconds of state in memory was not built.
+for about 5% more CPU. A pause 70 s later took 17 and 22 s, or 9 and 15 s. Those runs came before the changes to the choice of heirs and to admission. [Warm replicas](warm-replicas.md) came next.
