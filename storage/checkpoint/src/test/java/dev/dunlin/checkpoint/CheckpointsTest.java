@@ -360,6 +360,23 @@ class CheckpointsTest {
     assertThat(node(1).readCount).isLessThan(30);
   }
 
+  /** Each lists all of a shard's deltas, so only merging keeps them short. */
+  @Test
+  void statusesDoNotGrowWithTheNumberOfCuts() {
+    cluster = new TestCluster(1, 4, CheckpointSettings.DEFAULT, false);
+    history = new History(1, 0);
+    place(List.of(0, 1, 2));
+    for (int round = 0; round < 4; round++) {
+      node(0).statusBytes = 0;
+      advance(250);
+      assertThat(node(0).statusBytes / 250).isBetween(1L, 1_500L);
+    }
+    cluster.clock.run(60_000);
+    node(0).statusBytes = 0;
+    cluster.clock.run(60_000);
+    assertThat(node(0).statusBytes).as("while nothing changes").isZero();
+  }
+
   @Test
   void anotherClustersFilesAreRefused() {
     Roster own = place(List.of(0, 1, 2));

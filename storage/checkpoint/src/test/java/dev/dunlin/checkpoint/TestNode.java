@@ -32,6 +32,7 @@ final class TestNode implements Checkpoints.Outbox {
   long process = Member.DOWN;
   long roster;
   long sentBytes;
+  long statusBytes;
   long receivedBytes;
   long readBytes;
   int readCount;
@@ -111,6 +112,7 @@ final class TestNode implements Checkpoints.Outbox {
     message.accept(out);
     byte[] bytes = out.toBytes();
     sentBytes += copiedBytes(bytes);
+    statusBytes += bytes.length - copiedBytes(bytes);
     long under = roster;
     TestNode receiver = cluster.node(to.number());
     for (int copies = cluster.isRough && cluster.random.nextInt(10) == 0 ? 2 : 1;

@@ -2,6 +2,7 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Member;
@@ -11,7 +12,12 @@ import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +82,42 @@ class LocalFailureTest {
   }
 
   @Test
+  void aStopAReturnAndSplitsReplayNothing() {
+    troubled.process().orElseThrow().handOver(() -> cluster.stop(troubled, Cluster.Ending.KILL));
+    assertThat(writeAndCountTakeovers(6)).isEqualTo(2);
+    assertThat(member().isUp()).isFalse();
+    cluster.start(troubled);
+    assertThat(writeAndCountTakeovers(10)).isEqualTo(2);
+
+    cluster.addMachine();
+    cluster.addMachine();
+    assertThat(writeAndCountTakeovers(25)).isGreaterThanOrEqualTo(20);
+    assertThat(roster().shards()).hasSize(20);
+    assertThat(longestWaitMicros).isLessThan(SECOND / 10);
+    requireAllSaved();
+  }
+
+  @Test
+  void aNodeGetsNoShardUntilItKeepsUpWithIt() {
+    cluster.stop(troubled, Cluster.Ending.KILL);
+    writeFor(3);
+    cluster.start(troubled);
+    NodeProcess process = troubled.process().orElseThrow();
+    process.setWorkerTaskMicros(20_000);
+    writeFor(5);
+    // Its shadow lags further than the ledger remembers.
+    console.define(
+        database, "CREATE MATERIALIZED VIEW d AS SELECT k % 5, max(k) FROM t GROUP BY 1");
+    writeFor(10);
+    assertThat(ownedCount()).isZero();
+
+    process.setWorkerTaskMicros(0);
+    assertThat(writeAndCountTakeovers(8)).isEqualTo(2);
+    assertThat(console.countRows(database, "SELECT * FROM d")).isEqualTo(5);
+    requireAllSaved();
+  }
+
+  @Test
   void aSlowNodeShedsItsShardsAndGetsThemBackWhenItIsQuick() {
     NodeProcess process = troubled.process().orElseThrow();
     console.scheduler.runFor(60 * SECOND);
@@ -107,7 +149,37 @@ class LocalFailureTest {
     requireAllSaved();
   }
 
+  /**
+   * Counts the shards that get a new owner, each of which must be level with all others at once.
+   */
+  private int writeAndCountTakeovers(int seconds) {
+    Set<Map.Entry<NodeProcess, ShardId>> owned = new HashSet<>(progress().keySet());
+    int before = owned.size();
+    writeFor(
+        seconds,
+        () -> {
+          Map<Map.Entry<NodeProcess, ShardId>, Long> progress = progress();
+          owned.addAll(progress.keySet());
+          assertThat(Collections.max(progress.values()) - Collections.min(progress.values()))
+              .isLessThanOrEqualTo(3);
+        });
+    return owned.size() - before;
+  }
+
+  private Map<Map.Entry<NodeProcess, ShardId>, Long> progress() {
+    Map<Map.Entry<NodeProcess, ShardId>, Long> all = new HashMap<>();
+    for (NodeProcess process : cluster.processes()) {
+      process.progress().forEach((shard, finished) -> all.put(Map.entry(process, shard), finished));
+    }
+    return all;
+  }
+
   private void writeFor(int seconds) {
+    writeFor(seconds, () -> {});
+  }
+
+  /** {@code look} runs every 2 ms. */
+  private void writeFor(int seconds, Runnable look) {
     for (int count = 0; count < seconds * 50; count++) {
       long sentMicros = console.scheduler.nowMicros();
       int key = writes.size() + 1;
@@ -117,7 +189,10 @@ class LocalFailureTest {
               .whenComplete((_, _) ->
                   longestWaitMicros =
                       Math.max(longestWaitMicros, console.scheduler.nowMicros() - sentMicros)));
-      console.scheduler.runFor(SECOND / 50);
+      for (int step = 0; step < 10; step++) {
+        console.scheduler.runFor(SECOND / 500);
+        look.run();
+      }
     }
   }
 

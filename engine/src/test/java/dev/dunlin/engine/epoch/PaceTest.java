@@ -1,0 +1,77 @@
+package dev.dunlin.engine.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.overlay.Roster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When a node of a small cluster closes epochs and calls for cuts. */
+class PaceTest {
+  private static final Roster SMALL = new Roster(0, 1, List.of(), List.of(), 32, false, 0);
+  private static final long EPOCH_MILLIS = Sizing.epochMillis(SMALL);
+  private static final long CUT_MILLIS = Settings.DEFAULT.checkpointMillis();
+
+  private long nowMillis;
+  private final Pace pace = new Pace(Settings.DEFAULT, SMALL, new Clock());
+
+  @Test
+  void anEpochClosesSoonerTheMoreItIsWanted() {
+    assertThat(pace.dueAtMillis(1, false)).isGreaterThanOrEqualTo(1_000);
+    pace.want(1);
+    assertThat(pace.dueAtMillis(1, false)).isEqualTo(EPOCH_MILLIS);
+    pace.wantAtOnce(1);
+    assertThat(pace.dueAtMillis(1, false)).isLessThan(EPOCH_MILLIS);
+    assertThat(pace.dueAtMillis(2, false)).isGreaterThanOrEqualTo(1_000);
+  }
+
+  @Test
+  void epochsKeepGrowingWhileTheNodeIsBehind() {
+    long lastMillis = 0;
+    for (long epoch = 1; epoch <= 100; epoch++) {
+      pace.wantAtOnce(epoch);
+      long millis = pace.dueAtMillis(epoch, true) - nowMillis;
+      assertThat(millis).isGreaterThanOrEqualTo(lastMillis);
+      lastMillis = millis;
+      nowMillis += millis;
+      pace.closed(epoch);
+    }
+    assertThat(lastMillis).isGreaterThan(10 * EPOCH_MILLIS);
+  }
+
+  @Test
+  void aShadowGetsItsCutFromAnIdleCluster() {
+    pace.cutCalled();
+    nowMillis += CUT_MILLIS / 2;
+    pace.tookInput();
+    assertThat(pace.isCutDue(0)).isFalse();
+    nowMillis += CUT_MILLIS / 2;
+    assertThat(List.of(pace.isCutDue(0), pace.isCutDue(0.5))).containsExactly(true, false);
+
+    pace.cutCalled();
+    nowMillis += CUT_MILLIS;
+    assertThat(pace.isCutDue(0)).isFalse();
+    pace.setCutAwaited(true);
+    assertThat(pace.isCutDue(1)).isTrue();
+    assertThat(pace.dueAtMillis(1, false)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  private final class Clock implements Loop {
+    @Override
+    public long nowMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
