@@ -3,7 +3,7 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Batch;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /**
  * Bounds what a join that multiplies, or a series, may do on one shard in one epoch: the pairs that
@@ -58,8 +58,8 @@ final class Fuse {
     }
   }
 
-  void forEachHeld(BiConsumer<Integer, Batch> out) {
-    held.values().forEach(outbox -> outbox.forEachHeld(out));
+  void reviewHeld(BiFunction<Integer, Batch, Batch> review) {
+    held.values().forEach(outbox -> outbox.reviewHeld(review));
   }
 
   boolean isBlown() {

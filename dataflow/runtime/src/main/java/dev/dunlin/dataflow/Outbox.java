@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /** What one shard gathers for one stage in one epoch: at most one section for each lane. */
 final class Outbox {
@@ -44,13 +44,10 @@ final class Outbox {
     return lanes.computeIfAbsent(section.lane(), _ -> new Lane(section));
   }
 
-  /** Folds the rows that it holds, and gives them with their lanes. It keeps them too. */
-  void forEachHeld(BiConsumer<Integer, Batch> out) {
+  /** Folds the rows that it holds, shows each lane's, and keeps those that it is given back. */
+  void reviewHeld(BiFunction<Integer, Batch, Batch> review) {
     sections()
-        .forEach(section -> {
-          add(section);
-          out.accept(section.lane(), section.rows());
-        });
+        .forEach(section -> add(section.withRows(review.apply(section.lane(), section.rows()))));
   }
 
   List<Section> sections() {

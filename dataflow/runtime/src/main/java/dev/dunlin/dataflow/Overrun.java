@@ -17,7 +17,10 @@ public sealed interface Overrun {
     FALLS_BEHIND,
     STOPPED_NODE,
     /** Its views are gone in a later epoch, so nobody needs the rest of its work. */
-    ABANDONED
+    ABANDONED,
+
+    /** A correction sends it more rows than fit in memory. Its views are then built again. */
+    LARGE_CORRECTION
   }
 
   /** An operator that views are read from lacks this epoch and all later ones. */

@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.normal.Step;
@@ -11,7 +12,7 @@ import dev.dunlin.expr.OpenEnded;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,9 @@ final class PassMeter extends Meter {
 
   private static final long FIRST_WEIGHING_ROWS = 32_768;
 
+  /** A view with less than this part of its limit has no share in the blame for a correction. */
+  private static final int CORRECTION_PART = 16;
+
   /** How far some calls are over what they may always take. */
   private static final class Debts {
     private final IdentityHashMap<Object, Long> byCall = new IdentityHashMap<>(2);
@@ -100,7 +104,7 @@ final class PassMeter extends Meter {
   private final MeterHost host = MeterHost.current();
   private final Epoch epoch;
   private final Overruns overruns;
-  private final Consumer<BiConsumer<Integer, Batch>> waiting;
+  private final Consumer<BiFunction<Integer, Batch, Batch>> waiting;
   private final Debts callNanos = new Debts();
   private final Debts callBytes = new Debts();
 
@@ -124,8 +128,11 @@ final class PassMeter extends Meter {
   private long sentRows;
   private long weighAtRows = FIRST_WEIGHING_ROWS;
 
-  /** {@code waiting} gives the rows that the pass has sent and that have not left, by lane. */
-  PassMeter(Epoch epoch, Overruns overruns, Consumer<BiConsumer<Integer, Batch>> waiting) {
+  /**
+   * {@code waiting} shows the rows that the pass has sent and that have not left, by lane, and
+   * keeps those that it is given back.
+   */
+  PassMeter(Epoch epoch, Overruns overruns, Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
     this.waiting = waiting;
     this.epoch = epoch;
     this.overruns = overruns;
@@ -183,11 +190,17 @@ final class PassMeter extends Meter {
   /** Those of some rows that are still worth sending. */
   Batch send(Inlet inlet, Batch rows) {
     sentRows += rows.size();
-    if (sentRows > weighAtRows && sentRows > ROWS_FACTOR * sourceRows) {
+    boolean multiplies = sentRows > ROWS_FACTOR * sourceRows;
+    if (sentRows > weighAtRows && (multiplies || isCorrecting())) {
       weighAtRows = sentRows + sentRows / 2;
-      weigh();
+      if (multiplies) {
+        weigh();
+      }
+      if (isCorrecting()) {
+        weighCorrection();
+      }
     }
-    return ordered.isEmpty() ? rows : Halts.without(ordered::get, inlet, rows);
+    return wanted(inlet, rows);
   }
 
   boolean isStopped(ViewPlan view) {
@@ -335,6 +348,63 @@ final class PassMeter extends Meter {
     return overruns.isAbandoned(running.number, epoch.plan) ? Overrun.Kind.ABANDONED : null;
   }
 
+  /**
+   * Whether a join is giving far more rows than came, as when one with millions of partners is
+   * corrected. A parcel is whole in memory at both ends, but a build takes any number of rows in
+   * slices.
+   */
+  private boolean isCorrecting() {
+    return operator != null
+        && operator.node.operator().step() instanceof Step.Join
+        && sourceRows > ROWS_FACTOR * inputRows
+        && epoch.handouts(operator.node.operator().stage()).isEmpty();
+  }
+
+  private void weighCorrection() {
+    Blame blame = new Blame();
+    long[] heldBytes = {0};
+    waiting.accept((lane, rows) -> {
+      if (Shuffle.hasLane(lane)) {
+        blame.add(Shuffle.of(lane, epoch.plan.nodes()), rows);
+      } else if (lane != Halts.LANE) {
+        blame.add(epoch.plan.inletsByLane().get(lane), rows);
+      }
+      heldBytes[0] += RowBytes.onHeap(rows);
+      return rows;
+    });
+    long bytesMax = host.viewBytesMax();
+    if (heldBytes[0] > bytesMax) {
+      // If each new row does the same again, no build would help.
+      Overrun.Kind kind =
+          Blame.joinsTableWithItself(requireNonNull(operator).node.operator(), epoch.plan)
+              ? Overrun.Kind.FALLS_BEHIND
+              : Overrun.Kind.LARGE_CORRECTION;
+      blame
+          .flooded(epoch.plan, 0, (_, bytes) -> bytes > bytesMax / CORRECTION_PART)
+          .forEach(target -> order(target, kind));
+      waiting.accept((lane, rows) ->
+          lane == Halts.LANE
+              ? rows
+              : wanted(
+                  Shuffle.hasLane(lane)
+                      ? Shuffle.of(lane, epoch.plan.nodes()).inlet()
+                      : epoch.plan.inletsByLane().get(lane),
+                  rows));
+    }
+  }
+
+  /** Some rows, less those that are only for operators which this pass has ordered to halt. */
+  private Batch wanted(Inlet inlet, Batch rows) {
+    if (ordered.isEmpty()) {
+      return rows;
+    }
+    boolean isForNobody =
+        inlet instanceof Inlet.SourceRows
+            && Shuffle.of(inlet.firstLane(), epoch.plan.nodes()).feeds().stream()
+                .allMatch(feed -> ordered.get(feed.target()));
+    return isForNobody ? rows.slice(0, 0) : Halts.without(ordered::get, inlet, rows);
+  }
+
   /** Rows that have folded take little, so this goes by what is held and not by what was sent. */
   private void weigh() {
     // A join has a fuse for its time, which keeps its view's rows.
@@ -348,6 +418,7 @@ final class PassMeter extends Meter {
         blame.add(inlet, rows);
         heldRows[0] += rows.size();
       }
+      return rows;
     });
     if (heldRows[0] <= ROWS_FACTOR * sourceRows) {
       return;

@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -61,7 +61,7 @@ final class StagePass {
     this.shard = shard;
     this.stage = stage;
     inPlace = new InPlaceWrites(epoch, operators, shard);
-    meter = new PassMeter(epoch, overruns, this::forEachHeld);
+    meter = new PassMeter(epoch, overruns, this::reviewHeld);
   }
 
   Epoch epoch() {
@@ -246,10 +246,10 @@ final class StagePass {
     return more && overrun == null;
   }
 
-  private void forEachHeld(BiConsumer<Integer, Batch> out) {
-    stage.downstream().forEach(next -> epoch.outbox(next).forEachHeld(out));
+  private void reviewHeld(BiFunction<Integer, Batch, Batch> review) {
+    stage.downstream().forEach(next -> epoch.outbox(next).reviewHeld(review));
     if (fuse != null) {
-      fuse.forEachHeld(out);
+      fuse.reviewHeld(review);
     }
   }
 

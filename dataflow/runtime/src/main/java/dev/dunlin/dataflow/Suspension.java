@@ -22,6 +22,13 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   public static final String REMEDY =
       "CREATE OR REPLACE MATERIALIZED VIEW builds it again, and DROP removes it.";
 
+  /** The one reason that is not the query's fault. Such a view is built again with no statement. */
+  public static final String LARGE_CORRECTION =
+      "a correction changed more of its rows at once than fit in memory";
+
+  private static final String REBUILD =
+      "It is built again by itself. If dunlin.queries shows no such build, " + REMEDY;
+
   /** The row that a halted view with these columns gives in place of its changes. */
   public static Batch sign(List<Type> types) {
     List<Column> columns = new ArrayList<>();
@@ -54,7 +61,11 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
             SqlState.SUSPENDED,
             "materialized view \"%s\" is suspended%s: %s"
                 .formatted(view, keepsRows ? " at version " + lastVersion : "", reason))
-        .withDetail(REMEDY);
+        .withDetail(isForCorrection() ? REBUILD : REMEDY);
+  }
+
+  public boolean isForCorrection() {
+    return reason.equals(LARGE_CORRECTION);
   }
 
   Suspension withoutRows() {

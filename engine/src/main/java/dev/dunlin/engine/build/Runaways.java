@@ -64,6 +64,7 @@ final class Runaways {
           case MANY_ROWS -> Optional.of(BuildOrder.Cause.MANY_ROWS);
           case FALLS_BEHIND -> Optional.of(BuildOrder.Cause.FALLS_BEHIND);
           case STOPPED_NODE -> Optional.of(BuildOrder.Cause.STOPPED_NODE);
+          case LARGE_CORRECTION -> Optional.of(BuildOrder.Cause.LARGE_CORRECTION);
           case ABANDONED -> Optional.empty();
         };
     return cause.map(why ->

@@ -45,7 +45,7 @@ final class Reads {
    */
   private static final long FRESH_WAIT_MILLIS = 2_000;
 
-  private static final long WORK_WAIT_MILLIS = 30_000;
+  private static final long WORK_WAIT_MILLIS = 600_000;
   private static final long FEW_BYTES_MAX = 1 << 10;
   private static final long ANSWER_WAIT_MILLIS = 60_000;
 
@@ -241,9 +241,18 @@ final class Reads {
             .map(Relation::id)
             .limit(1)
             .toList();
-    return waitedMillis < WORK_WAIT_MILLIS
-        && cluster.finishedFor(table) >= read.versionWanted
-        && !read.query.usesVersion();
+    return cluster.finishedFor(table) >= read.versionWanted
+        && !read.query.usesVersion()
+        && waitsForWork(read);
+  }
+
+  /** Work on a view is no outage, so it does not count towards the wait for an answer. */
+  private boolean waitsForWork(Read read) {
+    boolean waits = desk.nowMillis() - read.startedAtMillis < WORK_WAIT_MILLIS;
+    if (waits) {
+      read.movedAtMillis = desk.nowMillis();
+    }
+    return waits;
   }
 
   private boolean tryAsk(Read read, Desk.Standstill still, boolean hasWaited) {
@@ -261,6 +270,9 @@ final class Reads {
   }
 
   private boolean tryAskAt(Read read, long version, boolean stale, Rules rules) {
+    if (ViewStates.awaitsRebuild(read.query, rules) && waitsForWork(read)) {
+      return false;
+    }
     Optional<Suspension> suspended = ViewStates.suspension(read.query, read.latest, rules);
     if (suspended.isEmpty()) {
       ask(read, version, stale, rules);
@@ -335,9 +347,16 @@ final class Reads {
         });
   }
 
-  /** A shard that is short of memory keeps versions only briefly. A newer one will do as well. */
+  /**
+   * A shard that is short of memory keeps versions only briefly. A newer one will do as well. And a
+   * shard knows of a halt before its reason is logged, which says whether the view will be back.
+   */
   private void failed(Read read, SqlException error) {
-    if (error.state().equals(SqlState.VERSION_TOO_OLD)) {
+    boolean mayBeBack =
+        error.state().equals(SqlState.SUSPENDED)
+            && (!ViewStates.readsSuspended(read.query, desk.rules())
+                || ViewStates.awaitsRebuild(read.query, desk.rules()));
+    if (mayBeBack || error.state().equals(SqlState.VERSION_TOO_OLD)) {
       asked.remove(read);
       retry(read);
     } else {

@@ -38,6 +38,19 @@ final class ViewStates {
     return states;
   }
 
+  /** Whether a query reads a view that is being built again after a large correction. */
+  static boolean awaitsRebuild(Query query, Rules rules) {
+    return Rels.relations(query.rows()).stream()
+        .anyMatch(view ->
+            rules.plan().suspension(view).filter(Suspension::isForCorrection).isPresent()
+                && rules.building().stream().anyMatch(change -> change.replaces(view)));
+  }
+
+  static boolean readsSuspended(Query query, Rules rules) {
+    return Rels.relations(query.rows()).stream()
+        .anyMatch(view -> rules.plan().suspension(view).isPresent());
+  }
+
   /**
    * How the views that a query reads are suspended, if any is. Their rows can be read only on their
    * own, and only by one who does not ask for every saved write.

@@ -4,6 +4,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.dataflow.ThresholdOrder;
 
 /**
@@ -85,7 +86,8 @@ public sealed interface BuildOrder {
         "a few partitions or groups in it take more memory than a node has for them. Partition it by more columns",
         false),
     NEW_ZONE_RULES(
-        "the nodes now have other time zone rules than those that it was built under", false);
+        "the nodes now have other time zone rules than those that it was built under", false),
+    LARGE_CORRECTION(Suspension.LARGE_CORRECTION, false);
 
     public final String reason;
     public final boolean keepsRows;

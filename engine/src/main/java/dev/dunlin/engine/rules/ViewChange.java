@@ -34,7 +34,19 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     if (last.isPresent() && !ids(replaced).equals(ids(bound))) {
       throw Violations.replaced(first.name());
     }
+    return numbered(bound, replaced, catalog);
+  }
 
+  /**
+   * New versions of some live views, with the same queries. They are in order, and include all that
+   * read them.
+   */
+  static ViewChange again(List<Relation.View> live, CatalogVersion catalog) {
+    return numbered(live, live, catalog);
+  }
+
+  private static ViewChange numbered(
+      List<Relation.View> bound, List<Relation.View> replaced, CatalogVersion catalog) {
     Map<RelationId, RelationId> newIds = new HashMap<>();
     List<Relation.View> views = new ArrayList<>();
     CatalogVersion numbers = catalog;
@@ -79,9 +91,13 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     return views.stream().anyMatch(view -> view.name().equals(name));
   }
 
+  public boolean replaces(RelationId view) {
+    return ids(replaced).contains(view);
+  }
+
   /** Whether it reads or replaces a relation. */
   boolean needs(Relation relation) {
-    return ids(replaced).contains(relation.id())
+    return replaces(relation.id())
         || views.stream()
             .anyMatch(view ->
                 view.plainViews().contains(relation.id())
@@ -98,7 +114,7 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
   }
 
   /** Whether either would be out of date once the other had gone live. */
-  private boolean conflictsWith(ViewChange other) {
+  boolean conflictsWith(ViewChange other) {
     return defines(other.name())
         || replaced.stream().anyMatch(other::needs)
         || other.replaced.stream().anyMatch(this::needs);

@@ -12,6 +12,7 @@ import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -33,6 +36,9 @@ final class ViewChanges {
   private final Rulebook.Listener listener;
   private final SequencedMap<Long, ViewChange> byTicket = new LinkedHashMap<>();
   private final List<BuildOrder.Move> moves = new ArrayList<>();
+
+  /** Whether this epoch's notices have suspended views for a large correction. */
+  private boolean isRebuildDue;
 
   ViewChanges(Planner planner, Rulebook.Listener listener) {
     this.planner = planner;
@@ -95,6 +101,10 @@ final class ViewChanges {
         }
       }
     }
+    return start(ticket, change, catalog);
+  }
+
+  private CatalogVersion start(long ticket, ViewChange change, CatalogVersion catalog) {
     byTicket.put(ticket, change);
     change.views().forEach(view -> planner.add(change.prepare(view, catalog, planner)));
     return catalog.reserving(change.views().getLast());
@@ -125,11 +135,13 @@ final class ViewChanges {
                       new SqlException(
                           SqlState.OUT_OF_MEMORY,
                           "a node ran short of memory, and the view was not built")));
-      case BuildOrder.Suspend(int operator, long haltedAt, BuildOrder.Cause cause) ->
-          planner.suspend(
-              operator,
-              new Suspension(
-                  cause.reason, Math.min(haltedAt, version) - 1, version, cause.keepsRows));
+      case BuildOrder.Suspend(int operator, long haltedAt, BuildOrder.Cause cause) -> {
+        isRebuildDue |= cause == BuildOrder.Cause.LARGE_CORRECTION;
+        planner.suspend(
+            operator,
+            new Suspension(
+                cause.reason, Math.min(haltedAt, version) - 1, version, cause.keepsRows));
+      }
     }
   }
 
@@ -138,6 +150,43 @@ final class ViewChanges {
    * small tables that is in the very epoch of their definition.
    */
   CatalogVersion endEpoch(CatalogVersion catalog, long version) {
+    CatalogVersion next = settle(catalog, version);
+    if (isRebuildDue) {
+      isRebuildDue = false;
+      next = settle(rebuild(next, version), version);
+    }
+    return next;
+  }
+
+  /**
+   * Builds again the views that a correction was too large for, as a replace with the same queries
+   * would. Every node decides it alike, so it needs no author.
+   */
+  private CatalogVersion rebuild(CatalogVersion catalog, long version) {
+    SortedMap<RelationId, Relation.View> due = new TreeMap<>();
+    for (Relation relation : catalog.relations()) {
+      if (relation instanceof Relation.View view
+          && planner.suspension(view.id()).filter(Suspension::isForCorrection).isPresent()
+          && byTicket.values().stream().noneMatch(change -> change.replaces(view.id()))) {
+        Readers.withAllOver(view, catalog).forEach(reader -> due.put(reader.id(), reader));
+      }
+    }
+    boolean readsSuspended =
+        due.values().stream()
+            .flatMap(view -> Rels.relations(view.query()).stream())
+            .anyMatch(input -> !due.containsKey(input) && planner.suspension(input).isPresent());
+    if (due.isEmpty() || readsSuspended) {
+      return catalog;
+    }
+
+    // No statement has a ticket below zero.
+    ViewChange change = ViewChange.again(List.copyOf(due.values()), catalog);
+    return byTicket.values().stream().anyMatch(change::conflictsWith)
+        ? catalog
+        : start(Long.MIN_VALUE + version, change, catalog);
+  }
+
+  private CatalogVersion settle(CatalogVersion catalog, long version) {
     byTicket.values().forEach(change -> retryIfRanAway(change, catalog));
     moves.forEach(move -> planner.moveCursor(move.operator(), move.cursor()));
     moves.clear();

@@ -80,10 +80,10 @@ public final class NodeProcess {
       occupy(micros);
       super.execute(() -> {
         unreadMicros = micros;
-        if (barred == null) {
+        if (meters == null) {
           task.run();
         } else {
-          barred.during(task);
+          meters.during(task);
         }
         unreadMicros = 0;
       });
@@ -115,7 +115,7 @@ public final class NodeProcess {
   private long linkBacklogBytes;
   private long workerLagMicros;
   private long workerTaskMicros;
-  private @Nullable MeterHost barred;
+  private @Nullable MeterHost meters;
 
   /** A task runs at the end of its time, so its first reading of the clock is this much earlier. */
   private long unreadMicros;
@@ -236,11 +236,22 @@ public final class NodeProcess {
 
   /** Its meters halt an operator from now on. Those of another process, or of a replay, do not. */
   public void bar(int operator) {
-    barred =
+    meters =
         new MeterHost(MeterHost.current().statementMemory()) {
           @Override
           public boolean isBarred(int other) {
             return other == operator;
+          }
+        };
+  }
+
+  /** From now on its meters let a view hold only so much on a shard. */
+  public void limitViewBytes(long bytes) {
+    meters =
+        new MeterHost(MeterHost.current().statementMemory()) {
+          @Override
+          public long viewBytesMax() {
+            return bytes;
           }
         };
   }
