@@ -10,10 +10,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -132,21 +134,27 @@ final class Merges {
             .flatMap(each -> each.inputs.stream())
             .collect(Collectors.toSet());
     List<Span> spans = tiling.stream().map(Delta::span).toList();
-    MergePolicy.Choice choice =
-        host.settings
-            .merges()
-            .choose(
-                manifest,
-                isLive,
-                place -> !taken.contains(tiling.get(place)),
-                (from, to) -> isAligned(spans, from, to))
-            .orElse(null);
-    List<Delta> inputs = choice == null ? List.of() : tiling.subList(choice.from(), choice.to());
-    if (choice == null
-        || (isLarge(inputs) && running.stream().anyMatch(each -> isLarge(each.inputs)))) {
+    LongFunction<Optional<MergePolicy.Choice>> within =
+        bytesMax ->
+            host.settings
+                .merges()
+                .choose(
+                    manifest,
+                    isLive,
+                    place -> !taken.contains(tiling.get(place)),
+                    (from, to) -> isAligned(spans, from, to),
+                    bytesMax);
+    MergePolicy.Choice choice = within.apply(Long.MAX_VALUE).orElse(null);
+    Running large = running.stream().filter(each -> isLarge(each.inputs)).findFirst().orElse(null);
+    if (choice != null && large != null && isLarge(tiling.subList(choice.from(), choice.to()))) {
+      large.holdsUpGarbage |= choice.isForGarbage();
+      choice = within.apply(largeBytes()).orElse(null);
+    }
+    if (choice == null) {
       manifest.release().run();
       return;
     }
+    List<Delta> inputs = tiling.subList(choice.from(), choice.to());
     running.add(new Running(replica, inputs, manifest, choice.isForGarbage()));
     Merge merge =
         new Merge(manifest, choice, isLive, replica.ringPoints(), host.settings.segments());
@@ -154,7 +162,11 @@ final class Merges {
   }
 
   private boolean isLarge(List<Delta> inputs) {
-    return bytesOf(inputs) > LARGE_PACKS * host.settings.packBytes();
+    return bytesOf(inputs) > largeBytes();
+  }
+
+  private long largeBytes() {
+    return LARGE_PACKS * host.settings.packBytes();
   }
 
   private static long bytesOf(List<Delta> deltas) {
@@ -170,6 +182,9 @@ final class Merges {
     final long sinceCut;
 
     final double lateBytes;
+
+    /** Whether a large merge for garbage waits for it to end. */
+    boolean holdsUpGarbage;
 
     Running(Replica replica, List<Delta> inputs, Manifest manifest, boolean isForGarbage) {
       this.replica = replica;
@@ -194,7 +209,9 @@ final class Merges {
         grownBytes += delta.getKey().through() > sinceCut ? delta.getValue() : 0;
       }
       boolean isBehind =
-          lengths.size() > host.settings.merges().crowd() || (double) grownBytes > lateBytes;
+          holdsUpGarbage
+              || lengths.size() > host.settings.merges().crowd()
+              || (double) grownBytes > lateBytes;
       double cores = Math.max(CORES_MIN, (double) replicaCount / REPLICAS_FOR_EACH_CORE);
       double factor = isBehind ? 0 : running.size() / cores - 1;
       return Math.max(host.mergeSteps.waitMillis(), (long) (factor * (double) workMillis));

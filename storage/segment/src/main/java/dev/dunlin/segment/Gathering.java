@@ -64,6 +64,10 @@ final class Gathering {
         kept);
   }
 
+  int rowCount() {
+    return rowCount;
+  }
+
   /** The rows at the positions from one up to another, if it has taken any. To be closed. */
   @Nullable RowBuffer sort(long from, long to) {
     if (rowCount == 0) {

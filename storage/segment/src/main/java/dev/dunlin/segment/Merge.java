@@ -34,6 +34,10 @@ public final class Merge implements RunStream {
 
   private final Manifest manifest;
   private final List<Segment> inputs;
+
+  /** Whether each retraction among the inputs is sure to meet its row. */
+  private final boolean startsAtOldest;
+
   private final LongPredicate isLive;
   private final LongPredicate shardHolds;
   private final SegmentSettings settings;
@@ -100,8 +104,20 @@ public final class Merge implements RunStream {
       return sources.layout().sumCount() == 0
           && runs.size() <= MergePolicy.RUNS_OF_A_STORE_MAX
           && blockCount >= (long) APART_BLOCKS_MIN * runs.size()
-          && negativeRows * ROWS_FOR_EACH_NEGATIVE_MIN <= rowCount
-          && visitCost * LIFE_FACTOR < rowCount;
+          && visitCost * LIFE_FACTOR < rowCount
+          && (negativeRows * ROWS_FOR_EACH_NEGATIVE_MIN <= rowCount
+              || (!startsAtOldest && fewCancelInSample()));
+    }
+
+    /** Under a retention half of all rows are retractions, but of rows in far older segments. */
+    private boolean fewCancelInSample() {
+      long end = sources.stepEnd(0, settings.blockRows());
+      Gathering sample = sources.gather(0, end);
+      try (RowBuffer left = sample.sort(0, end)) {
+        return left != null
+            && (long) (sample.rowCount() - left.size()) * ROWS_FOR_EACH_NEGATIVE_MIN
+                <= 2L * sample.rowCount();
+      }
     }
 
     /** Does a step, and says how many rows it was worth. */
@@ -197,6 +213,7 @@ public final class Merge implements RunStream {
       SegmentSettings settings) {
     this.manifest = manifest;
     inputs = manifest.segments().subList(choice.from(), choice.to());
+    startsAtOldest = choice.from() == 0;
     this.isLive = isLive;
     this.shardHolds = shardHolds;
     this.settings = settings;

@@ -38,10 +38,10 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   private static final double UNEVENNESS_MAX = 4.0 / 3;
 
   /**
-   * Under a retention, each row is then rewritten three times, and the files peak at 5/3 of the
-   * rows.
+   * Under a retention, each row is then rewritten about twice, and the files peak at just under
+   * twice the rows.
    */
-  private static final double GARBAGE_SHARE_MIN = 0.4;
+  private static final double GARBAGE_SHARE_MIN = 0.47;
 
   /** Garbage under this part of all segments can wait for the merges by size. */
   private static final int GARBAGE_PART_MIN = 32;
@@ -74,19 +74,36 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
 
   /** {@code isFree} says whether the segment at a place is in no merge yet. */
   public Optional<Choice> choose(Manifest manifest, LongPredicate isLive, IntPredicate isFree) {
-    return choose(manifest, isLive, isFree, (_, _) -> true);
+    return choose(manifest, isLive, isFree, (_, _) -> true, Long.MAX_VALUE);
   }
 
+  /**
+   * Garbage comes first. While merges are short of time, one by size is always due, and would keep
+   * it waiting for ever.
+   *
+   * @param bytesMax the most that the inputs may have
+   */
   public Optional<Choice> choose(
-      Manifest manifest, LongPredicate isLive, IntPredicate isFree, Alignment alignment) {
+      Manifest manifest,
+      LongPredicate isLive,
+      IntPredicate isFree,
+      Alignment alignment,
+      long bytesMax) {
     List<Usage> usages = usages(manifest, isLive);
-    return bySize(
-            usages, isFree, (from, to) -> isDue(usages, from, to) && alignment.allows(from, to))
-        .or(() -> forGarbage(usages, isFree))
-        .or(() -> untidy(usages, isFree))
+    Alignment fits =
+        (from, to) -> usages.subList(from, to).stream().mapToLong(Usage::bytes).sum() <= bytesMax;
+    return forGarbage(usages, isFree)
+        .filter(choice -> fits.allows(choice.from(), choice.to()))
+        .or(() ->
+            bySize(
+                usages,
+                isFree,
+                (from, to) ->
+                    isDue(usages, from, to) && alignment.allows(from, to) && fits.allows(from, to)))
+        .or(() -> untidy(usages, place -> isFree.test(place) && fits.allows(place, place + 1)))
         .or(() ->
             usages.size() > crowd()
-                ? bySize(usages, isFree, (from, to) -> to - from >= fanIn)
+                ? bySize(usages, isFree, (from, to) -> to - from >= fanIn && fits.allows(from, to))
                 : Optional.empty());
   }
 

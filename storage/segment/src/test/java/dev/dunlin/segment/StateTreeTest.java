@@ -18,10 +18,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Holds a tree against plain maps, through cuts, merges, new owners and splits. */
@@ -81,6 +83,45 @@ class StateTreeTest {
     }
     assertThat(mostSegments).isLessThanOrEqualTo(30);
     assertThat(rewrittenBytes).isLessThan(3 * MemorySegments.bytes(segments));
+  }
+
+  @Test
+  void garbageGoesBeforeMergesBySizeUnlessItsMergeIsTooLarge() {
+    List<Segment> segments = new ArrayList<>();
+    LongStream.range(0, 40).forEach(cut -> segments.add(segmentOf(cut % 20, cut < 20 ? 1 : -1)));
+    Manifest manifest = new Manifest(40, segments, () -> {});
+    LongFunction<MergePolicy.Choice> within =
+        bytesMax ->
+            new MergePolicy(10, 256, 512)
+                .choose(manifest, _ -> true, _ -> true, (_, _) -> true, bytesMax)
+                .orElseThrow();
+
+    assertThat(within.apply(Long.MAX_VALUE)).isEqualTo(new MergePolicy.Choice(0, 40, true));
+    MergePolicy.Choice small = within.apply(MemorySegments.bytes(segments) / 2);
+    assertThat(small.isForGarbage()).isFalse();
+    assertThat(small.to() - small.from()).isBetween(10, 20);
+  }
+
+  @Test
+  void runsAreJoinedForTheirRetractionsOnlyIfThoseCanCancel() {
+    LongFunction<Integer> runsLeft =
+        retracted -> {
+          Layout layout = Layout.keyed(List.of(1));
+          List<Segment> segments =
+              Stream.of(timed(0, 200, 1), timed(200, 400, 1), timed(retracted, retracted + 200, -1))
+                  .map(rows -> Segment.inMemory(List.of(EncodedRun.of(1, layout, rows, SETTINGS))))
+                  .toList();
+          Merge merge =
+              new Merge(
+                  new Manifest(3, segments, () -> {}),
+                  new MergePolicy.Choice(1, 3),
+                  _ -> true,
+                  _ -> true,
+                  SETTINGS);
+          return Segment.inMemory(merge).directory().size();
+        };
+    assertThat(runsLeft.apply(0)).isEqualTo(2);
+    assertThat(runsLeft.apply(150)).isEqualTo(1);
   }
 
   @Test
