@@ -45,7 +45,9 @@ final class Switch {
 
   void stageFinished(long epoch, ShardFlow flow) {
     awaitsStage = false;
-    scan(live, epoch, false, flow);
+    if (!cannotSend) {
+      scan(live, epoch, false, flow);
+    }
   }
 
   /** Reads a slice of either version, or says that there is none to read now. */
