@@ -19,6 +19,7 @@ import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.shadow.Shadows;
+import dev.dunlin.engine.shard.WorkerThread;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.Sentry;
@@ -121,7 +122,9 @@ public final class Engine {
             settings.lifetimes(),
             keeper,
             environment.hub(),
-            workerTimes.workers(),
+            workerTimes.workers().stream()
+                .map(thread -> new WorkerThread(thread, environment.helpers()))
+                .toList(),
             environment.memory());
     shadows = new Shadows(environment, residents, new FromShadows());
     headroom = new Headroom(environment, residents);

@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.dunlin.core.Offload;
 import dev.dunlin.operators.state.InputPart;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -159,11 +160,12 @@ final class Backlog {
   }
 
   void countEpoch() {
-    lateEpochs = hasWork() ? lateEpochs + 1 : 0;
+    lateEpochs = due.isEmpty() ? 0 : lateEpochs + 1;
   }
 
+  /** Whether {@link #advance} has something to do now. */
   boolean hasWork() {
-    return !due.isEmpty();
+    return !due.isEmpty() && !due.getFirst().isSplitting();
   }
 
   boolean hasWorkThrough(long epoch) {
@@ -175,10 +177,10 @@ final class Backlog {
   }
 
   /** Works on about this many rows at most, and says how many it did work on. */
-  long advance(long budgetRows) {
+  long advance(long budgetRows, Offload offload) {
     long workRows = 0;
     while (workRows < budgetRows && hasWork()) {
-      long more = due.getFirst().advance();
+      long more = due.getFirst().advance(offload);
       if (more == 0) {
         Stretch done = due.removeFirst();
         done.release.run();

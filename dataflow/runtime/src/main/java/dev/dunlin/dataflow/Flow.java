@@ -174,7 +174,10 @@ final class Flow implements ShardFlow {
   public boolean advance() {
     // Waiting input must not pile up behind a shard that is never idle.
     long budgetRows =
-        TURN_ROWS - (!isHurried && backlog.isOverdue() ? backlog.advance(TURN_ROWS / 2) : 0);
+        TURN_ROWS
+            - (!isHurried && backlog.isOverdue()
+                ? backlog.advance(TURN_ROWS / 2, shard.offload())
+                : 0);
     int idle = 0;
     while (!open.isEmpty() && budgetRows > 0) {
       if (maySwitch()) {
@@ -202,7 +205,7 @@ final class Flow implements ShardFlow {
     publishProgress();
     if (!isHurried && backlog.hasWorkThrough(finishedCut)) {
       // A checkpoint waits for these rows, so they cannot wait for a pause.
-      backlog.advance(budgetRows);
+      backlog.advance(budgetRows, shard.offload());
       return true;
     }
     return budgetRows <= 0;
@@ -236,7 +239,7 @@ final class Flow implements ShardFlow {
 
   @Override
   public void sweep() {
-    backlog.advance(TURN_ROWS);
+    backlog.advance(TURN_ROWS, shard.offload());
   }
 
   @Override

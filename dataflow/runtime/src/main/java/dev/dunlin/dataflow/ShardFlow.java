@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.segment.Increment;
@@ -31,6 +32,11 @@ public interface ShardFlow {
 
     /** Where operators keep their input. {@link Plan#layoutOf} says how. */
     StateTree state();
+
+    /** Takes long work that no version waits for. The flow is advanced again after each. */
+    default Offload offload() {
+      return Offload.NONE;
+    }
 
     /** The part of the ring that it holds, from 0 to 1. */
     double ringShare();

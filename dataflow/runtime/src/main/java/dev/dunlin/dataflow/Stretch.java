@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Offload;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.operators.state.InputPart;
@@ -40,6 +41,8 @@ final class Stretch {
   /** The shares that have been split off, and are not stored yet. */
   private final Map<Integer, List<InputPart>> shares = new LinkedHashMap<>();
 
+  private boolean isSplitting;
+
   private static final class Lane {
     final Splitter splitter;
     final List<Batch> batches = new ArrayList<>();
@@ -53,7 +56,21 @@ final class Stretch {
     boolean isSplit() {
       return splitCount == batches.size();
     }
+
+    Portion nextPortion() {
+      int to = splitCount;
+      long count = 0;
+      while (to < batches.size() && count < STEP_ROWS) {
+        count += batches.get(to++).size();
+      }
+      return new Portion(this, splitCount, to, count);
+    }
   }
+
+  /** Some of a lane's batches, which are split at once. */
+  private record Portion(Lane lane, int from, int to, long rowCount) {}
+
+  private record Share(int operator, InputPart input) {}
 
   Stretch(BitSet waiting, long firstEpoch, Runnable release, IntObjectHashMap<Running> operators) {
     this.release = release;
@@ -73,24 +90,44 @@ final class Stretch {
     bytes += RowBytes.onHeap(section.rows());
   }
 
+  /** Whether {@link #advance} has to wait for another thread. */
+  boolean isSplitting() {
+    return isSplitting;
+  }
+
   /** Does a step of the storing. Says how many rows that took, which is 0 once all are stored. */
-  long advance() {
+  long advance(Offload offload) {
+    List<Portion> portions = new ArrayList<>();
+    long count = 0;
     for (Lane lane : lanes.values()) {
-      if (!lane.isSplit()) {
-        return 1 + splitSome(lane);
+      if (!lane.isSplit() && count < STEP_ROWS) {
+        portions.add(lane.nextPortion());
+        count += portions.getLast().rowCount();
       }
     }
-    if (shares.isEmpty()) {
-      return 0;
+    if (portions.isEmpty()) {
+      return shares.isEmpty()
+          ? 0
+          : OPERATOR_COST_ROWS + storeShare(shares.keySet().iterator().next());
     }
-    return OPERATOR_COST_ROWS + storeShare(shares.keySet().iterator().next());
+    isSplitting = true;
+    offload.run(
+        count * bytes / rowCount,
+        () -> {
+          List<Runnable> splits = portions.stream().map(this::split).toList();
+          return () -> {
+            splits.forEach(Runnable::run);
+            isSplitting = false;
+          };
+        });
+    return 1 + (isSplitting ? 0 : count);
   }
 
   /** Stores one operator's share now, if that has not been done. */
   void store(Operator operator) {
     for (Lane lane : lanes.values()) {
       while (!lane.isSplit() && lane.splitter.serves(operator)) {
-        splitSome(lane);
+        split(lane.nextPortion()).run();
       }
     }
     storeShare(operator.number());
@@ -111,20 +148,21 @@ final class Stretch {
     return input;
   }
 
-  private long splitSome(Lane lane) {
-    int from = lane.splitCount;
-    long count = 0;
-    while (!lane.isSplit() && count < STEP_ROWS) {
-      count += lane.batches.get(lane.splitCount++).size();
-    }
+  /** Any thread may call. What it returns keeps the shares, unless a read has split them first. */
+  private Runnable split(Portion portion) {
+    Lane lane = portion.lane();
+    List<Share> found = new ArrayList<>();
     lane.splitter.split(
-        Batch.concat(lane.batches.subList(from, lane.splitCount)),
+        Batch.concat(lane.batches.subList(portion.from(), portion.to())),
         waiting::get,
-        (operator, part, rows) ->
-            shares
-                .computeIfAbsent(operator, _ -> new ArrayList<>(2))
-                .add(new InputPart(part, rows)));
-    return count;
+        (operator, part, rows) -> found.add(new Share(operator, new InputPart(part, rows))));
+    return () -> {
+      if (lane.splitCount == portion.from()) {
+        lane.splitCount = portion.to();
+        found.forEach(share ->
+            shares.computeIfAbsent(share.operator(), _ -> new ArrayList<>(2)).add(share.input()));
+      }
+    };
   }
 
   private long storeShare(int number) {

@@ -7,6 +7,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.segment.SegmentSettings;
@@ -275,12 +276,24 @@ final class FakeCluster {
         state().seal(unsealed.removeFirst());
       }
       while (state().hasWork()) {
-        state().advance();
+        state().advance(offload());
       }
       var _ = state().takeCheckpoints();
       if (evicts) {
         var _ = flow.shrink(random.nextLong(1 + 2 * flow.bytes()));
       }
+    }
+
+    /** The work is done at once, and its result is taken at some later step. */
+    @Override
+    public Offload offload() {
+      return (_, work) -> {
+        Runnable done = work.get();
+        inFlight.add(() -> {
+          done.run();
+          busy = true;
+        });
+      };
     }
 
     @Override

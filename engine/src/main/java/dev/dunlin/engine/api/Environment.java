@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
  * @param keeper writes and copies checkpoints, so that the hub never waits for that
  * @param mergers runs the steps of merges, in any order, so that the keeper never waits for one
  * @param workers each runs its tasks one at a time, in order, and owns one shard or more
+ * @param helpers take the workers' long chores, such as encoding a checkpoint, in any order
  * @param queries runs the last steps of one-off queries, in any order
  * @param offload takes the hub's work on rows
  * @param calendar the time of day, which only retention reads
@@ -29,6 +30,7 @@ public record Environment(
     Loop keeper,
     Executor mergers,
     List<Executor> workers,
+    Executor helpers,
     Executor queries,
     Offload offload,
     Network network,

@@ -84,7 +84,7 @@ public final class Residents {
       Lifetimes lifetimes,
       Archive archive,
       Loop hub,
-      List<Executor> threads,
+      List<WorkerThread> threads,
       Memory memory) {
     cacheBudget = new CacheBudget(memory.cacheBytesMax());
     this.memory = memory;
@@ -92,7 +92,7 @@ public final class Residents {
     this.lifetimes = lifetimes;
     this.archive = archive;
     this.hub = hub;
-    this.threads = threads.stream().map(WorkerThread::new).toList();
+    this.threads = threads;
     loader = new Loader(ledger, archive, hub, new FromLoader());
     warm = new WarmReplicas(loader, hub, this::newResident);
   }

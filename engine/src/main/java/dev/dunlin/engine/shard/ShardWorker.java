@@ -7,6 +7,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
@@ -42,6 +43,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,9 @@ public final class ShardWorker {
 
   /** A shard that is catching up may hold as much of recent changes as this many memtables. */
   private static final int CATCH_UP_MEMTABLES_MAX = 16;
+
+  /** Work on less than this part of a memtable stays on the worker. */
+  private static final int BRIEF_WORK_DIVISOR = 64;
 
   private final Shard shard;
   private final Turns turns;
@@ -474,9 +479,24 @@ public final class ShardWorker {
       return;
     }
     sent.advance();
-    state.advance();
+    state.advance(this::offload);
     reportCheckpoints();
     queueTidy();
+  }
+
+  /** Little work is done at once, since handing it over would cost as much. */
+  private void offload(long bytes, Supplier<Runnable> work) {
+    if (bytes < settings.memtableBytes() / BRIEF_WORK_DIVISOR) {
+      work.get().run();
+      return;
+    }
+    turns.putAside(() -> {
+      Runnable done = work.get();
+      return () -> {
+        done.run();
+        queueAdvance();
+      };
+    });
   }
 
   /** The slice that is queued will queue the chores again. */
@@ -567,6 +587,11 @@ public final class ShardWorker {
     @Override
     public boolean holds(long hash) {
       return shard.holds(hash);
+    }
+
+    @Override
+    public Offload offload() {
+      return ShardWorker.this::offload;
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One shard's turns on its {@link WorkerThread}. What a turn has for the hub goes there in one task
@@ -41,6 +42,11 @@ final class Turns {
   /** Queues work that can wait for a pause. Call in a turn. */
   void addChore(Runnable chore) {
     worker.addChore(() -> run(chore));
+  }
+
+  /** Runs a job on another thread, and what that returns in a turn. */
+  void putAside(Supplier<Runnable> job) {
+    worker.putAside(() -> submit(job.get()));
   }
 
   /** Call in a turn. */

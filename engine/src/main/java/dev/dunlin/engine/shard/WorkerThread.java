@@ -16,6 +16,7 @@ public final class WorkerThread implements Executor {
   private static final int PATIENCE_SLICES = 64;
 
   private final Executor thread;
+  private final Executor helpers;
   private final Queue<Runnable> express = new ConcurrentLinkedQueue<>();
 
   // The thread's own.
@@ -24,8 +25,10 @@ public final class WorkerThread implements Executor {
   private boolean turnQueued;
   private int slicesSincePause;
 
-  public WorkerThread(Executor thread) {
+  /** {@code helpers} run the long chores that need no shard's state, in any order. */
+  public WorkerThread(Executor thread, Executor helpers) {
     this.thread = thread;
+    this.helpers = helpers;
   }
 
   @Override
@@ -52,6 +55,11 @@ public final class WorkerThread implements Executor {
   void addChore(Runnable chore) {
     chores.add(chore);
     queueTurn();
+  }
+
+  /** Runs a job on another thread, so that nothing on this one waits behind it. */
+  void putAside(Runnable job) {
+    helpers.execute(job);
   }
 
   private void queueTurn() {

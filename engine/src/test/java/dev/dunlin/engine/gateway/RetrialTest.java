@@ -65,6 +65,7 @@ class RetrialTest {
                 null,
                 List.of(),
                 idle,
+                idle,
                 null,
                 null,
                 null,

@@ -11,18 +11,21 @@ enum Priority {
   /**
    * Work that results wait for. All workers start on an epoch at once, and would fill the cores.
    */
-  EPOCHS(3),
+  EPOCHS(3, 4),
+
+  /** Work that only the next checkpoint waits for. It gets half of a worker's share. */
+  CHECKPOINTS(6, 8),
 
   /** Work for the cores that would otherwise idle. It still gets a fifth of a worker's share. */
-  SLACK(10);
-
-  /** Just over the longest that Linux gives a thread by default. */
-  private static final Duration TIME_SLICE = Duration.ofMillis(4);
+  SLACK(10, 8);
 
   private final int niceness;
+  private final int sliceMillis;
 
-  Priority(int niceness) {
+  /** A thread that wakes goes before one with a longer slice. Linux's own are up to 3 ms. */
+  Priority(int niceness, int sliceMillis) {
     this.niceness = niceness;
+    this.sliceMillis = sliceMillis;
   }
 
   /** Makes daemon threads, which are numbered after {@code prefix}. */
@@ -30,7 +33,7 @@ enum Priority {
     ThreadFactory threads = Thread.ofPlatform().daemon().name(prefix, 0).factory();
     return work ->
         threads.newThread(() -> {
-          Linux.giveWay(niceness, TIME_SLICE);
+          Linux.giveWay(niceness, Duration.ofMillis(sliceMillis));
           work.run();
         });
   }

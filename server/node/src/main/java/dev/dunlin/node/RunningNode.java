@@ -274,6 +274,7 @@ public final class RunningNode implements AutoCloseable {
             keeper,
             keep(new Mergers(options.cores(), guard)),
             workers.forShards(),
+            workers.forChores(),
             workers.forQueries(),
             keep(new Packers(options.cores(), hub, guard)),
             links,

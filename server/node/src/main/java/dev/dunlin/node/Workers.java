@@ -44,6 +44,7 @@ final class Workers implements AutoCloseable {
   private final List<WorkerHost> hosts = new CopyOnWriteArrayList<>();
   private final Watcher watcher;
   private final List<ExecutorService> forShards;
+  private final ExecutorService forChores;
   private final ExecutorService forQueries;
 
   Workers(int cores, Suspects suspects, Guard guard) {
@@ -65,6 +66,7 @@ final class Workers implements AutoCloseable {
         Stream.generate(() -> Executors.newSingleThreadExecutor(threads))
             .limit((long) THREADS_FOR_EACH_CORE * cores)
             .toList();
+    forChores = Executors.newFixedThreadPool(cores, Priority.CHECKPOINTS.threads("helper-"));
     forQueries =
         Executors.newFixedThreadPool(
             cores,
@@ -104,6 +106,10 @@ final class Workers implements AutoCloseable {
     return forShards.stream().map(guard::over).map(Workers::blaming).toList();
   }
 
+  Executor forChores() {
+    return guard.over(forChores);
+  }
+
   Executor forQueries() {
     return guard.over(forQueries);
   }
@@ -111,6 +117,7 @@ final class Workers implements AutoCloseable {
   @Override
   public void close() {
     forShards.forEach(ExecutorService::shutdown);
+    forChores.shutdown();
     forQueries.shutdown();
     background.close();
     watcher.close();

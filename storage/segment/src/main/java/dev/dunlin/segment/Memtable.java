@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Some rows of one store that are not read from a file yet. They are gathered, then encoded as a
- * run in steps, and then read from that run once no version among them is wanted.
+ * run, and then read from that run once no version among them is wanted.
  */
 final class Memtable {
   final long store;
@@ -24,24 +24,9 @@ final class Memtable {
   private long rowCount;
   private long rowBytes;
   private @Nullable RecentRows recent;
-  private @Nullable Encoding encoding;
+
   private @Nullable EncodedRun encoded;
   private @Nullable Run run;
-
-  private final class Encoding {
-    final List<byte[]> parts = new ArrayList<>();
-    final RunWriter writer = new RunWriter(store, layout, settings, parts::add);
-    final @Nullable RowBuffer rows;
-    int done;
-
-    Encoding() {
-      Gathering all = new Gathering(layout, TimeRange.ALL);
-      if (recent != null) {
-        recent.forEachBatch(all::add);
-      }
-      rows = all.sort(0, Positions.END);
-    }
-  }
 
   Memtable(long store, Layout layout, SegmentSettings settings) {
     this.store = store;
@@ -114,32 +99,31 @@ final class Memtable {
     return rowBytes + (encoded == null ? 0 : encoded.info().length());
   }
 
-  /** Does a step of the encoding, and says how many rows that took. Nothing more may be added. */
-  long encode(long budgetRows) {
-    long workRows = 0;
-    if (encoding == null) {
-      encoding = new Encoding();
-      workRows += rowCount;
+  /** Sorts and encodes its rows. It changes nothing, so any thread may call once all are added. */
+  EncodedRun encode() {
+    Gathering all = new Gathering(layout, TimeRange.ALL);
+    if (recent != null) {
+      recent.forEachBatch(all::add);
     }
-    RowBuffer rows = encoding.rows;
-    while (rows != null && encoding.done < rows.size()) {
-      if (workRows >= budgetRows) {
-        return workRows;
-      }
-      int from = encoding.done;
-      encoding.done = encoding.writer.addBlock(rows, from);
-      workRows += encoding.done - from;
-    }
+    List<byte[]> parts = new ArrayList<>();
+    RunWriter writer = new RunWriter(store, layout, settings, parts::add);
+    RowBuffer rows = all.sort(0, Positions.END);
     if (rows != null) {
+      for (int done = 0; done < rows.size(); ) {
+        done = writer.addBlock(rows, done);
+      }
       rows.close();
     }
-    encoded = EncodedRun.join(encoding.writer.finish(discardedBefore), encoding.parts);
-    encoding = null;
+    return EncodedRun.join(writer.finish(discardedBefore), parts);
+  }
+
+  /** Takes what {@link #encode} made. */
+  void setEncoded(EncodedRun made) {
+    encoded = made;
     // Every version has all of these rows or none, so a large correction is held only encoded.
     if (firstEpoch == lastEpoch) {
       dropRecent();
     }
-    return workRows;
   }
 
   /** It is encoded, and no version before its last will be read. */

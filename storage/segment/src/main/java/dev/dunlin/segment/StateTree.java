@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Offload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,10 +22,13 @@ import java.util.function.LongPredicate;
  * manifest has that segment, and no earlier version is wanted. So nothing is ever undone or loaded.
  */
 public final class StateTree {
-  /** What a step of encoding costs before its first row, counted in rows. */
-  private static final int STEP_COST_ROWS = 32;
+  /** What encoding a memtable costs before its first row, counted in bytes of rows. */
+  private static final int MEMTABLE_COST_BYTES = 2048;
 
   private static final int STEP_PAGES = 16;
+
+  /** Small memtables are encoded together, until they make this part of a full one. */
+  private static final int JOBS_IN_MEMTABLE = 4;
 
   /** How often it looks for the key filters of stores that are gone. */
   private static final int SWITCHES_BETWEEN_SWEEPS = 16;
@@ -66,10 +70,10 @@ public final class StateTree {
   private long switchCount;
   private long readableFrom;
   private long memtableBytes;
-  private long dueBytes;
+  private boolean isEncoding;
 
-  /** A cut with nothing left to encode still has a checkpoint to take. */
-  private boolean hasNewSeal;
+  /** Whether a cut has been sealed, or a memtable encoded, since it last advanced. */
+  private boolean hasNews;
 
   /** An empty tree at epoch 0, for the shard that holds some points of the ring. */
   public StateTree(LongPredicate shardHolds, SegmentSettings settings) {
@@ -82,7 +86,6 @@ public final class StateTree {
     check(generations.size() == 1 && offered.isEmpty(), "the tree has been in use");
     generations.getFirst().memtables.forEach(this::remove);
     due.clear();
-    dueBytes = 0;
     dropKeyFilters(_ -> true);
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
@@ -121,7 +124,7 @@ public final class StateTree {
   private void release(Generation generation) {
     if (--generation.holdCount == 0) {
       generation.isSealed = true;
-      hasNewSeal = true;
+      hasNews = true;
       for (Memtable memtable : generation.memtables) {
         if (memtable.equals(generation.open.get(memtable.store))) {
           queue(generation, memtable);
@@ -131,35 +134,57 @@ public final class StateTree {
     }
   }
 
+  /** Whether to {@link #advance} now, and then to take checkpoints. */
   public boolean hasWork() {
-    return !due.isEmpty() || hasNewSeal;
+    return (!due.isEmpty() && !isEncoding) || hasNews;
   }
 
-  /** Of the rows that wait for {@link #advance}. */
-  public long backlogBytes() {
-    return dueBytes;
-  }
-
-  /** Encodes about a millisecond's worth of rows. */
+  /** Encodes some memtables on this thread. */
   public void advance() {
-    hasNewSeal = false;
-    for (long budgetRows = settings.stepRows(); budgetRows > 0 && hasWork(); ) {
-      Memtable memtable = due.getFirst().memtable();
-      long bytesBefore = memtable.heapBytes();
-      budgetRows -= memtable.encode(budgetRows) + STEP_COST_ROWS;
-      if (memtable.encoded() != null) {
-        due.removeFirst().generation().encodedCount++;
-        dueBytes -= bytesBefore;
-        memtableBytes += memtable.heapBytes() - bytesBefore;
-      }
+    advance(Offload.NONE);
+  }
+
+  /** Has some memtables encoded, unless others still are. They can be read meanwhile. */
+  public void advance(Offload offload) {
+    hasNews = false;
+    if (!isEncoding && !due.isEmpty()) {
+      isEncoding = true;
+      encodeSome(offload, () -> isEncoding = false);
     }
   }
 
-  /** As {@link #advance}, for a writer that takes no checkpoints. Whoever does still finds work. */
+  private void encodeSome(Offload offload, Runnable done) {
+    List<Due> some = new ArrayList<>();
+    long bytes = 0;
+    while (!due.isEmpty() && bytes < settings.memtableBytes() / JOBS_IN_MEMTABLE) {
+      some.add(due.removeFirst());
+      bytes += some.getLast().memtable().heapBytes() + MEMTABLE_COST_BYTES;
+    }
+    offload.run(
+        bytes,
+        () -> {
+          List<EncodedRun> runs = some.stream().map(each -> each.memtable().encode()).toList();
+          return () -> {
+            for (int i = 0; i < runs.size(); i++) {
+              takeEncoded(some.get(i), runs.get(i));
+            }
+            done.run();
+          };
+        });
+  }
+
+  private void takeEncoded(Due finished, EncodedRun run) {
+    Memtable memtable = finished.memtable();
+    memtableBytes -= memtable.heapBytes();
+    memtable.setEncoded(run);
+    memtableBytes += memtable.heapBytes();
+    finished.generation().encodedCount++;
+    hasNews = true;
+  }
+
+  /** Encodes on this thread, for a writer that adds rows faster than they would be encoded. */
   public void advanceAhead() {
-    boolean hadWork = hasWork();
-    advance();
-    hasNewSeal = hadWork;
+    encodeSome(Offload.NONE, () -> {});
   }
 
   /** Gives each sealed cut's runs once, in order, when they are all encoded. */
@@ -330,7 +355,6 @@ public final class StateTree {
 
   private void queue(Generation generation, Memtable memtable) {
     due.add(new Due(generation, memtable));
-    dueBytes += memtable.heapBytes();
   }
 
   private static List<EncodedRun> runsOf(Generation generation) {

@@ -150,6 +150,7 @@ public final class NodeProcess {
             task -> after(layout.task().draw(random), task),
             workers,
             task -> after(layout.task().draw(random), task),
+            task -> after(layout.task().draw(random), task),
             this::offload,
             new Wires(),
             new Environment.Disks(
