@@ -163,6 +163,10 @@ final class FakeCluster {
     hasPauses = false;
   }
 
+  long cacheBytes() {
+    return shards.stream().mapToLong(shard -> shard.flow.bytes()).sum();
+  }
+
   long recentBytes() {
     return shards.stream().mapToLong(shard -> shard.flow.recentBytes()).sum();
   }

@@ -2,12 +2,15 @@ package dev.dunlin.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.plan.Relation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -119,6 +122,47 @@ class ThresholdTest {
         .singleElement()
         .matches(move -> move.phase() == ThresholdMove.Phase.BOUNDED_GROUPS);
     assertThat(shop.rowsOf(views.getFirst())).as("rows that reach an aggregate").isEqualTo(before);
+  }
+
+  @Test
+  void theCacheLetsGoOfDeletedRowsWhileTheirWindowLasts() {
+    Shop shop = new Shop(1, 1);
+    for (int least = 0; least < 4; least++) {
+      shop.addRule("price >= " + least, 4);
+    }
+    shop.run.finish();
+    shop.run.moveThreshold(
+        shop.run.operators(Step.Aggregate.class).getFirst(), ThresholdOrder.IN_AT_ONCE);
+    Deque<Batch> kept = new ArrayDeque<>();
+    long[] mostBytes = new long[2];
+    for (int epoch = 0; epoch < 240; epoch++) {
+      BatchBuilder rows = new BatchBuilder(TYPES, 0);
+      for (long id = 50L * epoch; id < 50L * (epoch + 1); id++) {
+        rows.add(
+            1,
+            id,
+            shop.random.nextLong(300),
+            shop.random.nextLong(10),
+            "a",
+            shop.random.nextLong(MINUTE));
+      }
+      kept.add(rows.build());
+      shop.run.change(
+          shop.table,
+          kept.size() <= 16
+              ? kept.getLast()
+              : Batch.concat(List.of(kept.getLast(), kept.removeFirst().negate())));
+      shop.run.epoch();
+      mostBytes[epoch / 120] = Math.max(mostBytes[epoch / 120], shop.run.cluster().cacheBytes());
+    }
+    shop.run.finish();
+    assertThat(shop.thresholds())
+        .singleElement()
+        .matches(move -> move.phase() == ThresholdMove.Phase.BOUNDED_GROUPS);
+
+    // These files are never merged, so each scan takes longer, and the cache still grows a little.
+    long appendedBytes = 120 * 100 * 3L * Long.BYTES;
+    assertThat(mostBytes[1] - mostBytes[0]).isLessThan(appendedBytes / 3);
   }
 
   private static final class Shop {

@@ -28,6 +28,9 @@ final class Cells {
 
   private static final int WARM_CELLS = 64;
 
+  /** Fewer deletions are not worth a new cache. */
+  private static final int STALE_DELETIONS_MIN = 64;
+
   // The numbers of a cell. Its tallies come last.
   private static final int ROW_COUNT = 0;
   private static final int CHAIN = 1;
@@ -50,6 +53,8 @@ final class Cells {
   /** The epoch of its first rows. It has every cell of its windows that a later one has changed. */
   private long firstEpoch = Long.MAX_VALUE;
 
+  private long deletionCount;
+
   private final int[] heads = new int[WARM_CELLS];
 
   /** {@code isComplete} says that the store has no rows for the cells that will be asked for. */
@@ -70,6 +75,24 @@ final class Cells {
   /** Of the part that is copied whole when it grows. */
   long indexBytes() {
     return table.bytes();
+  }
+
+  /** Whether deleted rows and their deletions are two thirds of its rows, as under a retention. */
+  boolean isMostlyDeleted() {
+    return deletionCount >= STALE_DELETIONS_MIN && 3 * deletionCount >= pool.size();
+  }
+
+  boolean isComplete() {
+    return complete.isWhole();
+  }
+
+  /** Adds those of some rows whose cells {@link #fill} has passed. They have been stored. */
+  void follow(Batch masked, Stores stores) {
+    Batch passed =
+        Hashing.within(masked, masked.columns().subList(0, bounds.keyCount), complete::holds);
+    if (!passed.isEmpty()) {
+      add(passed, find(passed, stores), stores, null);
+    }
   }
 
   /** The cell of each row. To be called before the rows are stored. */
@@ -114,6 +137,9 @@ final class Cells {
    */
   void add(Batch masked, int[] cells, Stores stores, @Nullable Consumer<Batch> out) {
     int firstNew = pool.addAll(masked);
+    for (long weight : masked.weights()) {
+      deletionCount += weight >>> (Long.SIZE - 1);
+    }
     LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
     // For the first row of each cell, how the cell was before.
     IntArrayList firstRows = new IntArrayList(cells.length);

@@ -52,6 +52,9 @@ public final class ThresholdState implements OperatorState, Warmable {
   /** Scanning this many rows costs about as much as one lookup. */
   private static final int FILLED_PER_ROW = 16;
 
+  /** Nothing waits for a renewal, and all shards do theirs at about the same time. */
+  private static final int RENEWED_PER_ROW = 3;
+
   private static final int IDLE_AGES_MAX = 8;
   private static final long LEAD_MAX = 1 << 20;
 
@@ -67,11 +70,19 @@ public final class ThresholdState implements OperatorState, Warmable {
   private long releasedLead;
 
   private final class Cache {
-    final Cells cells;
+    Cells cells;
+
+    /** Takes the place of those once it is complete. */
+    @Nullable Cells fresh;
+
     long rowsInAge;
 
     Cache(boolean isComplete) {
       cells = new Cells(bounds, isComplete);
+    }
+
+    long bytes() {
+      return cells.bytes() + (fresh == null ? 0 : fresh.bytes());
     }
   }
 
@@ -136,8 +147,7 @@ public final class ThresholdState implements OperatorState, Warmable {
 
   @Override
   public long bytes() {
-    return others.cells.bytes()
-        + byWindow.values().stream().mapToLong(cache -> cache.cells.bytes()).sum();
+    return others.cells.bytes() + byWindow.values().stream().mapToLong(Cache::bytes).sum();
   }
 
   private void add(Batch masked, Stores stores, @Nullable Consumer<Batch> out) {
@@ -163,6 +173,7 @@ public final class ThresholdState implements OperatorState, Warmable {
           .cells
           .add(parts.get(at), cells.get(at), stores, out == null ? null : released::add);
     }
+    byWindow.forEach((window, cache) -> renew(window, cache, masked, stores));
     count(masked, released.stream().mapToLong(Batch::size).sum());
     if (out != null) {
       out.accept(forAll(rows));
@@ -170,6 +181,25 @@ public final class ThresholdState implements OperatorState, Warmable {
         out.accept(Batch.concat(released));
       }
     }
+  }
+
+  /**
+   * A cache only appends, so under a retention it would grow for as long as its window lasts. It is
+   * replaced by one that a scan fills meanwhile, which has only the rows that are left.
+   */
+  private void renew(long window, Cache cache, Batch masked, Stores stores) {
+    if (cache.fresh == null && !cache.cells.isMostlyDeleted()) {
+      return;
+    }
+    Cells fresh = cache.fresh == null ? new Cells(bounds, false) : cache.fresh;
+    LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
+    Batch own = masked.where(row -> windowAt(windows, row) == window);
+    if (!own.isEmpty()) {
+      fresh.follow(own, stores);
+      fresh.fill((long) RENEWED_PER_ROW * own.size(), () -> storedIn(window, stores));
+    }
+    cache.cells = fresh.isComplete() ? fresh : cache.cells;
+    cache.fresh = fresh.isComplete() ? null : fresh;
   }
 
   /** After a move or a restart, the window that takes most of the rows is not in memory. */
