@@ -39,6 +39,25 @@ final class Conditionals {
     };
   }
 
+  /** A BOOLEAN with true in place of each error. */
+  static Kernel trueOrError(Kernel condition) {
+    return rows -> {
+      LongColumn truths = condition.longs(rows);
+      if (truths.marks() == null) {
+        return truths;
+      }
+      Result result = new Result(true, rows.count());
+      for (int row = 0; row < rows.count(); row++) {
+        if (Marks.isError(truths.mark(row))) {
+          result.longs[row] = 1;
+        } else {
+          result.copy(row, truths, row);
+        }
+      }
+      return result.build();
+    };
+  }
+
   static Kernel unlessError(Expr.Call call) {
     Kernel[] arguments = Kernels.compileAll(call.arguments());
     return rows -> {
