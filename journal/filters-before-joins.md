@@ -27,6 +27,7 @@ takes, so sharing it is safe. With Tollgate's 3,000 views on three nodes, `EXPLA
 and 120 views. The price is that many-to-many joins with different filters each have their own state.
 
 Views now log a plan version, and under the new one the planner keeps such filters below the join by itself, and [shares the right rows](joins-in-the-tree.md#sharing). So the binder no longer adds the fence, which only views of format 4 still have.
+We first removed its whole step as redundant, and the view of three joins ran away again: the step also moves filters down through subqueries and `USING`, which the planner does not.
 
 ## Options for NOT IN
 

@@ -24,6 +24,7 @@ import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.relational.CopyLimits;
+import dev.dunlin.sql.relational.EarlyFilters;
 import dev.dunlin.sql.relational.UniqueKeys;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -95,7 +96,8 @@ final class Definitions {
 
   static Relation.View view(
       String name, List<String> columns, Rel rows, Relation.View.Text text, Binding binding) {
-    Rel query = CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols());
+    Rel limited = CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols());
+    Rel query = new EarlyFilters(binding.catalog()).apply(limited, binding.symbols());
 
     return new Relation.View(
         Relation.UNASSIGNED,
