@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.ExprText;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,17 @@ class UnlikeJoinsTest {
             node.operator().step() instanceof Step.Join join
                 && join.storage() == Step.Join.Storage.RIGHT_ARRANGED)
         .hasSize(4);
+  }
+
+  @Test
+  void aFilterAboveASubqueryGoesBelowItsManyToManyJoin() {
+    CheckedRun run = new CheckedRun(1, 1);
+    run.add(
+        sql.view("SELECT * FROM (SELECT t.id, u.s FROM t JOIN u ON u.a = t.a) pairs WHERE id = 7"));
+
+    Operator join = run.plan().nodes().get(run.operators(Step.Join.class).getLast()).operator();
+    assertThat(((Step.Join) join.step()).left().getFirst().conditions())
+        .anyMatch(condition -> ExprText.describe(condition).contains("= 7"));
   }
 
   /** Column b is a time that moves on, while some rows come late, early, or are taken back. */

@@ -1,5 +1,7 @@
 package dev.dunlin.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
@@ -9,20 +11,59 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches as they were added, each with its epoch, so that any version among them can be read. They
- * are indexed only once somebody reads.
+ * Rows in the order in which they were added, with their epochs, so that any version among them can
+ * be read. They are indexed only once somebody reads.
  */
 final class RecentRows {
-  /** {@code start} numbers its first row. The last three count the earlier entries too. */
-  private record Entry(long epoch, Batch rows, int start, int end, long weight, TimeRange times) {}
+  // The numbers that are kept for each epoch. All but the first count the earlier epochs too.
+  private static final int EPOCH = 0;
+  private static final int ROW_COUNT = 1;
+  private static final int WEIGHT = 2;
+  private static final int EARLIEST = 3;
+  private static final int LATEST = 4;
+  private static final int NUMBERS = 5;
+
+  /** One large batch, or many small ones. */
+  private static final class Chunk {
+    final int start;
+    final @Nullable Batch batch;
+    final @Nullable PackedRows packed;
+    int end;
+
+    Chunk(int start, Batch first) {
+      this.start = start;
+      end = start;
+      packed = PackedRows.suits(first) ? new PackedRows(first) : null;
+      batch = packed == null ? first : null;
+    }
+
+    /** Its rows from one number up to another. */
+    Batch slice(int from, int to) {
+      return packed == null
+          ? requireNonNull(batch).slice(from - start, to - start)
+          : packed.slice(from - start, to - start);
+    }
+
+    /** Takes places in the chunk, not numbers. */
+    Batch gather(int[] places, int count) {
+      return packed == null
+          ? requireNonNull(batch).gather(places, 0, count)
+          : packed.gather(places, count);
+    }
+  }
 
   private final Layout layout;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Chunk> chunks = new ArrayList<>(1);
+  private long[] epochs = new long[NUMBERS];
+
+  /** Where the numbers of the last epoch start. */
+  private int last = -NUMBERS;
+
   private @Nullable HashChains byKey;
   private @Nullable HashChains byRow;
 
@@ -32,27 +73,56 @@ final class RecentRows {
 
   /** Epochs come in order. */
   void add(long epoch, Batch rows) {
-    long weight = 0;
-    for (long each : rows.weights()) {
-      weight += each;
+    Chunk chunk = chunks.isEmpty() ? null : chunks.getLast();
+    if (chunk == null
+        || chunk.packed == null
+        || !PackedRows.suits(rows)
+        || !chunk.packed.hasRoomFor(rows)) {
+      chunk = new Chunk(chunk == null ? 0 : chunk.end, rows);
+      chunks.add(chunk);
+    }
+    if (chunk.packed != null) {
+      chunk.packed.add(rows);
+    }
+    chunk.end += rows.size();
+    enter(epoch);
+    epochs[last + ROW_COUNT] = chunk.end;
+    for (long weight : rows.weights()) {
+      epochs[last + WEIGHT] += weight;
     }
     TimeRange times = layout.times(rows);
-    int start = 0;
-    if (!entries.isEmpty()) {
-      Entry last = entries.getLast();
-      start = last.end();
-      weight += last.weight();
-      times = times.equals(last.times()) ? times : times.union(last.times());
+    epochs[last + EARLIEST] = Math.min(epochs[last + EARLIEST], times.earliest());
+    epochs[last + LATEST] = Math.max(epochs[last + LATEST], times.latest());
+  }
+
+  private void enter(long epoch) {
+    if (last < 0) {
+      epochs[EARLIEST] = Long.MAX_VALUE;
+      epochs[LATEST] = Long.MIN_VALUE;
+    } else if (epochs[last + EPOCH] == epoch) {
+      return;
+    } else {
+      epochs = last + NUMBERS == epochs.length ? Arrays.copyOf(epochs, 4 * epochs.length) : epochs;
+      System.arraycopy(epochs, last, epochs, last + NUMBERS, NUMBERS);
     }
-    entries.add(new Entry(epoch, rows, start, start + rows.size(), weight, times));
+    last += NUMBERS;
+    epochs[last + EPOCH] = epoch;
   }
 
   long firstEpoch() {
-    return entries.getFirst().epoch();
+    return epochs[EPOCH];
   }
 
   void forEachBatch(Consumer<Batch> out) {
-    entries.forEach(entry -> out.accept(entry.rows()));
+    forEachBatch(Integer.MAX_VALUE, out);
+  }
+
+  private void forEachBatch(int end, Consumer<Batch> out) {
+    for (Chunk chunk : chunks) {
+      if (chunk.start < end) {
+        out.accept(chunk.slice(chunk.start, Math.min(end, chunk.end)));
+      }
+    }
   }
 
   /** Of all versions' rows at the positions from one up to another. */
@@ -65,18 +135,21 @@ final class RecentRows {
     }
   }
 
-  // What follows takes a version that has at least the first entry.
+  // What follows takes a version that has at least the first epoch.
 
   int rowCount(long version) {
-    return lastAt(version).end();
+    return (int) epochs[lastAt(version) + ROW_COUNT];
   }
 
   long weight(long version) {
-    return lastAt(version).weight();
+    return epochs[lastAt(version) + WEIGHT];
   }
 
   TimeRange times(long version, int column) {
-    return column == layout.timeColumn() ? lastAt(version).times() : TimeRange.ALL;
+    int at = lastAt(version);
+    return column == layout.timeColumn()
+        ? new TimeRange(epochs[at + EARLIEST], epochs[at + LATEST])
+        : TimeRange.ALL;
   }
 
   /** Notes, in the order of ranks, the rows that have a target's hash. */
@@ -87,14 +160,18 @@ final class RecentRows {
     for (int rank = 0; rank < starts.length; rank++) {
       long hash = targets.areRows() ? Hashing.combine(starts[rank], 0) : targets.keyHash(rank);
       for (int row = index.first(hash); row != HashChains.NONE; row = index.next(row)) {
-        if (row < end) {
-          Entry entry = entryOf(row);
-          if (targets.matches(rank, entry.rows(), row - entry.start())) {
-            hits.add(rank, row, row + 1);
-          }
+        if (row < end && matches(targets, rank, row)) {
+          hits.add(rank, row, row + 1);
         }
       }
     }
+  }
+
+  private boolean matches(Targets targets, int rank, int row) {
+    Chunk chunk = chunkOf(row);
+    return chunk.batch == null
+        ? targets.matches(rank, chunk.slice(row, row + 1), 0)
+        : targets.matches(rank, chunk.batch, row - chunk.start);
   }
 
   /**
@@ -105,7 +182,7 @@ final class RecentRows {
       long from, long to, long version, int timeColumn, TimeRange times, Consumer<Batch> out) {
     int end = rowCount(version);
     if (from == 0 && to == Positions.END) {
-      entries.stream().filter(entry -> entry.end() <= end).map(Entry::rows).forEach(out);
+      forEachBatch(end, out);
       return;
     }
     IntArrayList rows = new IntArrayList();
@@ -123,18 +200,21 @@ final class RecentRows {
   private void gather(int[] rows, int timeColumn, TimeRange times, Consumer<Batch> out) {
     Arrays.sort(rows);
     for (int next = 0; next < rows.length; ) {
-      Entry entry = entryOf(rows[next]);
+      Chunk chunk = chunkOf(rows[next]);
+      // A large batch is sifted before it is copied, and the reader sifts the others.
       LongColumn stored =
-          times.equals(TimeRange.ALL) ? null : (LongColumn) entry.rows().column(timeColumn);
+          chunk.batch == null || times.equals(TimeRange.ALL)
+              ? null
+              : (LongColumn) chunk.batch.column(timeColumn);
       int count = 0;
-      for (; next < rows.length && rows[next] < entry.end(); next++) {
-        int row = rows[next] - entry.start();
+      for (; next < rows.length && rows[next] < chunk.end; next++) {
+        int row = rows[next] - chunk.start;
         if (stored == null || times.holds(Layout.timeAt(stored, row))) {
           rows[count++] = row;
         }
       }
       if (count > 0) {
-        out.accept(entry.rows().gather(rows, 0, count));
+        out.accept(chunk.gather(rows, count));
       }
     }
   }
@@ -160,33 +240,35 @@ final class RecentRows {
   }
 
   private HashChains extend(HashChains index, Function<Batch, long[]> hash) {
-    while (index.size() < entries.getLast().end()) {
-      index.add(hash.apply(entryOf(index.size()).rows()));
+    while (index.size() < chunks.getLast().end) {
+      Chunk chunk = chunkOf(index.size());
+      index.add(hash.apply(chunk.slice(index.size(), chunk.end)));
     }
     return index;
   }
 
-  private Entry entryOf(int row) {
-    return last(entry -> entry.start() <= row);
+  private Chunk chunkOf(int row) {
+    return chunks.get(lastOf(chunks.size(), at -> chunks.get(at).start <= row));
   }
 
-  private Entry lastAt(long version) {
-    return entries.getLast().epoch() <= version
-        ? entries.getLast()
-        : last(entry -> entry.epoch() <= version);
+  /** Where the numbers of the last epoch up to a version start. */
+  private int lastAt(long version) {
+    return epochs[last + EPOCH] <= version
+        ? last
+        : NUMBERS * lastOf(last / NUMBERS, at -> epochs[NUMBERS * at + EPOCH] <= version);
   }
 
-  /** The last entry that passes a test, which the first passes, and none after one that fails. */
-  private Entry last(Predicate<Entry> test) {
+  /** The last place that passes a test, which the first passes, and none after one that fails. */
+  private static int lastOf(int count, IntPredicate test) {
     int low = 0;
-    for (int high = entries.size() - 1; low < high; ) {
+    for (int high = count - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (test.test(entries.get(middle))) {
+      if (test.test(middle)) {
         low = middle;
       } else {
         high = middle - 1;
       }
     }
-    return entries.get(low);
+    return low;
   }
 }

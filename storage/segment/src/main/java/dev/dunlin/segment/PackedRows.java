@@ -1,0 +1,150 @@
+package dev.dunlin.segment;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.ObjectColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of small batches, one after another in a few arrays. A batch is two objects for each
+ * column, and thousands of stores take one in every epoch and hold it for seconds. The collector
+ * would spend more on those objects than the operators do on their rows.
+ */
+final class PackedRows {
+  /** A batch with more rows is worth keeping as it is. */
+  static final int BATCH_ROWS_MAX = 128;
+
+  private static final int ROWS_MAX = 2048;
+  private static final int GROWTH = 4;
+  private static final Object[] NO_OBJECTS = {};
+
+  /** Column c holds objects if bit c is set. */
+  private final long objectColumns;
+
+  private final int width;
+  private final int longWidth;
+  private final int objectWidth;
+
+  /** Each row's weight, and then its long cells. */
+  private long[] longs = {};
+
+  private @Nullable Object[] objects = NO_OBJECTS;
+  private byte @Nullable [] marks;
+  private int capacity;
+  private int size;
+
+  /** For rows with the columns of these, which {@link #suits}. */
+  PackedRows(Batch like) {
+    long columns = 0;
+    width = like.width();
+    for (int column = 0; column < width; column++) {
+      columns |= like.column(column) instanceof ObjectColumn ? 1L << column : 0;
+    }
+    objectColumns = columns;
+    objectWidth = Long.bitCount(columns);
+    longWidth = 1 + width - objectWidth;
+  }
+
+  static boolean suits(Batch rows) {
+    return rows.size() <= BATCH_ROWS_MAX && rows.width() <= Long.SIZE;
+  }
+
+  boolean hasRoomFor(Batch rows) {
+    return size + rows.size() <= ROWS_MAX;
+  }
+
+  void add(Batch rows) {
+    int count = rows.size();
+    makeRoom(size + count);
+    int longPlace = 0;
+    int objectPlace = 0;
+    put(rows.weights(), longPlace++);
+    for (int column = 0; column < width; column++) {
+      Column cells = rows.column(column);
+      if (cells instanceof LongColumn numbers) {
+        put(numbers.values(), longPlace++);
+      } else {
+        @Nullable Object[] values = ((ObjectColumn) cells).values();
+        for (int row = 0; row < count; row++) {
+          objects[(size + row) * objectWidth + objectPlace] = values[row];
+        }
+        objectPlace++;
+      }
+      byte[] own = cells.marks();
+      for (int row = 0; own != null && row < count; row++) {
+        if (own[row] != Marks.VALUE) {
+          marks = marks == null ? new byte[capacity * width] : marks;
+          marks[(size + row) * width + column] = own[row];
+        }
+      }
+    }
+    size += count;
+  }
+
+  Batch slice(int from, int to) {
+    int[] rows = new int[to - from];
+    Arrays.setAll(rows, at -> from + at);
+    return gather(rows, rows.length);
+  }
+
+  /** The first {@code count} of some rows. */
+  Batch gather(int[] rows, int count) {
+    List<Column> columns = new ArrayList<>(width);
+    int longPlace = 1;
+    int objectPlace = 0;
+    for (int column = 0; column < width; column++) {
+      byte[] own = marksOf(rows, count, column);
+      if ((objectColumns >>> column & 1) == 0) {
+        columns.add(new LongColumn(longsOf(rows, count, longPlace++), own));
+      } else {
+        @Nullable Object[] values = new Object[count];
+        for (int at = 0; at < count; at++) {
+          values[at] = objects[rows[at] * objectWidth + objectPlace];
+        }
+        objectPlace++;
+        columns.add(new ObjectColumn(values, own));
+      }
+    }
+    return new Batch(columns, longsOf(rows, count, 0));
+  }
+
+  private long[] longsOf(int[] rows, int count, int place) {
+    long[] values = new long[count];
+    for (int at = 0; at < count; at++) {
+      values[at] = longs[rows[at] * longWidth + place];
+    }
+    return values;
+  }
+
+  private byte @Nullable [] marksOf(int[] rows, int count, int column) {
+    byte[] own = null;
+    for (int at = 0; marks != null && at < count; at++) {
+      if (marks[rows[at] * width + column] != Marks.VALUE) {
+        own = own == null ? new byte[count] : own;
+        own[at] = marks[rows[at] * width + column];
+      }
+    }
+    return own;
+  }
+
+  private void put(long[] values, int place) {
+    for (int row = 0; row < values.length; row++) {
+      longs[(size + row) * longWidth + place] = values[row];
+    }
+  }
+
+  /** Many stores take only one batch between two cuts, so the first gets no room to spare. */
+  private void makeRoom(int rowCount) {
+    if (rowCount > capacity) {
+      capacity = capacity == 0 ? rowCount : Math.min(ROWS_MAX, GROWTH * rowCount);
+      longs = Arrays.copyOf(longs, capacity * longWidth);
+      objects = objectWidth == 0 ? objects : Arrays.copyOf(objects, capacity * objectWidth);
+      marks = marks == null ? null : Arrays.copyOf(marks, capacity * width);
+    }
+  }
+}
