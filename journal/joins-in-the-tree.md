@@ -55,7 +55,7 @@ have met on one shard, so a NULL key is replaced by a hash of the row.
 | Each keeps its left rows and its fuse, and reads one arrangement in place. **Chosen** | The arrangement is an anti join with no right rows, so it needed no new kind of operator |
 
 Buckets of time had each join's own width, which left nothing to share. Inner joins now round the width up to a power of 8, and copy the left side. So the
-set has three arrangements. The price is up to nine times the rows in range for a busy key, where it was two.
+set would have three arrangements, though [at first it read none](unlike-queries.md#the-arrangement-that-nobody-read). The price is up to nine times the rows in range for a busy key, where it was two.
 
 Aggregates that are matched at the root do not read these arrangements. For them a shuffle is only transport, chosen row by row, and a join needs every row.
 A table is not its own arrangement either: a join on its primary key stores the columns that it reads a second time. That costs nothing for an event.

@@ -54,6 +54,13 @@ One index of keys for all readers would save those 15 lookups. But after an hour
 Bands of 2 to 90 minutes fall into three standard widths, and each width stored every payment. A join now reads the next wider arrangement if only that one exists, and compares the narrow
 buckets as a condition. I did not allow two steps: a join of seconds on a busy key would then try 64 times the pairs because of somebody else's view, and could be suspended for it.
 
+## Small batches in memtables
+
+On five machines at 260,000 events/s the collector still took 16% of the CPU, and 23% under the full set with every view subscribed. A heap histogram had 470,000 batches in memtables
+on 8 shards, most of a few rows, with some two dozen objects each. They live for seconds, so all were copied to the old generation and traced there.
+
+Joining a store's batches every few epochs would not help, since whatever is alive at one young collection is promoted. So a small batch's cells are copied at once into two arrays that grow.
+
 ## What is left
 
 The profile is flat again. A table is still not its own arrangement, which costs its rows' bytes once and nothing for an event. Joins are 3 to 4% of the full set's CPU on five machines, so I also left the
