@@ -1,7 +1,6 @@
 package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
-import dev.dunlin.core.ShardId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +30,6 @@ final class Balance {
   /** What each node will own once the moves under way are done. */
   private final Map<NodeId, Integer> willOwn;
 
-  private final Map<NodeId, Map<ShardId, NodeId>> warmHeirs = new HashMap<>();
   private final Set<Draft.Group> moving = new HashSet<>();
 
   // Most groups need no step, and these show that without a look at every member for each.
@@ -130,8 +128,8 @@ final class Balance {
   private void moveOwnerToWarmHeir(Draft.Group group) {
     NodeId owner = group.owner();
     if (!moving.contains(group) && (draft.isLeaving(owner) || draft.isSlow(owner))) {
-      NodeId heir = warmHeirs.computeIfAbsent(owner, draft::heirsOf).get(group.id());
-      if (heir != null && group.complete.contains(heir) && gains(group, heir)) {
+      NodeId heir = group.heir();
+      if (group.complete.contains(heir) && gains(group, heir)) {
         plan(group, heir);
       }
     }

@@ -65,6 +65,15 @@ final class Draft {
       return complete.size() == Founding.GROUP_SIZE;
     }
 
+    /** The owner itself, if it has no follower. */
+    NodeId heir() {
+      return nodes.get(Math.min(1, nodes.size() - 1));
+    }
+
+    void makeHeir(NodeId follower) {
+      Collections.swap(nodes, 1, nodes.indexOf(follower));
+    }
+
     void makeOwner(NodeId node) {
       Collections.swap(nodes, 0, nodes.indexOf(node));
       if (node.equals(successor)) {
@@ -103,11 +112,6 @@ final class Draft {
     countKept();
     nextNodeNumber = roster.nextNodeNumber();
     histories = roster.histories();
-  }
-
-  /** The nodes that have kept an owner's shards warm under the last roster. */
-  Map<ShardId, NodeId> heirsOf(NodeId owner) {
-    return Heirs.of(before, owner);
   }
 
   int shardsPerNode() {

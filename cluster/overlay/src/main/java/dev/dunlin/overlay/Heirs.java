@@ -1,78 +1,96 @@
 package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
-import dev.dunlin.core.ShardId;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Says which replica is to take each of a node's shards if that node fails. It follows from the
- * roster alone, so that replica knows it in advance and can keep the shard's caches warm.
+ * Chooses each shard's {@linkplain Shard#heir heir}, by the order of its group.
  *
- * <p>The busiest heir decides how long a failover takes, so the shards are spread as evenly as
- * their groups allow. Replicas that are still copying count too, or the choice would change again
- * as each copy ends.
+ * <p>The busiest heir decides how long a failover takes, so a node's shards are spread as evenly as
+ * their groups allow. But a new heir is cold for a while, so one is changed only if that helps.
  */
-public final class Heirs {
-  private final Roster roster;
+final class Heirs {
+  private final Draft draft;
   private final Set<NodeId> owners;
-  private final List<Shard> shards;
-  private final Map<ShardId, NodeId> chosen = new TreeMap<>();
 
-  private Heirs(Roster roster, NodeId owner) {
-    this.roster = roster;
-    owners = roster.shards().stream().map(Shard::owner).collect(Collectors.toSet());
-    shards = roster.shards().stream().filter(shard -> shard.owner().equals(owner)).toList();
+  /** Those of one owner that have a fit heir. */
+  private final List<Draft.Group> groups;
+
+  private final Map<NodeId, Integer> gains = new TreeMap<>();
+
+  private Heirs(Draft draft, Set<NodeId> owners, List<Draft.Group> owned) {
+    this.draft = draft;
+    this.owners = owners;
+    groups =
+        owned.stream().filter(group -> group.active && !fitFollowers(group).isEmpty()).toList();
+    for (Draft.Group group : groups) {
+      group.makeHeir(fitFollowers(group).getFirst());
+      gains.merge(group.heir(), 1, Integer::sum);
+    }
   }
 
-  /** The heirs of a node's shards. A shard has none if no replica is fit for it. */
-  public static Map<ShardId, NodeId> of(Roster roster, NodeId owner) {
-    Heirs heirs = new Heirs(roster, owner);
-    int gainMax = 1;
-    for (Shard shard : heirs.shards) {
-      while (!heirs.candidates(shard).isEmpty() && !heirs.place(shard, gainMax, new HashSet<>())) {
-        gainMax++;
+  static void arrange(Draft draft) {
+    Map<NodeId, List<Draft.Group>> byOwner =
+        draft.groups.stream().collect(Collectors.groupingBy(Draft.Group::owner));
+    for (List<Draft.Group> owned : byOwner.values()) {
+      Heirs heirs = new Heirs(draft, byOwner.keySet(), owned);
+      // While copies or planned moves are under way, the best choice is about to change again.
+      if (owned.stream()
+          .allMatch(
+              group -> group.isSettled() && (group.successor == null || draft.wantsStandby()))) {
+        heirs.evenOut();
       }
     }
-    return heirs.chosen;
   }
 
-  /** Gives a shard to a replica, if need be by passing one of that node's on to another. */
-  private boolean place(Shard shard, int gainMax, Set<NodeId> tried) {
-    List<NodeId> nodes = candidates(shard).stream().filter(node -> !tried.contains(node)).toList();
-    tried.addAll(nodes);
-    Optional<NodeId> heir =
-        nodes.stream()
-            .filter(node -> gainedBy(node).size() < gainMax)
-            .findFirst()
-            .or(() -> nodes.stream().filter(node -> passOn(node, gainMax, tried)).findFirst());
-    heir.ifPresent(node -> chosen.put(shard.id(), node));
-    return heir.isPresent();
+  private void evenOut() {
+    boolean hasChanged = !gains.isEmpty();
+    while (hasChanged) {
+      int most = Collections.max(gains.values());
+      hasChanged =
+          List.copyOf(gains.keySet()).stream()
+              .anyMatch(node -> gainOf(node) == most && passOn(node, most, new HashSet<>()));
+    }
   }
 
-  private boolean passOn(NodeId from, int gainMax, Set<NodeId> tried) {
-    return gainedBy(from).stream().anyMatch(shard -> place(shard, gainMax, tried));
+  /**
+   * Looks for a chain of shards that, each going to its other replica, takes one from a node and
+   * leaves the last with less than this gain.
+   */
+  private boolean passOn(NodeId from, int gain, Set<NodeId> tried) {
+    tried.add(from);
+    List<Draft.Group> given = groups.stream().filter(group -> group.heir().equals(from)).toList();
+    // The shortest chain changes the fewest heirs.
+    for (boolean goesOn : new boolean[] {false, true}) {
+      for (Draft.Group group : given) {
+        for (NodeId to : fitFollowers(group)) {
+          if (!tried.contains(to) && (goesOn ? passOn(to, gain, tried) : gainOf(to) + 1 < gain)) {
+            group.makeHeir(to);
+            gains.merge(from, -1, Integer::sum);
+            gains.merge(to, 1, Integer::sum);
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
-  private List<Shard> gainedBy(NodeId node) {
-    return shards.stream().filter(shard -> node.equals(chosen.get(shard.id()))).toList();
-  }
-
-  private List<NodeId> candidates(Shard shard) {
-    return shard
-        .successor()
-        .map(List::of)
-        .orElseGet(() -> shard.group().stream().skip(1).filter(this::isFit).toList());
+  private int gainOf(NodeId node) {
+    return gains.getOrDefault(node, 0);
   }
 
   /** A node that owns nothing hears of no cuts, and its code may not be compiled yet. */
-  private boolean isFit(NodeId node) {
-    return owners.contains(node)
-        && roster.member(node).filter(member -> member.isTaker() && !member.slow()).isPresent();
+  private List<NodeId> fitFollowers(Draft.Group group) {
+    return group.followers().stream()
+        .filter(node -> group.complete.contains(node) && owners.contains(node))
+        .filter(node -> !draft.isLeaving(node) && !draft.isSlow(node))
+        .toList();
   }
 }

@@ -1,7 +1,6 @@
 package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
-import dev.dunlin.core.ShardId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,6 @@ final class Repair {
    */
   private final Map<NodeId, Integer> gained = new HashMap<>();
 
-  private final Map<NodeId, Map<ShardId, NodeId>> heirs = new HashMap<>();
   private final List<NodeId> takers;
   private final List<NodeId> up;
 
@@ -89,7 +87,7 @@ final class Repair {
     if (draft.isUp(owner) && (!interrupted.contains(owner) || group.complete.isEmpty())) {
       return;
     }
-    NodeId expected = heirs.computeIfAbsent(owner, draft::heirsOf).get(group.id());
+
     group.nodes.stream()
         .filter(draft::isUp)
         .min(
@@ -97,7 +95,7 @@ final class Repair {
                 .thenComparing(node -> !node.equals(group.successor))
                 .thenComparing(draft::isLeaving)
                 .thenComparing(draft::isSlow)
-                .thenComparing(node -> !node.equals(expected))
+                .thenComparing(node -> !node.equals(group.heir()))
                 .thenComparingInt(node -> gained.getOrDefault(node, 0))
                 .thenComparingInt(node -> owned.getOrDefault(node, 0)))
         .ifPresent(heir -> {

@@ -73,7 +73,7 @@ public final class Terms {
         shard.formers().isEmpty() && shard.complete().size() == Founding.GROUP_SIZE;
     return old.active()
         && shard.active()
-        && old.group().equals(shard.group())
+        && old.hasGroupOf(shard)
         && (dropsFormers || old.formers().equals(shard.formers()))
         && holders.stream().allMatch(node -> processOf(before, node) == processOf(after, node))
         && losses.stream().noneMatch(loss -> loss.isAmong(holders));

@@ -187,9 +187,23 @@ class PlacementTest {
           .allMatch(member ->
               ring.ownedBy(member.id()).size() <= Math.ceilDiv(nodes * shardsPerNode, nodes - 1));
       // Only the expected heirs have warm caches.
-      assertThat(Heirs.of(roster, failed.id()))
-          .hasSize(shardsPerNode)
-          .allSatisfy((shard, heir) -> assertThat(ring.shard(shard).owner()).isEqualTo(heir));
+      assertThat(new Ring(roster).ownedBy(failed.id()))
+          .allMatch(shard -> shard.heir().orElseThrow().equals(ring.shard(shard.id()).owner()));
+    }
+  }
+
+  @Test
+  void aFailureLeavesMostOtherShardsTheirHeirs() {
+    Roster roster = founded(5, 4, 5, false);
+    for (Member failed : roster.members()) {
+      Ring ring = new Ring(settle(next(roster, Set.of(failed.id()), List.of())));
+      List<Shard> untouched =
+          roster.shards().stream()
+              .filter(shard -> !shard.group().subList(0, 2).contains(failed.id()))
+              .toList();
+      assertThat(untouched)
+          .filteredOn(shard -> !ring.shard(shard.id()).heir().equals(shard.heir()))
+          .hasSizeLessThanOrEqualTo(untouched.size() / 4);
     }
   }
 

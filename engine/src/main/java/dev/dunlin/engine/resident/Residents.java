@@ -16,14 +16,12 @@ import dev.dunlin.engine.shard.Footprint;
 import dev.dunlin.engine.shard.ShardSieve;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.engine.shard.WorkerThread;
-import dev.dunlin.overlay.Heirs;
 import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.StateTree;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -221,15 +219,10 @@ public final class Residents {
 
   /** A node that owns no shard hears of no cuts, and one that is still copying cannot open them. */
   private List<Shard> toKeepWarm(Ring ring, NodeId self) {
-    Map<NodeId, Map<ShardId, NodeId>> heirs = new HashMap<>();
     return ring.keptBy(self).stream()
-        .filter(shard -> !owned.isEmpty() && shard.complete().contains(self))
-        .filter(shard -> !residents.containsKey(shard.id()))
-        .filter(shard ->
-            self.equals(
-                heirs
-                    .computeIfAbsent(shard.owner(), owner -> Heirs.of(ring.roster(), owner))
-                    .get(shard.id())))
+        .filter(shard -> shard.heir().equals(Optional.of(self)) && shard.complete().contains(self))
+        .filter(shard -> !owned.isEmpty() && !residents.containsKey(shard.id()))
+        .filter(_ -> !ring.roster().standby())
         .toList();
   }
 

@@ -65,7 +65,7 @@ final class Continuity {
           old.owner().equals(shard.owner())
               && shard.complete().contains(shard.owner())
               && old.complete().contains(old.owner());
-      if (old.group().equals(shard.group())
+      if (old.hasGroupOf(shard)
           && (old.formers().equals(shard.formers()) || shard.complete().size() == 3)
           && areUndisturbed(shard.holders(), old.term(), before.roster(), now.roster())) {
         String name = "shard " + shard.id().number();
