@@ -35,12 +35,12 @@ public final class Pace {
   private static final double LENGTH_OVER_WORK = 3;
 
   /** An epoch that takes longer to finish is late. A large cluster gets more. */
-  private static final long PROMPT_MILLIS = 300;
+  private static final long PROMPT_MILLIS = 400;
 
   private static final int PROMPT_SLACK_FACTOR = 8;
 
   /** For this long after a late epoch, the node counts as having no time to spare. */
-  private static final long WARY_MILLIS = 1_000;
+  private static final long WARY_MILLIS = 500;
 
   private record Closing(long epoch, long atMillis) {}
 

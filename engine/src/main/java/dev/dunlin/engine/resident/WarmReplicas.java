@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * fill the caches costs far more than to keep them, so shards begin one by one, when none waits.
  */
 final class WarmReplicas {
-  /** A shard with more cuts waiting is given up, and begins again when there is time. */
-  private static final int WAITING_CUTS_MAX = 16;
-
-  /** How many times its own length a turn is followed by rest. */
-  private static final int REST_FACTOR = 1;
+  /**
+   * A shard with more cuts waiting is given up, and begins again when there is time. A failover
+   * would have to take them all before the shard could acknowledge a write.
+   */
+  private static final int WAITING_CUTS_MAX = 8;
 
   /** No shard begins until the node has kept up for this long. */
   private static final long CALM_MILLIS = 5_000;
@@ -139,13 +139,15 @@ final class WarmReplicas {
     }
   }
 
-  /** The turn is timed by the clock, so a node that is short of cores rests longer. */
+  /** Rests for as long as the turn took, unless cuts are piling up. */
   private void rest(Resident resident, long startMillis) {
     if (resident.equals(working)) {
       working = null;
       isResting = true;
       hub.schedule(
-          Math.min(CALM_MILLIS, REST_FACTOR * (hub.nowMillis() - startMillis)),
+          waiting.size() > replicas.size()
+              ? 0
+              : Math.min(CALM_MILLIS, hub.nowMillis() - startMillis),
           () -> {
             isResting = false;
             advance();
