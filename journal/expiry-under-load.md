@@ -15,13 +15,13 @@ and 2% were late. It was a variant of `FlowBenchmark` on a busy machine, before 
 
 | | before expiry | with it |
 |---|---|---|
-| operators that work in each epoch | 9 to 11 µs | 13 to 15 µs |
+| operators that work in each epoch | 10 µs | 13 µs |
 | those that nobody follows | 2.0 µs | 3.7 µs |
 | sorting and encoding | 2.5 µs | 3.8 µs |
-| merges, for each of the three copies | 3.3 µs | 7.5 µs |
-| written, and read by merges | 140 B, 280 B | 284 B, 830 B |
+| merges, for each of the three copies | 3.5 µs | 8.1 µs |
+| written, and read by merges | 140 B, 280 B | 284 B, 890 B |
 
-So retractions add about 7 µs to the plan, and 13 µs to the merges.
+So retractions add about 6 µs to the plan, and 14 µs to the merges.
 
 ## Dropping whole slices
 
@@ -36,11 +36,11 @@ In `dfd4cf28` a shard added up each store's weights by time. No weight is ever b
 It logged that time, and merges then dropped such rows wherever they lay. It had to be logged, since replicas mix the deltas of different owners: one that had dropped the
 rows, beside one that knew of no reason to drop their retractions, would give a wrong answer.
 
-| merge policy, 18 simulated minutes | read by merges, for each event |
+| merge policy, over six or seven minutes of expiry | read by merges, for each event |
 |---|---|
-| no discards | 830 to 880 B |
-| discards, with covered retractions counted as garbage | about 850 B |
-| and each file cleaned by itself, with large merges by size barred | about 1,100 B |
+| no discards | 890 B |
+| discards, with covered retractions counted as garbage | 890 B |
+| and each file cleaned by itself, with large merges by size barred, at half the rate | 980 B, against 860 |
 
 On a store of plain rows it saved a fifth to a third of the rewriting, with a higher peak on disk. But under the full set half of the bytes are groups of windows longer than the
 retention, and those never cancel by time. They force the merge from the oldest file, which rewrites all else too. With six hours every window is shorter than the retention, so it may pay
@@ -54,6 +54,6 @@ there. We could not run that, and did not keep a logged protocol on a guess.
 | disks grew, though the merge thread was 30% busy | Merges by size were chosen first. While they were short of time one was always due, so the merge for garbage never came | Garbage goes first, and hurries a large merge that is in its way |
 | merges were short of time | Any run with many retractions was joined at the first level, though they were of rows minutes older | A sample says whether they cancel. If not, the runs keep their bytes |
 | caches grew for as long as an hourly window | A threshold's cache only appends, deletions too | A scan fills a new one once two thirds of it are deleted rows and deletions |
-| pauses of a top-N | Each refill sorted its best rows again for every few thousand that it read | It sorts when they have doubled |
+| pauses of a top-N | A window that drains made it read its whole partition three or four times, and sort its best rows again at each step | A refill keeps an eighth of what it read, and sorts when its rows have doubled |
 
 One cause was not expiry at all. A threshold gave up after some minutes at any high rate, and its two scans fell in the minute in which expiry began.

@@ -66,6 +66,11 @@ final class RankCut {
 
   private static final int EARNED_SPARES_MAX = 1 << 16;
 
+  /** A large rest is dear to read, so even its first refill keeps a share of it. */
+  private static final int READ_PER_SPARE = 8;
+
+  private static final int SHARED_SPARES_MAX = 4096;
+
   private final RankState rank;
   private final RowOrder order;
   private final SortedRows sorted;
@@ -170,19 +175,25 @@ final class RankCut {
     // The leaders are still the old ones, so the rest may hold a delete for each of them.
     long needed = rank.placeMax + found.stream().mapToLong(Batch::size).sum();
     long earned = Math.min(EARNED_SPARES_MAX, REFILL_FACTOR * spares(id));
-    partitions.setNumber(id, EARNED_SPARES, earned);
-    long count = needed + spares(id);
+    long gathered = needed + rank.placeMax + SPARES_MIN + Math.max(earned, SHARED_SPARES_MAX);
+    long[] readRows = {0};
     List<Batch> best = new ArrayList<>();
     stores.get(
         REST,
         key,
         1,
         more -> {
+          readRows[0] += more.size();
           best.add(more);
-          if (best.stream().mapToLong(Batch::size).sum() > 2 * count) {
-            keepFirst(best, count);
+          if (best.stream().mapToLong(Batch::size).sum() > 2 * gathered) {
+            keepFirst(best, gathered);
           }
         });
+    partitions.setNumber(
+        id,
+        EARNED_SPARES,
+        Math.max(earned, Math.min(SHARED_SPARES_MAX, readRows[0] / READ_PER_SPARE)));
+    long count = needed + spares(id);
     keepFirst(best, count);
 
     boolean hasMore = !best.isEmpty() && best.getFirst().size() >= count;
