@@ -12,6 +12,14 @@ public interface Disk {
     /** Reads synced bytes. Throws {@link java.io.UncheckedIOException} if the disk cannot. */
     byte[] read(long offset, int length);
 
+    /** Whether reads have lately waited for the device, so that a {@link #prefetch} would pay. */
+    default boolean isCold() {
+      return false;
+    }
+
+    /** Says that these bytes will soon be read, so that several reads can wait side by side. */
+    default void prefetch(long offset, int length) {}
+
     /** To be called on the disk's thread, after the last read. */
     void close();
   }

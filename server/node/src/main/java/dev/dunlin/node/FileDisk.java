@@ -58,6 +58,8 @@ final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService closer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("disk-closer").factory());
 
+  private final Prefetcher prefetcher = new Prefetcher();
+
   // The caller's. Sizes count the changes that are still queued.
   private final NavigableMap<String, Long> sizes = new TreeMap<>();
   private final Set<FileChannel> readers = new HashSet<>();
@@ -128,10 +130,23 @@ final class FileDisk implements Disk, AutoCloseable {
       @Override
       public byte[] read(long offset, int length) {
         try {
-          return FileDisk.read(channel, file, offset, length);
+          long startNanos = System.nanoTime();
+          byte[] bytes = FileDisk.read(channel, file, offset, length);
+          prefetcher.noteRead(System.nanoTime() - startNanos, length);
+          return bytes;
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
+      }
+
+      @Override
+      public boolean isCold() {
+        return prefetcher.isCold();
+      }
+
+      @Override
+      public void prefetch(long offset, int length) {
+        prefetcher.start(() -> read(offset, length));
       }
 
       @Override
@@ -192,6 +207,7 @@ final class FileDisk implements Disk, AutoCloseable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while closing " + folder);
     }
+    prefetcher.close();
     closer.close();
     closeReader();
     readers.addAll(open.values());

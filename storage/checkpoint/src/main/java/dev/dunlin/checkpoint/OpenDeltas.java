@@ -112,6 +112,16 @@ final class OpenDeltas {
     }
 
     @Override
+    public boolean isCold() {
+      return file.isCold();
+    }
+
+    @Override
+    public void prefetch(long offset, int length) {
+      file.prefetch(delta.offset() + offset, length);
+    }
+
+    @Override
     public void reportDamage() {
       host.loop.execute(() -> host.damaged.accept(delta));
     }

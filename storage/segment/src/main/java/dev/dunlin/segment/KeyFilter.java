@@ -30,8 +30,8 @@ final class KeyFilter {
   /** With this few runs, it saves nothing. */
   private static final int FREE_RUNS = 2;
 
-  /** A part is built with room for as many keys again. */
-  private static final int GROWTH = 2;
+  /** A part has room for as many keys again, or for this part of them if memory is short. */
+  private static final int TIGHT_ROOM_PART = 4;
 
   /** How many times its even share of the rows a part may have. A crowded key can give it more. */
   private static final int UNEVENNESS_MAX = 8;
@@ -51,6 +51,8 @@ final class KeyFilter {
 
   /** How many more keys those have room for. */
   private long room;
+
+  private boolean isTight;
 
   private long heapBytes;
   private long credit;
@@ -109,15 +111,16 @@ final class KeyFilter {
 
   /** Builds a part if one is due and paid for. The sources are those of the latest version. */
   void tend(Supplier<Sources> latest) {
-    if (isInUse() && !cache.hasRoomForFilters(0)) {
-      clear();
+    if (isInUse() && cache.isOverfull()) {
+      dropLastPart();
     }
     boolean isPassOver = builtCount == parts.length;
     if ((isPassOver && room > 0)
         || credit <= (long) BLOCK_COST * runCount + Math.min(rowCount, partRows)) {
       return;
     }
-    if (!cache.hasRoomForFilters(BloomFilter.bytesFor(GROWTH * Math.min(rowCount, partRows)))) {
+
+    if (!cache.hasRoomForFilters(BloomFilter.bytesFor(2 * Math.min(rowCount, partRows)))) {
       return;
     }
     Sources sources = latest.get();
@@ -136,6 +139,25 @@ final class KeyFilter {
     builtCount = 0;
     room = 0;
     credit = 0;
+  }
+
+  /** The other parts go on serving, and a later pass may find room for this one again. */
+  private void dropLastPart() {
+    int last = parts.length - 1;
+    while (last >= 0 && parts[last] == BloomFilter.FULL) {
+      last--;
+    }
+    long[] dropped = last < 0 ? BloomFilter.FULL : parts[last];
+    heapBytes -= bytesOf(dropped);
+    cache.filtersChanged(-bytesOf(dropped));
+    if (heapBytes == 0) {
+      clear();
+      return;
+    }
+    for (; parts[last] == dropped; last--) {
+      parts[last] = BloomFilter.FULL;
+    }
+    builtCount = Math.min(builtCount, last + 1);
   }
 
   private void earn(int absentCount) {
@@ -158,6 +180,7 @@ final class KeyFilter {
       finer[part] = parts[part / factor];
     }
     parts = finer;
+    isTight = !cache.hasRoomForFilters(BloomFilter.bytesFor(2 * rowCount));
     shift = Integer.SIZE - Integer.numberOfTrailingZeros(finer.length);
     builtCount = 0;
     room = 0;
@@ -188,7 +211,8 @@ final class KeyFilter {
   /** A key may be in many runs, so the first try also counts the distinct ones. */
   private long[] filterOf(LongArrayList probes) {
     for (int expected = probes.size(); ; ) {
-      long capacity = (long) GROWTH * expected + partRows / BLOCK_COST + 1;
+      long capacity =
+          (long) expected + expected / (isTight ? TIGHT_ROOM_PART : 1) + partRows / BLOCK_COST + 1;
       long[] words = BloomFilter.empty(capacity);
       int distinctCount = 0;
       for (int i = 0; i < probes.size(); i++) {

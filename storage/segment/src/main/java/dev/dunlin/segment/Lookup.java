@@ -121,6 +121,7 @@ final class Lookup {
   }
 
   private void readSlice(int fromRank, int toRank, Consumer<Batch> out) {
+    prefetch(fromRank, toRank);
     Gathering parts = new Gathering(sources.layout(), sources.times());
     inRuns.forEach((run, hits) -> readBlocks(run, hits, fromRank, toRank, parts));
     inRecents.forEach((recent, hits) -> {
@@ -130,6 +131,25 @@ final class Lookup {
     Batch rows = parts.toBatch(0, Positions.END);
     if (rows != null) {
       out.accept(rows);
+    }
+  }
+
+  /** The first block is left out, since it is read at once. */
+  private void prefetch(int fromRank, int toRank) {
+    boolean isFirst = true;
+    for (Map.Entry<Run, Hits> inRun : inRuns.entrySet()) {
+      Run run = inRun.getKey();
+      Hits hits = inRun.getValue();
+      if (!run.isCold()) {
+        continue;
+      }
+      int first = hits.skipTo(fromRank);
+      for (int hit = first; hit < hits.ranks.size() && hits.ranks.get(hit) < toRank; hit++) {
+        if (!isFirst && (hit == first || hits.tos.get(hit) > hits.tos.get(hit - 1))) {
+          run.prefetch(hits.froms.get(hit), hits.tos.get(hit));
+        }
+        isFirst = false;
+      }
     }
   }
 

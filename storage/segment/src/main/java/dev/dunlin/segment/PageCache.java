@@ -12,6 +12,7 @@ import java.util.SequencedSet;
  */
 final class PageCache {
   private static final int FREED_PART = 16;
+  private static final int PAGES_PART_MIN = 4;
 
   private final SequencedSet<Run> holders = new LinkedHashSet<>();
   private volatile long bytesMax;
@@ -31,14 +32,17 @@ final class PageCache {
     return bytes;
   }
 
-  /** {@link KeyFilter Key filters} may take half, since each spares many pages from being asked. */
+  /**
+   * {@link KeyFilter Key filters} may take most of it, since each spares many pages from being
+   * asked.
+   */
   boolean hasRoomForFilters(long moreBytes) {
-    return filterBytes + moreBytes <= bytesMax / 2;
+    return filterBytes + moreBytes <= bytesMax - bytesMax / PAGES_PART_MIN;
   }
 
-  /** Whether a page that nobody has asked for yet may be loaded. */
-  boolean hasSpareRoom() {
-    return bytes < bytesMax / 2;
+  /** The limit has been lowered so far that filters have to give way too. */
+  boolean isOverfull() {
+    return filterBytes > bytesMax;
   }
 
   void filtersChanged(long byBytes) {

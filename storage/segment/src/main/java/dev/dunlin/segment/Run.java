@@ -152,6 +152,24 @@ final class Run {
         });
   }
 
+  boolean isCold() {
+    return source.isCold();
+  }
+
+  /**
+   * Says that some neighbouring blocks will soon be read. Only those of the first page are fetched.
+   */
+  void prefetch(int fromBlock, int toBlock) {
+    if (blockCount() == 1) {
+      source.prefetch(offset, Math.toIntExact(info.length()));
+      return;
+    }
+    long[] offsets = page(fromBlock / Page.BLOCKS).offsets();
+    int from = fromBlock % Page.BLOCKS;
+    int to = Math.min(Page.BLOCKS, from + toBlock - fromBlock);
+    source.prefetch(offset + offsets[from], Math.toIntExact(offsets[to] - offsets[from]));
+  }
+
   /** Gives some neighbouring blocks, with one read for each page. */
   void read(int fromBlock, int toBlock, Consumer<Block> out) {
     visits.accept(READ_COST_ROWS);

@@ -71,6 +71,12 @@ record Sources(
 
   /** Has at least the rows at the positions from one up to another. */
   Gathering gather(long from, long to) {
+    for (int place = 1; place < runs.size(); place++) {
+      Run run = runs.get(place);
+      if (run.isCold()) {
+        run.prefetch(run.firstBlock(from), run.endBlock(to));
+      }
+    }
     Gathering rows = new Gathering(layout, times);
     for (Run run : runs) {
       run.readRange(from, to, (block, fromRow, toRow) -> rows.add(run, block, fromRow, toRow));

@@ -196,8 +196,11 @@ class StateTreeTest {
     assertThat(times(out -> rows.latest().get(List.of(timed(0, 5000, 1).column(1)), 5000, out)))
         .hasSize(4000);
     tree.limitCache(100);
-    rows.latest().get(List.of(timed(0, 1, 1).column(1)), 1, _ -> {});
-    assertThat(rows.keyFilter().isInUse()).isFalse();
+    for (long first = 100; first < 4100; first += 20) {
+      Batch some = timed(first, first + 20, 1);
+      assertThat(times(out -> rows.latest().get(List.of(some.column(1)), 20, out))).hasSize(20);
+    }
+    assertThat(tree.cacheBytes()).isLessThan(1000);
   }
 
   /** Rows whose time and key are the numbers from one up to another. */
