@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Memory;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,6 +39,11 @@ final class Budget {
   /** A backlog that lasts longer than this is an overload. */
   private static final long BACKLOG_MILLIS_MAX = 30_000;
 
+  /** What a row may cause in a table that has yet to show it. */
+  private static final long UNKNOWN_ROW_BYTES = 2_000;
+
+  private static final int KNOWN_TABLES_MAX = 4_096;
+
   private record Saved(long rows, long bytes, long admittedAtMillis) {}
 
   private final long bytesMax;
@@ -45,6 +51,7 @@ final class Budget {
 
   private final NavigableMap<Long, Saved> byPosition = new TreeMap<>();
   private final Map<PendingWrite, Long> onTrial = new HashMap<>();
+  private final Map<RelationId, Long> rowsByTable = new HashMap<>();
   private long rowsMax = ROWS_AT_START;
   private long rows;
   private boolean hasSeenResults;
@@ -117,6 +124,20 @@ final class Budget {
   void endTrial(PendingWrite write) {
     Long count = onTrial.remove(write);
     rows -= count == null ? 0 : count;
+  }
+
+  /**
+   * What rows have lately caused was learned from other tables, whose rows may cost a hundredth of
+   * this one's. So the bound starts low again when a table first gets many.
+   */
+  void noteRows(RelationId table, int count) {
+    if (rowsByTable.size() > KNOWN_TABLES_MAX) {
+      rowsByTable.clear();
+    }
+    long total = rowsByTable.merge(table, (long) count, Long::sum);
+    if (total >= ROWS_MIN && total - count < ROWS_MIN) {
+      rowsMax = Math.min(rowsMax, Math.max(ROWS_AT_START, causedBytesMax / UNKNOWN_ROW_BYTES));
+    }
   }
 
   void take(Strand.Piece piece) {

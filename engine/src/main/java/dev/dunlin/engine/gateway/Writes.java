@@ -377,6 +377,8 @@ final class Writes {
     write.open.put(strand, OptionalLong.of(ticket));
     sent.put(ticket, new Sent(write, strand, toSave, desk.nowMillis()));
     toSave.ifPresent(budget::take);
+    toSave.ifPresent(
+        taken -> budget.noteRows(write.split.request().table().id(), taken.rowCount()));
     Cluster cluster = desk.cluster();
     if (cluster != null) {
       cluster.sendToOwner(strand.shard.id(), message);

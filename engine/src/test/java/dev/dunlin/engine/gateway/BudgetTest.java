@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Memory;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,20 @@ class BudgetTest {
     int atFirst = round(LATE_MILLIS, false);
     assertThat(round(LATE_MILLIS, false)).isEqualTo(atFirst);
     assertThat(round(LATE_MILLIS, false)).isEqualTo(atFirst / 2);
+  }
+
+  @Test
+  void whatOneTableHasTaughtDoesNotLetAnotherFillTheHeap() {
+    RelationId cheap = new RelationId(1);
+    budget.noteRows(cheap, 5_000);
+    for (int prompt = 0; prompt < 5; prompt++) {
+      var _ = round(10, false);
+    }
+    budget.noteRows(cheap, 5_000);
+    assertThat(round(10, false)).isGreaterThan(500);
+
+    budget.noteRows(new RelationId(2), 5_000);
+    assertThat(round(10, false)).isLessThan(40);
   }
 
   @Test

@@ -45,7 +45,12 @@ final class PageCache {
     return filterBytes > bytesMax;
   }
 
-  void filtersChanged(long byBytes) {
+  /** Whether a page that nobody has asked for yet may be loaded. */
+boolean hasSpareRoom() {
+return bytes < bytesMax / 2;
+}
+
+void filtersChanged(long byBytes) {
     filterBytes += byBytes;
     bytes += byBytes;
   }
