@@ -1,5 +1,6 @@
 package dev.dunlin.core;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,6 +91,12 @@ public final class WireReader {
 
   public byte[] readBytes() {
     return readRaw(readInt());
+  }
+
+  /** As {@link #readBytes}, with no copy. Nobody may change them. */
+  public ByteBuffer readBuffer() {
+    int length = readInt();
+    return ByteBuffer.wrap(bytes, take(length), length);
   }
 
   public byte[] readRaw(int length) {

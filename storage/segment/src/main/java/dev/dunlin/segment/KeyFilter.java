@@ -27,6 +27,9 @@ final class KeyFilter {
   private static final int BLOCK_COST = 200;
   private static final int ADDED_ROW_COST = 1;
 
+  /** While memory is short, a filter that saves little soon makes way for the others. */
+  private static final int CROWDED_ROW_COST = 8;
+
   /** With this few runs, it saves nothing. */
   private static final int FREE_RUNS = 2;
 
@@ -94,7 +97,8 @@ final class KeyFilter {
         room--;
       }
     }
-    credit -= (long) ADDED_ROW_COST * keyHashes.length;
+    credit -=
+        (long) (cache.areFiltersCrowded() ? CROWDED_ROW_COST : ADDED_ROW_COST) * keyHashes.length;
     if (credit < -creditMax()) {
       clear();
     }
@@ -111,6 +115,7 @@ final class KeyFilter {
 
   /** Builds a part if one is due and paid for. The sources are those of the latest version. */
   void tend(Supplier<Sources> latest) {
+    cache.trim();
     if (isInUse() && cache.isOverfull()) {
       dropLastPart();
     }

@@ -82,9 +82,7 @@ final class Memtable {
         throw new AssertionError("version %d of a store that keeps none".formatted(version));
       }
       if (run == null) {
-        run =
-            new Run(
-                encoded.info(), ByteSource.of(encoded.bytes().array()), 0, null, cache, _ -> {});
+        run = new Run(encoded, cache);
       }
       runs.add(run);
     }
@@ -134,7 +132,7 @@ final class Memtable {
 
   void close() {
     if (run != null) {
-      run.evict(Long.MAX_VALUE);
+      run.close();
     }
   }
 }

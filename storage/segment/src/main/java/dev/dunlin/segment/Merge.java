@@ -74,7 +74,13 @@ public final class Merge implements RunStream {
             place++) {
           boolean isShort =
               directory.offset(place + 1) - directory.offset(place) <= ReadAhead.RUN_BYTES_MAX;
-          runs.add((isShort ? buffered : inputs).get(input).open(place, shardHolds, cache));
+          runs.add(
+              new Run(
+                  (isShort ? buffered : inputs).get(input),
+                  place,
+                  directory.run(place),
+                  shardHolds,
+                  cache));
           visitCost += directory.visitCost(place);
         }
       }
@@ -130,7 +136,7 @@ public final class Merge implements RunStream {
       byte[] bytes = run.readPage(pagesCopied++);
       output.add(bytes);
       if (pagesCopied == run.pageCount()) {
-        written.add(run.info.withDiscardedBefore(discardedBefore));
+        written.add(run.info.with(sources.layout(), discardedBefore));
         pagesCopied = 0;
         if (++runsCopied == sources.runs().size()) {
           endStore();

@@ -32,7 +32,7 @@ final class OpenSegments {
       IntObjectHashMap<Run> runs =
           next.segments().contains(segment) ? null : opened.remove(segment);
       if (runs != null) {
-        runs.values().forEach((ObjectProcedure<Run>) run -> run.evict(Long.MAX_VALUE));
+        runs.values().forEach((ObjectProcedure<Run>) Run::close);
       }
     }
     byStore.clear();
@@ -48,18 +48,27 @@ final class OpenSegments {
     }
     List<Run> runs = new ArrayList<>();
     for (Segment segment : manifest.segments()) {
-      segment.forEachRun(store, place -> runs.add(open(segment, place)));
+      segment.forEachRun(store, place -> runs.add(open(segment, place, runs)));
     }
     runs.removeIf(run -> run.info.rowCount() == 0);
     byStore.put(store, runs);
     return runs;
   }
 
-  private Run open(Segment segment, int place) {
+  private Run open(Segment segment, int place, List<Run> earlier) {
     IntObjectHashMap<Run> runs = opened.computeIfAbsent(segment, _ -> new IntObjectHashMap<>());
     Run run = runs.get(place);
     if (run == null) {
-      run = segment.open(place, shardHolds, cache);
+      RunInfo info = segment.directory().run(place);
+      // A store's runs nearly always have one layout, which is several objects.
+      Layout shared = earlier.isEmpty() ? info.layout() : earlier.getLast().info.layout();
+      run =
+          new Run(
+              segment,
+              place,
+              shared.equals(info.layout()) ? info.with(shared, info.discardedBefore()) : info,
+              shardHolds,
+              cache);
       runs.put(place, run);
     }
     return run;

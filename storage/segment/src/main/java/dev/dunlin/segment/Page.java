@@ -23,8 +23,7 @@ record Page(long[] firsts, long[] offsets, long[] filter) {
     int count = in.readInt();
     long[] firsts = in.readPacked(count);
     long[] offsets = in.readPacked(count + 1);
-    LongBuffer words =
-        ByteBuffer.wrap(in.readBytes()).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+    LongBuffer words = in.readBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     long[] filter = new long[words.remaining()];
     words.get(filter);
     return new Page(firsts, offsets, filter.length == 0 ? BloomFilter.FULL : filter);

@@ -1,23 +1,54 @@
 package dev.dunlin.segment;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
+import com.carrotsearch.hppc.IntArrayDeque;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
- * Bounds the index pages that some runs keep in memory. Every lookup asks each run of its store
- * once, so a page of a large run is the least used, and goes first.
+ * Bounds the index pages and {@link KeyFilter key filters} that some runs keep in memory.
+ *
+ * <p>Keys are random, so no page of a long run is used more than another, and the oldest goes
+ * first. The only page of a short run is used far more for its size. Those have a queue of their
+ * own, which gives way only while it is the larger.
  */
 final class PageCache {
-  private static final int FREED_PART = 16;
+  /** Key filters leave this part to pages. */
   private static final int PAGES_PART_MIN = 4;
 
-  private final SequencedSet<Run> holders = new LinkedHashSet<>();
+  /**
+   * A full cache takes one in so many pages of long runs. The others die young, which costs the
+   * collector far less than a page that is kept for seconds.
+   */
+  private static final int MISSES_FOR_EACH_TAKEN = 16;
+
+  /** Within this part of its limit, it counts as full. */
+  private static final int SLACK_PART = 32;
+
+  private static final class Queue {
+    /** A run that has been closed stays here until its turn, or until such are most of them. */
+    final Deque<Run> runs = new ArrayDeque<>(0);
+
+    final IntArrayDeque pages = new IntArrayDeque(0);
+    int cachedCount;
+    long bytes;
+
+    void removeClosed() {
+      for (int left = runs.size(); left > 0; left--) {
+        Run run = runs.removeFirst();
+        int page = pages.removeFirst();
+        if (run.hasPage(page)) {
+          runs.add(run);
+          pages.addLast(page);
+        }
+      }
+    }
+  }
+
+  private final Queue ofShortRuns = new Queue();
+  private final Queue ofLongRuns = new Queue();
   private volatile long bytesMax;
-  private long bytes;
   private long filterBytes;
+  private long missCount;
 
   PageCache(long bytesMax) {
     this.bytesMax = bytesMax;
@@ -29,15 +60,17 @@ final class PageCache {
   }
 
   long bytes() {
-    return bytes;
+    return filterBytes + ofShortRuns.bytes + ofLongRuns.bytes;
   }
 
-  /**
-   * {@link KeyFilter Key filters} may take most of it, since each spares many pages from being
-   * asked.
-   */
+  /** Key filters may take most of it, since each spares many pages from being asked. */
   boolean hasRoomForFilters(long moreBytes) {
     return filterBytes + moreBytes <= bytesMax - bytesMax / PAGES_PART_MIN;
+  }
+
+  /** Whether key filters have all but filled their part. */
+  boolean areFiltersCrowded() {
+    return !hasRoomForFilters(bytesMax / PAGES_PART_MIN);
   }
 
   /** The limit has been lowered so far that filters have to give way too. */
@@ -46,34 +79,49 @@ final class PageCache {
   }
 
   /** Whether a page that nobody has asked for yet may be loaded. */
-boolean hasSpareRoom() {
-return bytes < bytesMax / 2;
-}
+  boolean hasSpareRoom() {
+    return bytes() < bytesMax / 2;
+  }
 
-void filtersChanged(long byBytes) {
+  /** Whether a page is to be kept that was read only to ask its filter. */
+  boolean admits(Run run) {
+    return run.pageCount() == 1
+        || bytes() < bytesMax - bytesMax / SLACK_PART
+        || ++missCount % MISSES_FOR_EACH_TAKEN == 0;
+  }
+
+  void filtersChanged(long byBytes) {
     filterBytes += byBytes;
-    bytes += byBytes;
   }
 
-  void changed(Run run, long byBytes) {
-    bytes += byBytes;
-    if (run.cachedBytes() == 0) {
-      holders.remove(run);
-    } else {
-      holders.add(run);
+  /** Evicts the pages that are too many. */
+  void trim() {
+    while (bytes() > bytesMax && ofShortRuns.bytes + ofLongRuns.bytes > 0) {
+      Queue larger = ofShortRuns.bytes > ofLongRuns.bytes ? ofShortRuns : ofLongRuns;
+      larger.runs.removeFirst().evict(larger.pages.removeFirst());
     }
   }
 
-  void makeRoom() {
-    long limit = bytesMax;
-    if (bytes <= limit || holders.isEmpty()) {
-      return;
+  /** Makes room, and counts a page that the run is about to keep. */
+  void add(Run run, int page, long bytes) {
+    trim();
+    Queue queue = queueOf(run);
+    if (queue.runs.size() > 2 * queue.cachedCount) {
+      queue.removeClosed();
     }
-    long goal = limit - limit / FREED_PART;
-    List<Run> largestFirst = new ArrayList<>(holders);
-    largestFirst.sort(Comparator.comparingLong(run -> -run.info.rowCount()));
-    for (int place = 0; bytes > goal && place < largestFirst.size(); place++) {
-      largestFirst.get(place).evict(bytes - goal);
-    }
+    queue.runs.add(run);
+    queue.pages.addLast(page);
+    queue.cachedCount++;
+    queue.bytes += bytes;
+  }
+
+  void evicted(Run run, long bytes) {
+    Queue queue = queueOf(run);
+    queue.cachedCount--;
+    queue.bytes -= bytes;
+  }
+
+  private Queue queueOf(Run run) {
+    return run.pageCount() == 1 ? ofShortRuns : ofLongRuns;
   }
 }

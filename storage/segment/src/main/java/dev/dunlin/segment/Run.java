@@ -3,11 +3,13 @@ package dev.dunlin.segment;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Hashing;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one run, and keeps the parts of its index that it has needed. One thread uses it. */
+/**
+ * Reads one run, and keeps the parts of its index that it has needed. One thread uses it. A shard
+ * may have a hundred thousand open, most of one block, so such a run is few objects.
+ */
 final class Run {
   /** Takes a block's rows from one up to another. */
   interface Rows {
@@ -16,42 +18,53 @@ final class Run {
 
   private static final int READ_COST_ROWS = 40;
 
+  /** With the run itself and its entry in the cache. */
+  private static final int ONLY_BLOCK_OVERHEAD_BYTES = 200;
+
+  private static final @Nullable Page[] NO_PAGES = {};
+  private static final long[] @Nullable [] NO_FILTERS = {};
+
   final RunInfo info;
 
   private final ByteSource source;
   private final long offset;
   private final @Nullable LongPredicate shardHolds;
   private final PageCache cache;
-  private final Shape shape;
-  private final LongConsumer visits;
+
+  /** Where the cost of turning to it is noted, unless it is in no segment. */
+  private final @Nullable Directory directory;
+
+  private final int place;
   private @Nullable Footer footer;
   private @Nullable PageFinder finder;
-  private @Nullable Page[] pages = new Page[0];
+  private @Nullable Page[] pages = NO_PAGES;
 
   /** Those of the pages, where they are quickest to reach, and last one that rules nothing out. */
-  private long[] @Nullable [] filters = new long[0][];
+  private long[] @Nullable [] filters = NO_FILTERS;
 
-  private long cachedBytes;
-  private int evictionHand;
+  /** In place of all those, if it is one block. */
+  private long @Nullable [] filterOfOnlyBlock;
 
-  /**
-   * {@code shardHolds} is given if the run was written before a split, and has others' rows too.
-   * {@code visits} hears what it costs that this is a run of its own, counted in merged rows.
-   */
-  Run(
-      RunInfo info,
-      ByteSource source,
-      long offset,
-      @Nullable LongPredicate shardHolds,
-      PageCache cache,
-      LongConsumer visits) {
-    this.visits = visits;
-    this.info = info;
-    this.source = source;
-    this.offset = offset;
-    this.shardHolds = shardHolds;
+  /** A run in memory. */
+  Run(EncodedRun run, PageCache cache) {
     this.cache = cache;
-    shape = Shape.of(info.layout());
+    info = run.info();
+    source = ByteSource.of(run.bytes().array());
+    offset = 0;
+    shardHolds = null;
+    directory = null;
+    place = 0;
+  }
+
+  /** {@code info} is what the segment's directory says at that place. */
+  Run(Segment segment, int place, RunInfo info, LongPredicate shardHolds, PageCache cache) {
+    this.place = place;
+    this.info = info;
+    this.cache = cache;
+    this.shardHolds = segment.isMixed() ? shardHolds : null;
+    source = segment.bytes();
+    directory = segment.directory();
+    offset = directory.offset(place);
   }
 
   /** Whether all its rows are sure to have their times in a range. */
@@ -90,10 +103,19 @@ final class Run {
 
   /** Lists the targets that the filters do not rule out, in order, and says how many those are. */
   int filter(Targets targets, int[] passed) {
-    visits.accept(1L + targets.size());
+    noteVisit(1L + targets.size());
+    long[] probes = targets.probes(info.layout());
+    if (blockCount() == 1) {
+      long[] words = filterOfOnlyBlock == null ? loadFilterOfOnlyBlock() : filterOfOnlyBlock;
+      int count = 0;
+      for (int rank = 0; rank < probes.length; rank++) {
+        passed[count] = rank;
+        count += BloomFilter.mayHave(words, probes[rank]);
+      }
+      return count;
+    }
     PageFinder finder = finder();
     long[] starts = targets.starts();
-    long[] probes = targets.probes(info.layout());
     long span = targets.span();
     // Finding all pages first leaves a loop in which nothing waits for the cache miss before it.
     for (int rank = 0; rank < starts.length; rank++) {
@@ -101,11 +123,17 @@ final class Run {
       passed[rank] = finder.endOf(page) < starts[rank] + span ? pages.length : page;
     }
     int count = 0;
+    int lastRead = -1;
+    long[] lastWords = BloomFilter.FULL;
     for (int rank = 0; rank < starts.length; rank++) {
       int number = passed[rank];
       long[] words = filters[number];
       if (words == null) {
-        words = load(number).filter();
+        if (number != lastRead) {
+          lastRead = number;
+          lastWords = (cache.admits(this) ? load(number) : parsePage(number)).filter();
+        }
+        words = lastWords;
       }
       passed[count] = rank;
       count += BloomFilter.mayHave(words, probes[rank]);
@@ -172,11 +200,12 @@ final class Run {
 
   /** Gives some neighbouring blocks, with one read for each page. */
   void read(int fromBlock, int toBlock, Consumer<Block> out) {
-    visits.accept(READ_COST_ROWS);
+    noteVisit(READ_COST_ROWS);
     if (blockCount() == 1) {
       out.accept(onlyBlock());
       return;
     }
+    Shape shape = Shape.of(info.layout());
     for (int block = fromBlock; block < toBlock; ) {
       long[] offsets = page(block / Page.BLOCKS).offsets();
       int from = block % Page.BLOCKS;
@@ -222,44 +251,55 @@ final class Run {
   int loadPages(int countMax) {
     int count = 0;
     for (int number = 0; number < pageCount() && count < countMax; number++) {
-      if (pages[number] == null && cache.hasSpareRoom()) {
-        var _ = load(number);
+      if (!hasPage(number) && cache.hasSpareRoom()) {
+        var _ = blockCount() == 1 ? loadFilterOfOnlyBlock() : load(number).filter();
         count++;
       }
     }
     return count;
   }
 
-  long cachedBytes() {
-    return cachedBytes;
+  boolean hasPage(int number) {
+    return blockCount() == 1 ? filterOfOnlyBlock != null : pages[number] != null;
   }
 
-  /** Lets go of pages, each in its turn, until it has freed this much or has none. */
-  void evict(long bytes) {
-    long kept = Math.max(0, cachedBytes - bytes);
-    while (cachedBytes > kept) {
-      evictionHand = (evictionHand + 1) % pages.length;
-      Page page = pages[evictionHand];
-      if (page != null) {
-        pages[evictionHand] = null;
-        filters[evictionHand] = null;
-        cachedBytes -= page.heapBytes();
-        cache.changed(this, -page.heapBytes());
-      }
+  /** Lets go of a page, if it still has it. */
+  void evict(int number) {
+    if (filterOfOnlyBlock != null) {
+      cache.evicted(this, bytesOfOnlyBlock(filterOfOnlyBlock));
+      filterOfOnlyBlock = null;
+    } else if (number < pages.length && pages[number] instanceof Page page) {
+      cache.evicted(this, page.heapBytes());
+      pages[number] = null;
+      filters[number] = null;
+    }
+  }
+
+  /** Lets go of all pages. It is not read again. */
+  void close() {
+    for (int number = 0; number < Math.max(1, pages.length); number++) {
+      evict(number);
+    }
+  }
+
+  private void noteVisit(long costRows) {
+    if (directory != null) {
+      directory.noteVisit(place, costRows);
     }
   }
 
   private Block onlyBlock() {
-    return new Block(Checksummed.read(source, offset, Math.toIntExact(info.length())), shape);
+    return new Block(
+        Checksummed.read(source, offset, Math.toIntExact(info.length())), Shape.of(info.layout()));
   }
 
   private Footer footer() {
+    int length = info.footerLength();
+    if (length == 0) {
+      return Footer.ONE_BLOCK;
+    }
     if (footer == null) {
-      int length = info.footerLength();
-      footer =
-          length == 0
-              ? Footer.ONE_BLOCK
-              : Footer.read(Checksummed.read(source, offset + info.length() - length, length));
+      footer = Footer.read(Checksummed.read(source, offset + info.length() - length, length));
       pages = new Page[footer.firsts().length];
       filters = new long[pages.length + 1][];
       filters[pages.length] = BloomFilter.FULL;
@@ -281,24 +321,23 @@ final class Run {
   }
 
   private Page load(int number) {
-    Page page =
-        blockCount() == 1
-            ? pageOfOnlyBlock()
-            : Page.read(
-                Checksummed.read(
-                    source, offset + footer().offsets()[number], (int) footer().lengths()[number]));
-    cache.makeRoom();
+    Page page = parsePage(number);
+    cache.add(this, number, page.heapBytes());
     pages[number] = page;
     filters[number] = page.filter();
-    cachedBytes += page.heapBytes();
-    cache.changed(this, page.heapBytes());
     return page;
+  }
+
+  private Page parsePage(int number) {
+    return Page.read(
+        Checksummed.read(
+            source, offset + footer().offsets()[number], (int) footer().lengths()[number]));
   }
 
   /**
    * Thousands of small stores write a run at every cut, so those do not pay for a stored filter.
    */
-  private Page pageOfOnlyBlock() {
+  private long[] loadFilterOfOnlyBlock() {
     Block block = onlyBlock();
     LongArrayList probes = new LongArrayList(block.rowCount);
     for (int row = 0; row < block.rowCount; row++) {
@@ -308,6 +347,13 @@ final class Run {
         probes.add(BloomFilter.probeOfRow(keyHash, block.position(row)));
       }
     }
-    return new Page(new long[0], new long[0], BloomFilter.of(probes.buffer, probes.size()));
+    long[] words = BloomFilter.of(probes.buffer, probes.size());
+    cache.add(this, 0, bytesOfOnlyBlock(words));
+    filterOfOnlyBlock = words;
+    return words;
+  }
+
+  private static long bytesOfOnlyBlock(long[] filter) {
+    return ONLY_BLOCK_OVERHEAD_BYTES + (long) Long.BYTES * filter.length;
   }
 }

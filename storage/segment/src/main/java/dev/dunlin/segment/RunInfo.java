@@ -19,9 +19,9 @@ public record RunInfo(
     TimeRange times,
     long discardedBefore) {
 
-  RunInfo withDiscardedBefore(long time) {
+  RunInfo with(Layout sameLayout, long time) {
     return new RunInfo(
-        store, layout, length, footerLength, rowCount, negativeRows, weight, times, time);
+        store, sameLayout, length, footerLength, rowCount, negativeRows, weight, times, time);
   }
 
   /** Whether it has to be kept. */

@@ -4,7 +4,6 @@ import dev.dunlin.core.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.LongPredicate;
 
 /**
  * An immutable file of runs: all that entered one shard's stores in some epochs. Any thread may use
@@ -53,15 +52,5 @@ public record Segment(ByteSource bytes, Directory directory, boolean isMixed) {
 
   Segment withBytes(ByteSource others) {
     return new Segment(others, directory, isMixed);
-  }
-
-  Run open(int place, LongPredicate shardHolds, PageCache cache) {
-    return new Run(
-        directory.run(place),
-        bytes,
-        directory.offset(place),
-        isMixed ? shardHolds : null,
-        cache,
-        cost -> directory.noteVisit(place, cost));
   }
 }
