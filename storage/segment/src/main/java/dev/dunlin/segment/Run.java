@@ -268,7 +268,10 @@ final class Run {
     if (filterOfOnlyBlock != null) {
       cache.evicted(this, bytesOfOnlyBlock(filterOfOnlyBlock));
       filterOfOnlyBlock = null;
-    } else if (number < pages.length && pages[number] instanceof Page page) {
+      return;
+    }
+    Page page = number < pages.length ? pages[number] : null;
+    if (page != null) {
       cache.evicted(this, page.heapBytes());
       pages[number] = null;
       filters[number] = null;
