@@ -1,5 +1,7 @@
 package dev.dunlin.overlay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -54,6 +56,7 @@ final class Balance {
     List<Draft.Group> free = draft.groups.stream().filter(group -> !group.splitting).toList();
     free.forEach(this::bringBackFormer);
     free.forEach(this::goOnWithMove);
+    switchOwners(free.stream().filter(moving::contains).toList());
     free.forEach(this::moveOwnerToWarmHeir);
     free.forEach(this::moveOwnerWithinGroup);
     free.forEach(this::moveOwnerElsewhere);
@@ -110,15 +113,34 @@ final class Balance {
     }
     if (gains(group, heir)) {
       plan(group, heir);
-      if (isReady(group, heir)) {
-        group.makeOwner(heir);
-      }
     } else if (!draft.wantsStandby() || draft.isLeaving(heir)) {
       group.successor = null;
     }
   }
 
-  private boolean isReady(Draft.Group group, NodeId heir) {
+  /**
+   * Each change of owners holds all versions up for a moment. A stopping or slow node is of no use
+   * until it has lost all its shards, so those go together.
+   */
+  private void switchOwners(List<Draft.Group> planned) {
+    Set<NodeId> waiting = new HashSet<>();
+    for (Draft.Group group : planned) {
+      NodeId owner = group.owner();
+      if ((draft.isStopping(owner) || draft.isSlow(owner))
+          && group.complete.contains(requireNonNull(group.successor))
+          && !isReady(group)) {
+        waiting.add(owner);
+      }
+    }
+    for (Draft.Group group : planned) {
+      if (isReady(group) && !waiting.contains(group.owner())) {
+        group.makeOwner(requireNonNull(group.successor));
+      }
+    }
+  }
+
+  private boolean isReady(Draft.Group group) {
+    NodeId heir = requireNonNull(group.successor);
     return group.complete.contains(heir)
         && !interrupted.contains(heir)
         && warm.contains(new Facts.Replica(group.id(), heir));

@@ -149,6 +149,10 @@ final class Draft {
     return member(node).draining();
   }
 
+  boolean isStopping(NodeId node) {
+    return member(node).stopping();
+  }
+
   boolean isLeaving(NodeId node) {
     return member(node).isLeaving();
   }

@@ -134,10 +134,12 @@ public final class Placement {
     return interrupted;
   }
 
-  /** Those that are marked already come first. */
+  /** Those that are marked already come first. While a node stops, the others are all needed. */
   private static Set<NodeId> slowMembers(Draft draft, Facts facts) {
+    boolean isOneStopping = draft.members.values().stream().anyMatch(Member::stopping);
     return draft.members.values().stream()
         .filter(member -> !facts.down().contains(member.id()))
+        .filter(member -> member.slow() || !isOneStopping)
         .filter(member -> facts.slow().getOrDefault(member.id(), member.slow()))
         .sorted(Comparator.comparing(member -> !member.slow()))
         .limit(Math.max(1, draft.members.size() / MEMBERS_FOR_EACH_SLOW))

@@ -262,6 +262,27 @@ class PlacementTest {
   }
 
   @Test
+  void aSlowNodeLosesAllItsShardsInOneRoster() {
+    NodeId slow = new NodeId(1);
+    Roster roster = Placement.next(founded(5, 4, 5, false), marking(slow, true)).orElseThrow();
+    Facts all = reports(roster);
+    Facts allButOne =
+        new Facts(
+            List.of(),
+            Set.of(),
+            Set.of(),
+            Set.of(),
+            Set.of(),
+            Map.of(),
+            all.complete(),
+            all.warm().stream().skip(1).collect(Collectors.toSet()),
+            OptionalLong.empty(),
+            false);
+    assertThat(Placement.next(roster, allButOne)).isEmpty();
+    assertThat(new Ring(Placement.next(roster, all).orElseThrow()).ownedBy(slow)).isEmpty();
+  }
+
+  @Test
   void aSmallClusterMarksOnlyOneNodeAsSlow() {
     Roster roster = marked(founded(5, 4, 5, false), new NodeId(3), true);
     assertThat(
@@ -272,19 +293,21 @@ class PlacementTest {
   }
 
   private static Roster marked(Roster roster, NodeId node, boolean slow) {
-    Facts facts =
-        new Facts(
-            List.of(),
-            Set.of(),
-            Set.of(),
-            Set.of(),
-            Set.of(),
-            Map.of(node, slow),
-            Set.of(),
-            Set.of(),
-            OptionalLong.empty(),
-            false);
-    return settle(Placement.next(roster, facts).orElse(roster));
+    return settle(Placement.next(roster, marking(node, slow)).orElse(roster));
+  }
+
+  private static Facts marking(NodeId node, boolean slow) {
+    return new Facts(
+        List.of(),
+        Set.of(),
+        Set.of(),
+        Set.of(),
+        Set.of(),
+        Map.of(node, slow),
+        Set.of(),
+        Set.of(),
+        OptionalLong.empty(),
+        false);
   }
 
   /** In rings. */

@@ -251,6 +251,7 @@ public final class Epochs {
     if (replay.areAllConnected()) {
       trim();
     }
+    straggling.waited(pace.unfinishedMillis());
     pace.setCutAwaited(residents.isCutAwaited());
     residents.allowWarming(timeline.isOver() && pace.isPrompt());
     if (hasCaughtUp()) {

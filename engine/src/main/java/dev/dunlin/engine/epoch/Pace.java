@@ -103,8 +103,7 @@ public final class Pace {
 
   /** This node's shards have finished this epoch. */
   void finished(long epoch) {
-    if (!unfinished.isEmpty()
-        && clock.nowMillis() - unfinished.getFirst().atMillis() > promptMillis) {
+    if (unfinishedMillis() > promptMillis) {
       waryUntilMillis = clock.nowMillis() + WARY_MILLIS;
     }
     while (!unfinished.isEmpty() && unfinished.getFirst().epoch() <= epoch) {
@@ -112,6 +111,11 @@ public final class Pace {
           Math.clamp(clock.nowMillis() - unfinished.removeFirst().atMillis(), 0, longestMillis);
       workMillis += (millis - workMillis) / USUAL_EPOCHS;
     }
+  }
+
+  /** How long ago the oldest unfinished epoch closed. */
+  long unfinishedMillis() {
+    return unfinished.isEmpty() ? 0 : clock.nowMillis() - unfinished.getFirst().atMillis();
   }
 
   /** Whether epochs finish in good time. In an overload they grow longer, so few are unfinished. */

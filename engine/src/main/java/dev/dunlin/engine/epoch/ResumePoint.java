@@ -36,6 +36,22 @@ record ResumePoint(
     List<Integer> outdated) {
   private static final List<Type> TYPES = Collections.nCopies(5, Type.BIGINT);
 
+  /** A node may still lack the feeds of so many epochs that every running shard has finished. */
+  private static final long FEED_LAG_EPOCHS = 2;
+
+  /**
+   * The first epoch whose changes go to subscribers' nodes in this term. Those that were on their
+   * way are sent again, since fetching them for each subscriber takes far longer.
+   */
+  long firstFed() {
+    long finished =
+        Arrays.stream(neededAfter.values())
+            .filter(epoch -> epoch > safeCut)
+            .min()
+            .orElse(firstLive);
+    return Math.max(safeCut, finished - FEED_LAG_EPOCHS) + 1;
+  }
+
   /** One shard's report. {@code current} is the epoch whose barrier its node waits for. */
   static List<Section> report(
       int ringIndex, long safeCut, long finished, long current, long openEpoch) {

@@ -27,6 +27,14 @@ public final class Straggling {
   private static final long SLOW_STEPS_MIN = 10;
 
   private static final double BUSY_PART_MIN = 0.7;
+  private static final double SATURATED_PART_MIN = 0.95;
+
+  /**
+   * Doing without a node is dear, so one that is slow stays while it has time to spare and no epoch
+   * is late.
+   */
+  private static final long LATE_MILLIS_MIN = 600;
+
   private static final int WINDOWS_TO_SLOW = 5;
 
   /** A node that has gained a shard is not judged yet, since its compiler may still be busy. */
@@ -51,6 +59,7 @@ public final class Straggling {
   private boolean isSlow;
   private int slowWindows;
   private double lastShare;
+  private long longestEpochMillis;
   private long markMillis = FIRST_MARK_MILLIS;
 
   /** How long it will stay as it is, whatever is measured. */
@@ -74,6 +83,8 @@ public final class Straggling {
     double share = workers.stream().mapToDouble(Work::share).sum();
     boolean hasGained = share > lastShare * (1 + 1e-6);
     lastShare = share;
+    boolean hasLateEpochs = longestEpochMillis >= LATE_MILLIS_MIN;
+    longestEpochMillis = 0;
     restMillis = Math.max(hasGained ? SETTLING_MILLIS : 0, restMillis - windowMillis);
     if (restMillis > 0) {
       slowWindows = 0;
@@ -83,7 +94,9 @@ public final class Straggling {
         cost.isPresent() && usualCost.isPresent() ? cost.getAsLong() - usualCost.getAsLong() : 0;
     double busyPart =
         workers.stream().mapToLong(Work::millis).average().orElse(0) / (double) windowMillis;
-    boolean seemsSlow = busyPart >= BUSY_PART_MIN && excess >= SLOW_STEPS_MIN;
+    boolean seemsSlow =
+        busyPart >= (hasLateEpochs ? BUSY_PART_MIN : SATURATED_PART_MIN)
+            && excess >= SLOW_STEPS_MIN;
     // One odd window, as of a garbage collection, does not start the count again.
     slowWindows = seemsSlow ? slowWindows + 1 : Math.max(0, slowWindows - 1);
     if (isSlow) {
@@ -95,6 +108,11 @@ public final class Straggling {
       markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
       setSlow.accept(true);
     }
+  }
+
+  /** Takes how long ago the oldest unfinished epoch closed. */
+  void waited(long millis) {
+    longestEpochMillis = Math.max(longestEpochMillis, millis);
   }
 
   /** What to tell the others, if it has been measured. */

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * their way may be lost, and nobody sends those again: subscribers fetch them from the shards.
  */
 final class Feeds {
+  /** How long after an interruption the versions that are sent again may take. */
+  private static final long RESEND_WAIT_MILLIS = 1_000;
+
   /** How long changes are still kept after the last subscriber here has gone. */
   private final long keepMillis;
 
@@ -41,6 +44,8 @@ final class Feeds {
 
   /** The last version that the newest interruption may have lost. */
   private long unsureThrough;
+
+  private long resumedAtMillis;
 
   Feeds(Duration keep, Desk desk) {
     keepMillis = keep.toMillis();
@@ -60,6 +65,7 @@ final class Feeds {
   /** The cluster is live again. Notices that it had not logged are lost. */
   void resume(Cluster cluster) {
     unsureThrough = cluster.versionWithAllSaved() + 1;
+    resumedAtMillis = desk.nowMillis();
     if (!feeds.isEmpty()) {
       cluster.want(unsureThrough + 1);
     }
@@ -145,7 +151,8 @@ final class Feeds {
     if (cluster != null) {
       for (Feed feed : feeds.values()) {
         // No later version may come to show the gap, as when the relation has ended.
-        if (cluster.finished() > unsureThrough) {
+        if (cluster.finished() > unsureThrough
+            && desk.nowMillis() - resumedAtMillis > RESEND_WAIT_MILLIS) {
           feed.giveUpThrough(unsureThrough);
         }
         feed.attachAll();

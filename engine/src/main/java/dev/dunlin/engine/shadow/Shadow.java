@@ -40,8 +40,8 @@ final class Shadow {
   private static final long REPORT_MILLIS = 5_000;
   private static final long GAP_MILLIS_MAX = 2_000;
 
-  /** So few epochs wait on the worker that a live shard on the same thread is not held up. */
-  private static final int LEAD_EPOCHS_MAX = 4;
+  /** Enough to keep its worker busy, and too few to hold up a live shard on the same thread. */
+  private static final int LEAD_EPOCHS_MAX = 12;
 
   private final ShardId id;
   private final Environment environment;

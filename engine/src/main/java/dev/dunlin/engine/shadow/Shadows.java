@@ -156,7 +156,7 @@ public final class Shadows {
             - running.values().stream().filter(one -> one.shadow().isCatchingUp()).count();
     for (Running one : running.values()) {
       boolean wasCatchingUp = one.shadow().isCatchingUp();
-      one.shadow().advance(one.ring(), openingsLeft > 0);
+      one.shadow().advance(one.ring(), openingsLeft > 0 || one.urgency().isPressing());
       openingsLeft -= !wasCatchingUp && one.shadow().isCatchingUp() ? 1 : 0;
     }
   }

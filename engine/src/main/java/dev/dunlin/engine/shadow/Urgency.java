@@ -9,8 +9,8 @@ enum Urgency {
   /** A slow owner holds the versions up for longer than a cold successor does. */
   SLOW_OWNER(4_000),
 
-  /** Supervisors commonly kill a process 30 s after they ask it to stop. */
-  STOP(15_000),
+  /** The process waits a minute. If it is killed sooner, that costs no more than a cold move. */
+  STOP(50_000),
 
   /** In an overload no shadow keeps up, and these must still come to an end. */
   DRAIN_OR_SPLIT(30_000),

@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,13 @@ final class Sender {
   /** What a parcel costs before its first row, counted in rows. */
   private static final int PARCEL_COST_ROWS = 64;
 
+  /** Its bytes are those that the shard's {@link History} holds anyway. */
+  private record Feed(int route, long epoch, List<Section> sections) {}
+
   private final ShardId shard;
   private final Sent sent;
   private final Turns turns;
+  private final List<Feed> feeds = new ArrayList<>();
   private @Nullable Connection connection;
 
   /** The newest connection, as the hub knows it. The worker's may lag. */
@@ -35,6 +40,7 @@ final class Sender {
   /** Takes up a connection, and sends again what some shard lacks. */
   void connect(Connection next) {
     connection = next;
+    feeds.forEach(feed -> send(next, feed));
     resend(next, sent.after(next.noneNeedThrough).iterator());
   }
 
@@ -46,10 +52,24 @@ final class Sender {
     }
   }
 
-  /** Sends to subscribers' nodes, and keeps nothing. */
+  /** Sends to subscribers' nodes, and keeps it in case the term ends before it arrives. */
   void feed(int route, long epoch, List<Section> sections) {
-    if (connection != null && epoch >= connection.firstFeedEpoch) {
-      send(connection, route, epoch, sections);
+    Feed feed = new Feed(route, epoch, sections);
+    feeds.add(feed);
+    if (connection != null) {
+      send(connection, feed);
+    }
+  }
+
+  /** No shard can need what was sent up to this cut. */
+  void forgetThrough(long cut) {
+    sent.forgetThrough(cut);
+    feeds.removeIf(feed -> feed.epoch() <= cut);
+  }
+
+  private void send(Connection to, Feed feed) {
+    if (feed.epoch() >= to.firstFeedEpoch) {
+      send(to, feed.route(), feed.epoch(), feed.sections());
     }
   }
 

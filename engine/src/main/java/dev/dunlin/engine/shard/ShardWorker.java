@@ -338,7 +338,7 @@ public final class ShardWorker {
 
   /** Every shard has this cut on disk, so none can need what was sent up to it. */
   public void safe(long cut) {
-    turns.submit(() -> sent.forgetThrough(cut));
+    turns.submit(() -> sender.forgetThrough(cut));
   }
 
   /**

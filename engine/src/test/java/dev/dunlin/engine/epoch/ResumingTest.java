@@ -38,6 +38,7 @@ class ResumingTest {
   void onlyTheNewOwnerNeedsTheEpochsSinceTheSafeCut() {
     ResumePoint point =
         of(new Report(40, 97, 100, 101), new Report(40, 0, 100, 100), new Report(40, 98, 99, 100));
+    assertThat(point.firstFed()).isEqualTo(96);
     assertThat(point.neededAfter().values()).containsExactly(97, 40, 98);
     assertThat(point.barriersAfter()).isEqualTo(98);
     assertThat(point.firstLive()).isEqualTo(101);

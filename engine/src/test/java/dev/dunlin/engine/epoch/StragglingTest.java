@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class StragglingTest {
   private final List<Boolean> marks = new ArrayList<>();
   private final Straggling node = new Straggling(marks::add);
+  private long epochMillis = 800;
 
   @BeforeEach
   void settle() {
@@ -37,6 +38,13 @@ class StragglingTest {
     run(4, 300, 900, 900, 900, 900);
     run(30, 50, 200, 200, 200, 200);
     run(30, 480, 960, 960, 960, 960);
+    assertThat(marks).isEmpty();
+  }
+
+  @Test
+  void aSlowNodeStaysWhileEpochsFinishInGoodTime() {
+    epochMillis = 400;
+    run(30, 300, 900, 900, 900, 900);
     assertThat(marks).isEmpty();
   }
 
@@ -67,6 +75,7 @@ class StragglingTest {
       TreeMap<Long, Long> costs = new TreeMap<>(Map.of(other.cost().orElseThrow(), 4L));
       node.cost().ifPresent(cost -> costs.merge(cost, 1L, Long::sum));
       node.heard(costs);
+      node.waited(epochMillis);
       node.measured(work(ownMillis), 1_000);
     }
   }

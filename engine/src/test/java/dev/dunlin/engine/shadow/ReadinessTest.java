@@ -39,9 +39,11 @@ class ReadinessTest {
   @Test
   void oneThatNeverKeepsUpRelievesALeavingNodeButNotABusyOne() {
     run(160, 450);
-    assertThat(readyFor()).containsExactly(Urgency.SLOW_OWNER, Urgency.STOP);
+    assertThat(readyFor()).containsExactly(Urgency.SLOW_OWNER);
     run(1_000, 450);
-    assertThat(readyFor()).doesNotContain(Urgency.BALANCE).contains(Urgency.DRAIN_OR_SPLIT);
+    assertThat(readyFor())
+        .doesNotContain(Urgency.BALANCE)
+        .contains(Urgency.STOP, Urgency.DRAIN_OR_SPLIT);
   }
 
   @Test
