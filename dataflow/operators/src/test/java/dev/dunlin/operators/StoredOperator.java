@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Folding;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.operators.state.Stores;
+import dev.dunlin.operators.state.Warmable;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,7 +129,10 @@ final class StoredOperator {
       newState.get().apply(merged(input), new Stores.Draft(parts, epoch), tried::add);
       assertThat(tried.weights).as("in a draft, %s", what).isEqualTo(expected.weights);
     }
-    if (random.nextInt(4) == 0) {
+    if (epoch > 0 && state instanceof Warmable replica && random.nextInt(4) == 0) {
+      warm(replica, input);
+      result = snapshot(epoch);
+    } else if (random.nextInt(4) == 0) {
       run(input, null);
       result = snapshot(epoch);
     } else {
@@ -144,6 +151,49 @@ final class StoredOperator {
       case 1 -> state.shrink();
       case 2, 3, 4 -> state.age();
       default -> {}
+    }
+  }
+
+  /** Another owner runs the epoch, and the state follows from what that one has stored. */
+  private void warm(Warmable replica, List<InputPart> input) {
+    List<InputPart> stored = new ArrayList<>();
+    newState
+        .get()
+        .apply(merged(input), new Noting(new Stores.Live(parts, ++epoch), epoch, stored), null);
+    history.addAll(input);
+    List<InputPart> checkpoint = new ArrayList<>();
+    for (InputPart part : InputPart.merge(stored)) {
+      Batch rows = Folding.fold(part.rows(), layouts.apply(part.number()).sumCount());
+      if (!rows.isEmpty()) {
+        checkpoint.add(new InputPart(part.number(), rows));
+      }
+    }
+    if (!checkpoint.isEmpty()) {
+      replica.warm(
+          checkpoint, new Noting(new Stores.Draft(parts, epoch - 1), epoch, new ArrayList<>()));
+    }
+  }
+
+  private record Noting(Stores stores, long epoch, List<InputPart> added) implements Stores {
+    @Override
+    public Snapshot saved(int part) {
+      return stores.saved(part);
+    }
+
+    @Override
+    public void add(int part, Batch rows) {
+      added.add(new InputPart(part, rows));
+      stores.add(part, rows);
+    }
+
+    @Override
+    public void get(int part, List<Column> keys, int size, Consumer<Batch> out) {
+      stores.get(part, keys, size, out);
+    }
+
+    @Override
+    public Stores unchangedAfter(long other) {
+      return this;
     }
   }
 

@@ -96,8 +96,18 @@ public final class AggregateState implements OperatorState, Warmable {
 
   @Override
   public void warm(List<InputPart> stored, Stores stores) {
-    update(
-        stored.stream().filter(part -> part.number() < layout.partCount()).toList(), stores, null);
+    List<InputPart> input = new ArrayList<>(stored.size());
+    for (InputPart part : stored) {
+      // The cache of distinct values may have a group that this one lacks, and needs all its rows.
+      Batch rows =
+          caches.size() == 1
+              ? cache.withoutLateMisses(part.rows(), late -> stores.add(part.number(), late))
+              : part.rows();
+      if (part.number() < layout.partCount() && !rows.isEmpty()) {
+        input.add(new InputPart(part.number(), rows));
+      }
+    }
+    update(input, stores, null);
   }
 
   @Override

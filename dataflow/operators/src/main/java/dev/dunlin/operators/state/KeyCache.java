@@ -2,10 +2,13 @@ package dev.dunlin.operators.state;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.TimeRange;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -122,6 +125,35 @@ public final class KeyCache {
     firstNewId = table.size();
     missCostRows = 0;
     nextCheckRows = MISS_COST_ROWS;
+  }
+
+  /**
+   * Some rows, less those of past windows whose keys would have to be read. Those go to {@code
+   * passed}, and their keys stay out of the table.
+   */
+  public Batch withoutLateMisses(Batch rows, Consumer<Batch> passed) {
+    if (timeColumn == Layout.NO_TIME || calls < SAMPLES / 4 || table.size() == 0) {
+      return rows;
+    }
+    long latest = Math.min(completeAfter, currentTime() - 1);
+    LongColumn times = (LongColumn) rows.column(timeColumn);
+    int[] late =
+        Ids.where(
+            Ids.range(0, rows.size()),
+            row ->
+                times.mark(row) == Marks.VALUE
+                    && Math.max(TIMELESS, times.values()[row]) <= latest);
+    int[] ids = table.find(rows.gather(late, 0, late.length));
+    BitSet missing = new BitSet();
+    for (int at = 0; at < late.length; at++) {
+      missing.set(late[at], ids[at] == KeyTable.ABSENT);
+    }
+    if (missing.isEmpty()) {
+      return rows;
+    }
+    intactAfter = UNKNOWN;
+    passed.accept(rows.where(missing::get));
+    return rows.where(row -> !missing.get(row));
   }
 
   /** The stores, for reading the keys that this call has added to the table before it adds rows. */

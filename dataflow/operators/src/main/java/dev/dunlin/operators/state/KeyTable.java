@@ -28,6 +28,8 @@ public final class KeyTable {
    */
   public static final int FIRST_RARE = 1 << 20;
 
+  static final int ABSENT = -1;
+
   private static final long SCATTER = 0x9E3779B97F4A7C15L;
   private static final int CAPACITY_MIN = 4;
   private static final int OBJECT_BYTES = 48;
@@ -118,6 +120,15 @@ public final class KeyTable {
 
   /** The id of each row's key, which is in its first columns. A new key gets the next id. */
   public int[] findOrAdd(Batch rows) {
+    return search(rows, true);
+  }
+
+  /** The same, with {@link #ABSENT} for a key that it lacks. */
+  int[] find(Batch rows) {
+    return search(rows, false);
+  }
+
+  private int[] search(Batch rows, boolean adds) {
 
     long[][] keyWords = new long[keyCount][];
     boolean isPlain = keyObjectCount == 0;
@@ -141,7 +152,11 @@ public final class KeyTable {
               && (isPlain || hasCells(idIn(slot), rows, row)))) {
         slot = candidate(hash, slot + 1);
       }
-      ids[row] = slots[slot] != 0 ? idIn(slot) : add(slot, hash, keyWords, rows, row);
+      if (slots[slot] != 0) {
+        ids[row] = idIn(slot);
+      } else {
+        ids[row] = adds ? add(slot, hash, keyWords, rows, row) : ABSENT;
+      }
     }
     return ids;
   }

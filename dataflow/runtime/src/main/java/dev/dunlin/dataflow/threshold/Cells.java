@@ -72,6 +72,10 @@ final class Cells {
     return table.bytes() + pool.bytes();
   }
 
+  boolean isEmpty() {
+    return table.size() == 0;
+  }
+
   /** Of the part that is copied whole when it grows. */
   long indexBytes() {
     return table.bytes();

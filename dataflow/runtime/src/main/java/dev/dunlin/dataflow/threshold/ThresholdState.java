@@ -86,6 +86,10 @@ public final class ThresholdState implements OperatorState, Warmable {
     }
   }
 
+  /** The rows of a change that one cache takes, and the cell of each. */
+  @SuppressWarnings("ArrayRecordComponent") // Shares are never compared.
+  private record Share(Cells cache, Batch rows, int[] cells) {}
+
   public ThresholdState(Step.Threshold step) {
     bounds = new Bounds(step);
     others = new Cache(false);
@@ -157,21 +161,22 @@ public final class ThresholdState implements OperatorState, Warmable {
     fillBusyWindow(masked, stores);
     List<Cache> caches = new ArrayList<>();
     Buckets buckets = new Buckets(cacheOfEach(masked, stores, caches), caches.size());
-    List<Batch> parts = new ArrayList<>(caches.size());
-    List<int[]> cells = new ArrayList<>(caches.size());
-    for (Cache cache : caches) {
-      parts.add(buckets.take(masked, parts.size()));
-      cells.add(cache.cells.find(parts.getLast(), stores));
-      cache.rowsInAge += parts.getLast().size();
+    List<Share> shares = new ArrayList<>(caches.size());
+    for (int at = 0; at < caches.size(); at++) {
+      Cache cache = caches.get(at);
+      // The shared cache would cost a replica a read for nearly every row, and save a new owner
+      // few.
+      if (out != null || !cache.equals(others) || !others.cells.isEmpty()) {
+        Batch own = buckets.take(masked, at);
+        shares.add(new Share(cache.cells, own, cache.cells.find(own, stores)));
+        cache.rowsInAge += own.size();
+      }
     }
     Batch rows = bounds.withoutMask(masked);
     stores.add(0, rows);
     List<Batch> released = new ArrayList<>();
-    for (int at = 0; at < caches.size(); at++) {
-      caches
-          .get(at)
-          .cells
-          .add(parts.get(at), cells.get(at), stores, out == null ? null : released::add);
+    for (Share share : shares) {
+      share.cache().add(share.rows(), share.cells(), stores, out == null ? null : released::add);
     }
     byWindow.forEach((window, cache) -> renew(window, cache, masked, stores));
     count(masked, released.stream().mapToLong(Batch::size).sum());
