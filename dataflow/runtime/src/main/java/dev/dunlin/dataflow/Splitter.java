@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
+import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.operators.Aggregation;
 import dev.dunlin.operators.aggregate.Selection;
 import dev.dunlin.operators.aggregate.SelectionFolder;
@@ -19,10 +20,16 @@ sealed interface Splitter {
   /** Whether the lane can have rows for an operator. */
   boolean serves(Operator operator);
 
+  /** One that need only split off an operator that it serves, and may do that for less. */
+  default Splitter narrowedTo(int operator) {
+    return this;
+  }
+
   /** For any lane but a join's. */
   static Splitter of(Section section, SharedPlan plan) {
     if (Shuffle.hasLane(section.lane())) {
-      return new Matching(Shuffle.of(section.lane(), plan.nodes()));
+      Shuffle shuffle = Shuffle.of(section.lane(), plan.nodes());
+      return new Matching(shuffle, shuffle.atRoot());
     }
     Inlet inlet = plan.inletsByLane().get(section.lane());
     return new Tagged(inlet.firstLane(), section.lane() - inlet.firstLane());
@@ -42,24 +49,30 @@ sealed interface Splitter {
   }
 
   /** A source's rows, which are matched with the aggregates' filters here. */
-  record Matching(Shuffle shuffle) implements Splitter {
+  record Matching(Shuffle shuffle, Fanout<Inlet> fanout) implements Splitter {
+    /** An index would look every row up for the constants of all the others. */
+    @Override
+    public Splitter narrowedTo(int operator) {
+      return new Matching(
+          shuffle,
+          Feed.fanout(shuffle.feeds().stream().filter(feed -> feed.target() == operator).toList()));
+    }
+
     @Override
     public void split(Batch rows, IntPredicate isWanted, Sink sink) {
       SelectionFolder folder = new SelectionFolder();
-      shuffle
-          .atRoot()
-          .match(
-              shuffle.widen(rows),
-              isWanted,
-              (inlet, matches) -> {
-                Aggregation aggregation = ((Inlet.Partials) inlet).atRoot();
-                for (Selection selection : matches.selections(Family.TAG_COLUMNS)) {
-                  aggregation.fold(
-                      selection,
-                      folder,
-                      (part, _, own) -> sink.accept(selection.operator(), part, own));
-                }
-              });
+      fanout.match(
+          shuffle.widen(rows),
+          isWanted,
+          (inlet, matches) -> {
+            Aggregation aggregation = ((Inlet.Partials) inlet).atRoot();
+            for (Selection selection : matches.selections(Family.TAG_COLUMNS)) {
+              aggregation.fold(
+                  selection,
+                  folder,
+                  (part, _, own) -> sink.accept(selection.operator(), part, own));
+            }
+          });
     }
 
     @Override

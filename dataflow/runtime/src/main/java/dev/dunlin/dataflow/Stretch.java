@@ -137,9 +137,12 @@ final class Stretch {
   List<InputPart> inputOf(Operator operator, long version) {
     List<InputPart> input = new ArrayList<>();
     for (Lane lane : lanes.values()) {
-      int count = lane.splitter.serves(operator) ? lane.epochs.size() : 0;
-      for (int at = 0; at < count && lane.epochs.get(at) <= version; at++) {
-        lane.splitter.split(
+      if (!lane.splitter.serves(operator)) {
+        continue;
+      }
+      Splitter own = lane.splitter.narrowedTo(operator.number());
+      for (int at = 0; at < lane.epochs.size() && lane.epochs.get(at) <= version; at++) {
+        own.split(
             lane.batches.get(at),
             number -> number == operator.number(),
             (_, part, rows) -> input.add(new InputPart(part, rows)));
