@@ -79,4 +79,5 @@ A third of that garbage is the tree's encoding and merging, and a fifth or less 
   would have to send rows that the whole did not, so the cut needs fixed buckets, and the rest would still be stored somewhere. At the root, a row beyond the cut costs one comparison and a blind write.
 - **A faster `HOP` over keys that seldom repeat.** Each row changes 60 results, and each of those is sent, stored and cached. Running sums over a key's slices, expanded only when they are read, would store two rows in place of 60. That needs sums
   that can be subtracted, costs a busy key more, and would lose lookups by key. The planner cannot tell which sort of key it will get.
-- **A top-N without treaps.** With 100,000 small partitions most of the time is cache misses in their nodes.
+- **A top-N without treaps.** With 100,000 small partitions most of the time was cache misses in their nodes. Reading 32 partitions side by side before they are walked took the top 10 from 199,000 to 241,000 rows a second, in one pair of runs on a busy machine.
+  It did nothing for the latest row, whose time is spread over two hash lookups, three walks and three stored rows.

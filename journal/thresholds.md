@@ -43,8 +43,35 @@ That had 1.4 payments for a card. The gain shrinks as cells fill, and I did not 
   missed it on a local cluster. The limit is now twice that, which I did not run again.
 - **Cold caches.** After a restart every new cell cost a lookup, which was a tenth of a node's CPU. The busy window is now scanned back in, 16 rows for each that comes. That was not measured on a cluster.
 
+## When cells fill
+
+Both of these hid from every benchmark that was shorter than a minute, or slower than 300,000 events/s.
+
+**A bound on distinct values went by rows.** A group has no more values than rows, so that was safe. But a card nearly always comes with one device. Once it had three payments in
+the hour, its group passed `count(DISTINCT device_id) >= 3`. At 400,000 events/s that is most cards within two minutes. The threshold then released most of its rows, and its aggregates moved out by two scans in the
+middle of the run. On five machines the scans and their wake took about a fifth of all CPU, and the rate was not sustained. That may also be what we had put down to moving late, though we did not go back to show it.
+The bound now goes by the values, and those machines held that rate for 120 s.
+
+**Nearly every payment walked its cell.** The lowest bound of any rule is 8 rows, and a cell's total over all filters passes that early.
+
+| option | verdict |
+|---|---|
+| keep only totals, and read the rows when a bound may be reached | Argued. A twentieth of all payments really do reach a bound at this density, and a read costs as much as a hundred walks |
+| each cell's rows end to end, in place of a chain | Argued. It saves the cache misses, which were under a third of the walk's cost |
+| **a 16-bit counter for each of eight classes of filters, and each sort of total** | Built. A cell grows from 48 to 64 bytes. Filters are spread over the classes by how many rows they have taken so far |
+
+`FlowBenchmark` had only the 600 rules, on 4 shards with 300,000 cards, so that a card went from 7 to 20 payments while it measured. Old and new ran side by side, once, on a busy machine.
+
+| for each payment | µs | rows sent | garbage | stored |
+|---|---|---|---|---|
+| before `679b158b` | 7.8 | 3.7 | 3.9 kB | 38 B |
+| with both changes | 4.2 | 3.1 | 2.2 kB | 28 B |
+
+A window's cache was also dropped at 256 MB, to bound the pause in which it grows. Only its index is ever copied, so only that has the limit now. By our arithmetic a ten-minute window would have hit it at 330,000 events/s on 20 shards.
+
 ## Known weak points
 
 - A threshold does not share the rows of the join on the same key, which has other columns and another order.
 - A view that comes later gets no place behind an existing threshold, unless it shares an aggregate there.
+- A card with 90 payments an hour passes 64 rows in an hourly cell. So under the customer's steady load the rules on distinct partners still leave their threshold, once, in the first hour. Holding those rows would take more memory than their groups do.
 - A key that turns hot does not fold until its aggregates have come out.
