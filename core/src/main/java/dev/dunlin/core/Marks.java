@@ -63,6 +63,8 @@ public final class Marks {
     {SqlState.LIMIT_EXCEEDED, "a series is too long"},
   };
 
+  private static final byte HALTED = error(SqlState.SUSPENDED);
+
   private Marks() {}
 
   public static boolean isError(byte mark) {
@@ -99,7 +101,7 @@ public final class Marks {
 
   /** Stands in for all the changes of a view that has stopped. No value ever has this mark. */
   public static byte halted() {
-    return error(SqlState.SUSPENDED);
+    return HALTED;
   }
 
   public static SqlException exception(byte errorMark) {

@@ -39,10 +39,18 @@ public class Meter {
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {}
 
   /**
-   * The arguments of a very large call have taken this long, in calls that were each reported too.
+   * A very large expression has taken this long, with its calls that were reported on their own.
    */
-  public void computedArguments(Object call, int rowCount, long nanos) {
-    computed(call, rowCount, nanos, 0);
+  public void computedLarge(Object call, int rowCount, long nanos) {
+    check();
+  }
+
+  /**
+   * The call that was last admitted has been at one value for a while. This may throw an error for
+   * that value.
+   */
+  public void checkWithinValue() {
+    check();
   }
 
   /** Computes a view's slow columns from some rows. A read may do that later, on another thread. */

@@ -1,5 +1,7 @@
 package dev.dunlin.core.meter;
 
+import java.util.List;
+
 /**
  * What a thread that runs queries gives its meters. The node binds one to each such thread. This
  * base class has no clock and no limits, so a thread without a host works deterministically.
@@ -61,12 +63,14 @@ public class MeterHost {
     return viewBytesMax();
   }
 
-  /** Notes a function call that was too slow on one of this thread's shards. */
-  public void noteSlow(Object call) {}
+  /**
+   * Tells the node's other shards what a meter has stopped, so that they need not find it out too.
+   */
+  public void noteStop(Object stop) {}
 
-  /** Whether that has just happened, so that the thread's other shards need not find it out too. */
-  public boolean wasJustSlow(Object call) {
-    return false;
+  /** The node's latest such notes. It is the same object until another comes. */
+  public List<Object> stops() {
+    return List.of();
   }
 
   /** Whether this operator was at work when the node stopped by itself, more than once. */

@@ -1,8 +1,10 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
+import dev.dunlin.expr.Ops;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -64,8 +66,8 @@ final class CallUsers {
       add(
           new Tail(
               view,
-              Stream.concat(view.tail().conditions().stream(), view.tail().columns().stream())
-                  .toList()));
+              Lists.concat(
+                  List.of(Ops.and(List.copyOf(view.tail().conditions()))), view.tail().columns())));
     }
     add(new Own(own));
   }

@@ -230,9 +230,10 @@ record Family(
   /** Where the state of a member has its keys, and these of its measures. */
   List<Expr> output(Step.Aggregate member, List<Measure> measures) {
     List<Expr> columns = new ArrayList<>(Ops.identity(member.keyTypes()));
+    List<Integer> places = places(member.calls());
     for (Measure measure : measures) {
-      columns.add(
-          new Expr.Input(keyTypes.size() + placeOf(member, measure), measure.shape().type()));
+      int place = places.get(member.measures().indexOf(measure));
+      columns.add(new Expr.Input(keyTypes.size() + place, measure.shape().type()));
     }
     return columns;
   }

@@ -31,12 +31,16 @@ final class Overruns {
 
   private record Burst(RelationId view, long epoch, long bytes, long atNanos) {}
 
+  /** What one shard's meter tells the others of its node. */
+  record Stop(int operator, Overrun.Kind kind) {}
+
   private final Halts halts;
   private final List<Epoch> open;
   private final Map<Integer, Overrun.Kind> stoppedTargets = new HashMap<>();
   private final Map<RelationId, Overrun.Kind> stoppedViews = new TreeMap<>();
   private final Map<Integer, Streak> streaks = new HashMap<>();
   private final List<Burst> bursts = new ArrayList<>();
+  private List<Object> stopsSeen = List.of();
   private volatile List<Overrun> found = List.of();
 
   /** {@code open} is the flow's own list of its open epochs. */
@@ -78,9 +82,29 @@ final class Overruns {
     stoppedTargets.keySet().removeIf(operator -> !plan.takesInput(operator));
   }
 
-  /** This shard has ordered an operator to halt, so later epochs need compute nothing for it. */
-  void stopTarget(int operator, Overrun.Kind kind) {
-    stoppedTargets.putIfAbsent(operator, kind);
+  /**
+   * An operator is ordered to halt, so later epochs need compute nothing for it. Says whether that
+   * is news.
+   */
+  boolean stopTarget(int operator, Overrun.Kind kind) {
+    return stoppedTargets.putIfAbsent(operator, kind) == null;
+  }
+
+  /**
+   * Follows the orders of the node's other shards, and says whether it has not seen these before.
+   */
+  @SuppressWarnings("ReferenceEquality") // The list is the same object until it changes.
+  boolean takeStops(List<Object> stops, SharedPlan plan) {
+    if (stops == stopsSeen) {
+      return false;
+    }
+    stopsSeen = stops;
+    for (Object note : stops) {
+      if (note instanceof Stop(int operator, Overrun.Kind kind) && plan.takesInput(operator)) {
+        var _ = stopTarget(operator, kind);
+      }
+    }
+    return true;
   }
 
   Overrun.@Nullable Kind whyStopped(int target) {

@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
@@ -38,7 +39,7 @@ final class PassMeter extends Meter {
   private static final long USER_ROW_NANOS = 60_000;
 
   /** What they may take beyond that, if they are open-ended. */
-  private static final long USER_NANOS_MAX = 300_000_000;
+  private static final long USER_NANOS_MAX = 200_000_000;
 
   /**
    * An operator's calls are timed one by one after this long, and judged again after each such
@@ -60,6 +61,8 @@ final class PassMeter extends Meter {
 
   /** A pass with this much input will be long, so it skips at once what nobody needs. */
   private static final long LARGE_INPUT_ROWS = 50_000;
+
+  private static final long NO_LONG_VALUE = Long.MAX_VALUE;
 
   private static final long FIRST_WEIGHING_ROWS = 32_768;
 
@@ -88,11 +91,22 @@ final class PassMeter extends Meter {
     }
   }
 
+  private record Spent(long nanos, long rowCount) {
+    Spent plus(Spent later) {
+      return new Spent(nanos + later.nanos, rowCount + later.rowCount);
+    }
+
+    /** With another call on the same rows. */
+    Spent beside(Spent other) {
+      return new Spent(nanos + other.nanos, Math.max(rowCount, other.rowCount));
+    }
+  }
+
   private static final class Calls {
     final Running source;
     final long sourceRowsBefore;
     @Nullable CallUsers users;
-    @Nullable IdentityHashMap<Object, Long> nanosByCall;
+    @Nullable IdentityHashMap<Object, Spent> byCall;
     long unreviewedNanos;
 
     Calls(Running source, long sourceRowsBefore) {
@@ -121,6 +135,9 @@ final class PassMeter extends Meter {
   /** What is known of the present operator's calls, until it has finished the epoch. */
   private @Nullable Calls calls;
 
+  private @Nullable Object admitted;
+  private long valueStartNanos = NO_LONG_VALUE;
+
   private boolean isTurnOver;
 
   private long inputRows;
@@ -147,7 +164,7 @@ final class PassMeter extends Meter {
     }
     if (calls == null || !calls.source.equals(next)) {
       calls = new Calls(next, sourceRows);
-      if (overruns.hasStoppedAny()) {
+      if (overruns.takeStops(host.stops(), epoch.plan) || overruns.hasStoppedAny()) {
         repeatOrders(next.node);
       }
     }
@@ -203,6 +220,11 @@ final class PassMeter extends Meter {
     return wanted(inlet, rows);
   }
 
+  /** Whether it has ordered the targets of all these feeds to halt. */
+  boolean hasStopped(List<Feed> feeds) {
+    return feeds.stream().allMatch(feed -> ordered.get(feed.target()));
+  }
+
   boolean isStopped(ViewPlan view) {
     return overruns.isStopped(view.id());
   }
@@ -217,8 +239,10 @@ final class PassMeter extends Meter {
     if (operator == null) {
       return true;
     }
-    if (host.wasJustSlow(call)) {
-      stopUsersOf(call, Overrun.Kind.SLOW_EXPRESSION);
+    admitted = call;
+    valueStartNanos = NO_LONG_VALUE;
+    if (overruns.takeStops(host.stops(), epoch.plan)) {
+      repeatOrders(operator.node);
     }
     return (verdict == null && !overruns.hasStoppedAny()) || !isUnwanted(call);
   }
@@ -226,7 +250,7 @@ final class PassMeter extends Meter {
   @Override
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {
     ownNanos -= nanos;
-    computedArguments(call, rowCount, nanos);
+    computedLarge(call, rowCount, nanos);
     if (operator == null) {
       return;
     }
@@ -234,8 +258,8 @@ final class PassMeter extends Meter {
       stopUsersOf(call, Overrun.Kind.LONG_VALUES);
     }
     Calls present = requireNonNull(calls);
-    if (present.nanosByCall != null) {
-      present.nanosByCall.merge(call, nanos, Long::sum);
+    if (present.byCall != null) {
+      present.byCall.merge(call, new Spent(nanos, rowCount), Spent::plus);
     }
     present.unreviewedNanos += nanos;
     if (present.unreviewedNanos > REVIEW_NANOS) {
@@ -245,31 +269,44 @@ final class PassMeter extends Meter {
   }
 
   @Override
-  public void computedArguments(Object call, int rowCount, long nanos) {
+  public void checkWithinValue() {
+    long nanos = host.cpuNanos();
+    valueStartNanos = Math.min(valueStartNanos, nanos);
+    if (operator != null && admitted != null && nanos - valueStartNanos > CALLS_NANOS_MAX) {
+      stopUsersOf(admitted, Overrun.Kind.SLOW_EXPRESSION);
+      if (isUnwanted(admitted)) {
+        throw Marks.exception(Marks.halted());
+      }
+    }
+  }
+
+  @Override
+  public void computedLarge(Object call, int rowCount, long nanos) {
     if (callNanos.add(call, nanos - ROW_NANOS * rowCount, CALLS_NANOS_MAX)
         && operator != null
         && (callNanos.total > PLAIN_CALLS_NANOS_MAX || OpenEnded.isIn((Expr) call))) {
       stopUsersOf(call, Overrun.Kind.SLOW_EXPRESSION);
-      host.noteSlow(call);
     }
   }
 
   /** Stops each feed or view whose calls are slow together, though each may be quick. */
   private void review(Calls present) {
-    IdentityHashMap<Object, Long> timed = present.nanosByCall;
+    IdentityHashMap<Object, Spent> timed = present.byCall;
     if (timed == null) {
-      present.nanosByCall = new IdentityHashMap<>();
+      present.byCall = new IdentityHashMap<>();
       return;
     }
-    IdentityHashMap<CallUsers.User, Long> nanosByUser = new IdentityHashMap<>();
-    timed.forEach((call, nanos) ->
-        users().of(call).forEach(user -> nanosByUser.merge(user, nanos, Long::sum)));
-    long allowedNanos = USER_ROW_NANOS * (sourceRows - present.sourceRowsBefore);
-    nanosByUser.forEach((user, nanos) -> {
+    IdentityHashMap<CallUsers.User, Spent> byUser = new IdentityHashMap<>();
+    timed.forEach((call, spent) ->
+        users().of(call).forEach(user -> byUser.merge(user, spent, Spent::beside)));
+    byUser.forEach((user, spent) -> {
+      // One call may stand in many places, and count a row for each.
+      long rowCount = Math.min(spent.rowCount(), sourceRows - present.sourceRowsBefore);
+      long excessNanos = spent.nanos() - USER_ROW_NANOS * rowCount;
       // A join's own condition is tried on pairs, which are not among the rows that it gives.
       if (!(user instanceof CallUsers.Own)
-          && nanos - allowedNanos > USER_NANOS_MAX
-          && (nanos - allowedNanos > PLAIN_CALLS_NANOS_MAX || user.isOpenEnded())) {
+          && excessNanos > USER_NANOS_MAX
+          && (excessNanos > PLAIN_CALLS_NANOS_MAX || user.isOpenEnded())) {
         stop(user, Overrun.Kind.SLOW_EXPRESSION);
       }
     });
@@ -322,7 +359,9 @@ final class PassMeter extends Meter {
   private void order(int target, Overrun.Kind kind) {
     if (!ordered.get(target)) {
       ordered.set(target);
-      overruns.stopTarget(target, kind);
+      if (overruns.stopTarget(target, kind)) {
+        host.noteStop(new Overruns.Stop(target, kind));
+      }
       epoch
           .outbox(epoch.plan.nodes().get(target).operator().stage())
           .add(Halts.order(target, kind));

@@ -180,8 +180,10 @@ final class StagePass {
           operator,
           slice.arc(),
           rows -> {
-            gaining.send(rows, sink);
-            if (!slice.losing().isEmpty()) {
+            if (!meter.hasStopped(slice.gaining())) {
+              gaining.send(rows, sink);
+            }
+            if (!meter.hasStopped(slice.losing())) {
               losing.send(rows.negate(), sink);
             }
           });

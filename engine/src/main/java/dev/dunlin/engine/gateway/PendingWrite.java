@@ -14,6 +14,7 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
@@ -102,12 +103,17 @@ final class PendingWrite {
     this.result = result;
     positions = new long[split.hashes().size()];
     int[] rows = split.rowsToSend();
+    // Nothing can stop a slow expression once its write is logged.
+    boolean mayBeSlow =
+        rows.length > 0
+            && split.request().mutation().expressions().stream().anyMatch(OpenEnded::isIn);
     // Even one row of a commit must give way to a commit that has passed its trial.
     needsTrial =
-        rows.length > (split.request().mutation() instanceof Mutation.CompareAndSet ? 0 : 1)
-            && (split.mayBeRejected()
-                || split.request().inOneEpoch()
-                || StoredWrites.mayBeTooOld(split.request(), desk.clockMicros));
+        mayBeSlow
+            || (rows.length > (split.request().mutation() instanceof Mutation.CompareAndSet ? 0 : 1)
+                && (split.mayBeRejected()
+                    || split.request().inOneEpoch()
+                    || StoredWrites.mayBeTooOld(split.request(), desk.clockMicros)));
     unsettled = split.strands(rows, 0, Database.Stretch.WHOLE, desk.place().ring());
     bytes = unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum();
   }

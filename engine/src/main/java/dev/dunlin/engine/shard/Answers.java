@@ -57,7 +57,11 @@ final class Answers {
   LongRead begin(Message.Ask ask, List<Rel> fragments, Rules rules, Allowance allowance) {
     List<LongRead.Slices> inputs =
         fragments.stream().map(fragment -> input(fragment, ask.version(), rules)).toList();
-    return new LongRead(ask, fragments, inputs, allowance);
+    List<RelationId> origins =
+        fragments.stream()
+            .map(fragment -> rules.catalog().require(scanOf(fragment).relation()).origin())
+            .toList();
+    return new LongRead(ask, origins, fragments, inputs, allowance);
   }
 
   /** For all questions but those for {@link #begin}. {@code rules} are of a finished epoch. */

@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -70,6 +71,10 @@ final class LongRead {
   private record Piece(int fragment, List<Batch> rows, boolean isLast) {}
 
   final Message.Ask ask;
+
+  /** Of the relations that it reads. */
+  final List<RelationId> origins;
+
   final List<Tagged> answer = new ArrayList<>();
 
   private final List<Rel> fragments;
@@ -97,8 +102,14 @@ final class LongRead {
   int partsTaken;
 
   /** There is one input for each fragment. */
-  LongRead(Message.Ask ask, List<Rel> fragments, List<Slices> inputs, Allowance allowance) {
+  LongRead(
+      Message.Ask ask,
+      List<RelationId> origins,
+      List<Rel> fragments,
+      List<Slices> inputs,
+      Allowance allowance) {
     this.ask = ask;
+    this.origins = origins;
     this.fragments = fragments;
     this.inputs = inputs;
     this.allowance = allowance;

@@ -6,12 +6,15 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Passes one shard's reads back and forth between its worker and the background. */
 final class LongReads {
@@ -88,17 +91,31 @@ final class LongReads {
 
   /** Fails the reads that have yet to scan a version before this one. */
   void failBefore(long version) {
+    failAll(
+        read -> read.ask.version() < version && !read.isScanned(),
+        () ->
+            new SqlException(
+                    SqlState.OUT_OF_MEMORY,
+                    "the query has run for so long that a node cannot keep all rows that came meanwhile")
+                .withDetail("Narrow it with WHERE, or make it a materialized view."));
+  }
+
+  /** Fails the reads of relations that have been dropped. Those of a replaced view go on. */
+  void failDropped(CatalogVersion catalog) {
+    failAll(
+        read ->
+            read.origins.stream()
+                .anyMatch(origin ->
+                    catalog.isDropped(origin)
+                        && catalog.whyEnded(origin).state().equals(SqlState.UNDEFINED_TABLE)),
+        Violations::dropped);
+  }
+
+  private void failAll(Predicate<LongRead> isMeant, Supplier<SqlException> error) {
     for (LongRead read : List.copyOf(reads)) {
-      if (read.ask.version() < version && !read.isScanned() && !read.isCanceled()) {
+      if (!read.isCanceled() && isMeant.test(read)) {
         cancel(read.ask::equals);
-        reply.accept(
-            read.ask.gateway(),
-            new Message.Failed(
-                read.ask.ticket(),
-                new SqlException(
-                        SqlState.OUT_OF_MEMORY,
-                        "the query has run for so long that a node cannot keep all rows that came meanwhile")
-                    .withDetail("Narrow it with WHERE, or make it a materialized view.")));
+        reply.accept(read.ask.gateway(), new Message.Failed(read.ask.ticket(), error.get()));
       }
     }
   }

@@ -48,6 +48,9 @@ final class Questions {
 
   /** The shard has finished an epoch. Nothing is answered before {@link #answerWaiting}. */
   void finished(long epoch, Rules rules) {
+    if (finishedRules != null && !finishedRules.catalog().equals(rules.catalog())) {
+      reads.failDropped(rules.catalog());
+    }
     finished = epoch;
     finishedRules = rules;
   }

@@ -270,7 +270,9 @@ public final class ShardWorker {
         reply(
             write.gateway(),
             new Message.Written(
-                ticket, TrialMeter.tryOut(() -> tables.tryOut(write, clockMicros))));
+                ticket,
+                TrialMeter.tryOut(
+                    write.mutation().rows().size(), () -> tables.tryOut(write, clockMicros))));
       }
     });
   }

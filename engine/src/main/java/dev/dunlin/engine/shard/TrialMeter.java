@@ -7,6 +7,7 @@ import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
+import java.util.IdentityHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -16,18 +17,31 @@ import java.util.function.Supplier;
 final class TrialMeter extends Meter {
   private static final long NANOS_MAX = 100_000_000;
 
-  /** A function call may always take this long for a row. */
-  private static final long ROW_NANOS = 20_000;
+  /** All function calls together may always take this long for a row. */
+  private static final long ROW_NANOS = 40_000;
 
   /** What the long values of one piece may always take. */
   private static final long ALWAYS_BYTES = 16 << 20;
 
   private final MeterHost host = MeterHost.current();
+  private final int pieceRows;
+  private final IdentityHashMap<Object, Integer> rowsByCall = new IdentityHashMap<>(4);
+
+  /** The most rows that any call has computed. */
+  private int creditedRows;
+
+  /** The time of all calls, less that of the credited rows. */
   private long spentNanos;
+
+  private long valueStartNanos = Long.MAX_VALUE;
   private long madeBytes;
 
-  static Outcome tryOut(Supplier<Outcome> trial) {
-    return new TrialMeter().during(trial);
+  private TrialMeter(int rowCount) {
+    pieceRows = rowCount;
+  }
+
+  static Outcome tryOut(int rowCount, Supplier<Outcome> trial) {
+    return new TrialMeter(rowCount).during(trial);
   }
 
   @Override
@@ -44,9 +58,30 @@ final class TrialMeter extends Meter {
               "the write's expressions make too much text for so many rows")
           .withDetail("Write fewer rows at a time.");
     }
+    int reached =
+        Math.clamp(rowsByCall.merge(call, rowCount, Integer::sum), creditedRows, pieceRows);
+    spentNanos += nanos - ROW_NANOS * (reached - creditedRows);
+    creditedRows = reached;
+    valueStartNanos = Long.MAX_VALUE;
     // Plain arithmetic is slow only before the JVM has compiled it, or on huge numbers.
-    spentNanos = Math.max(0, spentNanos + nanos - ROW_NANOS * rowCount);
-    if (spentNanos > NANOS_MAX && (spentNanos > 10 * NANOS_MAX || OpenEnded.isIn((Expr) call))) {
+    checkTime(
+        spentNanos > 10 * NANOS_MAX || (spentNanos > NANOS_MAX && OpenEnded.isIn((Expr) call)));
+  }
+
+  @Override
+  public void computedLarge(Object call, int rowCount, long nanos) {
+    checkTime(nanos - ROW_NANOS * rowCount > 10 * NANOS_MAX);
+  }
+
+  @Override
+  public void checkWithinValue() {
+    long nanos = host.cpuNanos();
+    valueStartNanos = Math.min(valueStartNanos, nanos);
+    checkTime(spentNanos + nanos - valueStartNanos > NANOS_MAX);
+  }
+
+  private static void checkTime(boolean isOver) {
+    if (isOver) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED, "the write's expressions take too long for so many rows")
           .withDetail("Simplify them, or write fewer rows at a time.");

@@ -4,14 +4,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Makes queries over {@code pay} that are valid, and far too costly in one way or several. */
 final class CarelessQueries {
   private static final List<String> KEYS = List.of("id", "card", "merchant", "cur", "ref", "at");
 
   private final Random random;
+  private final boolean isBulky;
 
   CarelessQueries(long seed) {
+    isBulky = seed % 3 == 1;
     // The first numbers of neighbouring seeds would be alike.
     random = new Random(new Random(seed).nextLong());
   }
@@ -26,6 +30,10 @@ final class CarelessQueries {
   }
 
   private String query() {
+    return isBulky ? bulky() : costly();
+  }
+
+  private String costly() {
     return switch (random.nextInt(10)) {
       case 0 -> "SELECT id, %s AS x FROM pay".formatted(value());
       case 1 -> "SELECT %s, max(%s) FROM pay GROUP BY 1".formatted(key(), value());
@@ -59,6 +67,64 @@ final class CarelessQueries {
           "SELECT merchant, %s AS x FROM (SELECT merchant, max(amount) AS amount, max(ref) AS ref FROM pay GROUP BY 1) s"
               .formatted(value());
     };
+  }
+
+  /** No one part of it is slow. It has very many, or takes all rows as one. */
+  private String bulky() {
+    return switch (random.nextInt(10)) {
+      case 0 -> "SELECT id, %s FROM pay".formatted(many(", ", "md5(ref || '%1$d') AS c%1$d"));
+      case 1 ->
+          "SELECT %s, %s FROM pay GROUP BY 1"
+              .formatted(
+                  key(),
+                  many(
+                      ", ",
+                      pick("sum(amount * %1$d)", "max(card + %1$d)", "count(DISTINCT card / %1$d)")
+                          + " AS c%1$d"));
+      case 2 ->
+          "SELECT count(*) FROM pay WHERE "
+              + many(" OR ", pick("ref LIKE '%%%dz%%'", "ref ~ '%d.*z'", "sin(card * %d) > 1"));
+      case 3 -> many(" UNION ALL ", "SELECT id + %d AS n, ref FROM pay", 8 << random.nextInt(5));
+      case 4 ->
+          "SELECT %s FROM pay"
+              .formatted(
+                  pick(
+                      "percentile_cont(0.5) WITHIN GROUP (ORDER BY amount)",
+                      "length(string_agg(left(ref, 8), ',' ORDER BY ref))",
+                      "count(DISTINCT ref), count(DISTINCT at)"));
+      case 5 ->
+          "SELECT id, %s FROM pay"
+              .formatted(
+                  many(
+                      ", ",
+                      "sum(amount) OVER (ORDER BY at ROWS %1$d000 PRECEDING) AS c%1$d",
+                      2 << random.nextInt(5)));
+      case 6 ->
+          "SELECT p0.id FROM pay p0 "
+              + many(" ", "JOIN pay p%1$d ON p%1$d.id = p0.card + %1$d", 2 << random.nextInt(4));
+      case 7 ->
+          "SELECT id, (SELECT count(*) FROM pay b WHERE %s) AS n FROM pay a"
+              .formatted(
+                  pick(
+                      "b.amount > a.amount",
+                      "b.cur = a.cur AND b.at < a.at",
+                      "b.at BETWEEN a.at - interval '1 hour' AND a.at"));
+      case 8 ->
+          "SELECT window_start, window_end, cur, count(*) FROM SESSION(pay, at, interval '1 hour') GROUP BY 1, 2, 3";
+      default ->
+          "SELECT id, ref FROM pay ORDER BY ref LIMIT %d OFFSET 7"
+              .formatted(1000 << random.nextInt(8));
+    };
+  }
+
+  private String many(String separator, String pattern) {
+    return many(separator, pattern, 25 << random.nextInt(6));
+  }
+
+  private static String many(String separator, String pattern, int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(pattern::formatted)
+        .collect(Collectors.joining(separator));
   }
 
   private String cube() {

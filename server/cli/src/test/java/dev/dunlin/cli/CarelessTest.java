@@ -1,8 +1,14 @@
 package dev.dunlin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,6 +19,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -31,6 +38,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One user sends careless statements to node processes with small heaps. No node may die, other
@@ -155,18 +163,77 @@ class CarelessTest {
         .isEqualTo(cell("SELECT sum(amount) FROM pay WHERE id <= 77"));
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"a time-out", "a lost client", "a lost HTTP client", "a DROP"})
   @EnabledOnOs(OS.LINUX)
-  void aCanceledSelectStopsUsingTheNodes() throws Exception {
+  void aSelectStopsUsingTheNodesAfter(String end) throws Exception {
     // If this went on, it would outlast the test's time-out many times over.
     String slow =
         IntStream.range(0, 20)
             .mapToObj("power(amount + 2, 9%02d.5)"::formatted)
-            .collect(Collectors.joining(" + "));
-    assertThat(run("SELECT sum(" + slow + ") FROM pay", 1000)).isEqualTo(CANCELED);
+            .collect(Collectors.joining(" + ", "SELECT sum(", ") FROM "));
+    String address = nodes.getFirst().address().toString();
+    switch (end) {
+      case "a time-out" -> assertThat(run(slow + "pay", 500)).isEqualTo(CANCELED);
+      case "a lost client" -> {
+        try (Connection connection = connect()) {
+          connection.setNetworkTimeout(Runnable::run, 500);
+          assertThatThrownBy(() -> connection.createStatement().execute(slow + "pay"))
+              .hasFieldOrPropertyWithValue("SQLState", "08006");
+        }
+      }
+      case "a lost HTTP client" -> {
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create("http://" + address + "/v1/sql"))
+                .header("Content-Type", "application/sql")
+                .timeout(Duration.ofMillis(700))
+                .POST(HttpRequest.BodyPublishers.ofString(slow + "pay"))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+          assertThatThrownBy(() -> http.send(request, HttpResponse.BodyHandlers.discarding()))
+              .isInstanceOf(HttpTimeoutException.class);
+        }
+      }
+      default -> {
+        persist("CREATE TABLE doomed AS SELECT amount FROM pay");
+        long idleTicks = backgroundTicks();
+        CompletableFuture<String> select =
+            CompletableFuture.supplyAsync(
+                () -> run(slow + "doomed", 0), Thread::startVirtualThread);
+        while (backgroundTicks() < idleTicks + 10 && !select.isDone()) {
+          Thread.sleep(50);
+        }
+        persist("DROP TABLE IF EXISTS doomed");
+        assertThat(select.get()).isEqualTo("42P01");
+      }
+    }
     for (long before = -1; backgroundTicks() != before; Thread.sleep(300)) {
       before = backgroundTicks();
     }
+  }
+
+  /**
+   * Each would take minutes for one row, so the test's time-out finds one that cannot be stopped.
+   */
+  @Test
+  void aFunctionIsStoppedWithinOneValue() throws Exception {
+    persist("CREATE TABLE texts (k INT PRIMARY KEY, x TEXT, n INT)");
+    persist("INSERT INTO texts VALUES (1, repeat('a', 1000000), 0)");
+    String slow = "(x LIKE '%' || left(x, 500000) || 'b')::int";
+    assertThat(run("SELECT " + slow + " FROM texts", 300)).isEqualTo(CANCELED);
+    assertThat(run("SELECT repeat('a', 1000000) LIKE '%' || repeat('a', 500000) || 'b'", 300))
+        .isEqualTo(CANCELED);
+    assertThat(run("UPDATE texts SET n = " + slow + " WHERE k = 1", 0)).isEqualTo(TOO_LARGE);
+    assertStopped("SELECT sum(" + slow + ") FROM texts", "takes too long");
+  }
+
+  @Test
+  void hundredsOfQuickColumnsAreSlowTogether() throws Exception {
+    String columns =
+        IntStream.range(0, 900)
+            .mapToObj("max(length(md5(ref || '%1$d'))) AS c%1$d"::formatted)
+            .collect(Collectors.joining(", "));
+    assertStopped("SELECT " + columns + " FROM pay", "takes too long");
   }
 
   @Test

@@ -1,12 +1,14 @@
 package dev.dunlin.node;
 
 import com.sun.management.ThreadMXBean;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.meter.StatementMemory;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The host of a thread that runs shards, and so their views. */
 final class WorkerHost extends ThreadHost {
@@ -16,15 +18,15 @@ final class WorkerHost extends ThreadHost {
   /** Rows of this size take a worker a few tenths of a second to send, apply and save. */
   private static final long BURST_BYTES_MAX = 8 << 20;
 
-  private static final long JUST_NANOS = 2_000_000_000;
+  private static final int STOPS_MAX = 256;
 
   private final long threadId = Thread.currentThread().threadId();
   private final long viewBytesMax;
   private final Suspects suspects;
   private final AtomicInteger running = new AtomicInteger(NO_OPERATOR);
 
-  private @Nullable Object slowCall;
-  private long slowAtNanos;
+  /** All workers share it. */
+  private final AtomicReference<List<Object>> stops;
 
   // The watcher's own.
   private int watched = NO_OPERATOR;
@@ -32,8 +34,14 @@ final class WorkerHost extends ThreadHost {
   private long allocatedBeforeBytes;
 
   /** Call on the thread. */
-  WorkerHost(StatementMemory memory, Background background, long viewBytesMax, Suspects suspects) {
+  WorkerHost(
+      StatementMemory memory,
+      Background background,
+      long viewBytesMax,
+      Suspects suspects,
+      AtomicReference<List<Object>> stops) {
     super(memory, background);
+    this.stops = stops;
     this.viewBytesMax = viewBytesMax;
     this.suspects = suspects;
   }
@@ -49,15 +57,15 @@ final class WorkerHost extends ThreadHost {
   }
 
   @Override
-  public void noteSlow(Object call) {
-    slowCall = call;
-    slowAtNanos = System.nanoTime();
+  public void noteStop(Object stop) {
+    stops.updateAndGet(old ->
+        Lists.concat(
+            old.subList(Math.max(0, old.size() + 1 - STOPS_MAX), old.size()), List.of(stop)));
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // All shards run the same compiled call.
-  public boolean wasJustSlow(Object call) {
-    return call == slowCall && System.nanoTime() - slowAtNanos < JUST_NANOS;
+  public List<Object> stops() {
+    return stops.get();
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -53,12 +54,14 @@ final class Workers implements AutoCloseable {
     long heapBytes = Runtime.getRuntime().maxMemory();
     StatementMemory memory = new StatementMemory(heapBytes / STATEMENT_PART);
     background = new Background(Math.ceilDiv(cores, 2), memory, guard);
+    AtomicReference<List<Object>> stops = new AtomicReference<>(List.of());
     ThreadFactory threads =
         hosted(
             Priority.EPOCHS.threads("worker-"),
             () -> {
               WorkerHost host =
-                  new WorkerHost(memory, background, heapBytes / VIEW_PART / cores, suspects);
+                  new WorkerHost(
+                      memory, background, heapBytes / VIEW_PART / cores, suspects, stops);
               hosts.add(host);
               return host;
             });

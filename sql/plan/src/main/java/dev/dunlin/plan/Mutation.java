@@ -151,6 +151,16 @@ public sealed interface Mutation {
     }
   }
 
+  /** Those that the keys' owners compute. */
+  default List<Expr> expressions() {
+    return switch (this) {
+      case Put _, Insert _, CompareAndSet _, Sourced _ -> List.of();
+      case Upsert upsert -> Lists.concat(List.of(upsert.condition()), upsert.newRow());
+      case Update update -> Lists.concat(List.of(update.condition()), update.newRow());
+      case Delete delete -> List.of(delete.condition());
+    };
+  }
+
   default boolean onlyDeletes() {
     return this instanceof Delete
         || ((this instanceof Put || this instanceof Sourced || this instanceof CompareAndSet)

@@ -8,6 +8,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.api.Subscription;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,28 @@ class GatewayCasesTest {
     // One round of admission lands in the open epoch or the next.
     assertThat(burst.stream().map(write -> console.await(write).version()).distinct())
         .hasSizeLessThanOrEqualTo(2);
+  }
+
+  /** Its client may have written the same keys through another node since. */
+  @Test
+  void aLargeWriteStopsOnceItsClientHasGone() {
+    start(3, HEAP_BYTES);
+    int count = 200_000;
+    Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
+    LongColumn numbers = new LongColumn(LongStream.range(0, count).toArray());
+    AtomicReference<Caller.Presence> presence = new AtomicReference<>(Caller.Presence.PRESENT);
+    CompletableFuture<Database.Saved> write =
+        database.write(
+            new Database.Write(
+                Optional.empty(),
+                table,
+                new Mutation.Put(Batch.inserts(List.of(numbers, numbers), count)),
+                false),
+            new Caller(database.tenure(), presence::get));
+    console.scheduler.runFor(1_000);
+    presence.set(Caller.Presence.GONE);
+    assertThat(console.outcome(write)).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+    assertThat(console.countRows(database, "SELECT k FROM t")).isBetween(1, count - 1);
   }
 
   @Test

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /** Opens the SQL session that serves one request. */
 record Sessions(Database database, ClientMemory memory, Principal principal) {
-  private static final int LEAVING_CHECKS_MAX = 5;
+  private static final int LEAVING_CHECKS_MAX = 3;
   private static final String KEY = "idempotency-key";
 
   static boolean hasKey(Exchange exchange) {

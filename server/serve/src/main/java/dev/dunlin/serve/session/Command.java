@@ -152,15 +152,19 @@ public sealed interface Command {
 
     private static <T> T checked(
         Session session, List<Expr.Literal> values, Function<SessionContext, T> binding) {
+      Supplier<T> attempt =
+          () ->
+              new BindingMeter(session)
+                  .during(() -> binding.apply(new SessionContext(session, values)));
       try {
-        return binding.apply(new SessionContext(session, values));
+        return attempt.get();
       } catch (SqlException error) {
         session.transaction().checkNotFailed();
         if (!Catalogs.mayBeOutdated(error)) {
           throw error;
         }
         Catalogs.confirmed(session.database());
-        return binding.apply(new SessionContext(session, values));
+        return attempt.get();
       }
     }
   }

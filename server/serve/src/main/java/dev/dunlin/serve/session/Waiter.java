@@ -52,6 +52,15 @@ final class Waiter {
     }
   }
 
+  /** Throws an error for the client if it has gone. */
+  void checkPresent() {
+    try {
+      checkConnected.run();
+    } catch (IOException gone) {
+      throw new SqlException(SqlState.CONNECTION_FAILURE, "the client has gone: " + gone);
+    }
+  }
+
   <T> T await(CompletableFuture<T> future) throws IOException {
     return await(future, () -> {});
   }

@@ -8,7 +8,6 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.kernel.Boxed;
-import dev.dunlin.expr.kernel.Comparisons;
 import dev.dunlin.expr.value.LikePattern;
 import dev.dunlin.expr.value.Regex;
 import dev.dunlin.expr.value.RegexPattern;
@@ -91,7 +90,7 @@ final class PatternFunctions {
         .safeWhen(call -> constantTest(call, compiler) != null)
         .specialised(call -> {
           Predicate<String> test = constantTest(call, compiler);
-          return test == null ? null : Comparisons.testText(call.arguments().getFirst(), test);
+          return test == null ? null : Boxed.strict(call, row -> test.test(row.text(0)));
         });
   }
 

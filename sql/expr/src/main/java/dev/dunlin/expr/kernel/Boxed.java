@@ -38,13 +38,8 @@ public final class Boxed implements Kernel {
   /** Shorter values are not charged one by one. They count as part of their rows. */
   private static final int SHORT_LENGTH_MAX = 1024;
 
-  /**
-   * So many calls can be slow together though each is quick, so their outer call answers for all.
-   */
-  private static final int LARGE_CALLS = 128;
-
   private final Expr.Call call;
-  private final boolean isLarge;
+
   private final Kernel[] arguments;
   private final Type[] argumentTypes;
 
@@ -60,7 +55,7 @@ public final class Boxed implements Kernel {
     arguments = Kernels.compileAll(call.arguments());
     argumentTypes = Ops.types(call.arguments()).toArray(Type[]::new);
     this.call = call;
-    isLarge = countCalls(call, LARGE_CALLS) >= LARGE_CALLS;
+
     type = call.type();
     this.body = body;
     this.strict = strict;
@@ -86,14 +81,7 @@ public final class Boxed implements Kernel {
   public Column evaluate(Rows rows) {
     Meter meter = Meter.current();
     Result result = new Result(type.heldAsLong(), rows.count());
-    if (isLarge && !meter.admits(call)) {
-      return stopped(result, 0, rows);
-    }
-    long startNanos = isLarge ? meter.nanos() : 0;
     Column[] columns = Kernels.evaluateAll(arguments, rows);
-    if (isLarge) {
-      meter.computedArguments(call, rows.count(), meter.nanos() - startNanos);
-    }
     for (Column column : columns) {
       byte[] marks = column.marks();
       for (int row = 0; marks != null && row < marks.length; row++) {
@@ -124,23 +112,11 @@ public final class Boxed implements Kernel {
   }
 
   /** Marks the rows from {@code first} on, if there are any, as never computed. */
-  private static Column stopped(Result result, int first, Rows rows) {
+  static Column stopped(Result result, int first, Rows rows) {
     for (int row = first; row < rows.count(); row++) {
       result.raise(row, Marks.halted());
     }
     return result.build();
-  }
-
-  /** Counts the calls in an expression, but stops once it has found {@code enough}. */
-  private static int countCalls(Expr expression, int enough) {
-    if (!(expression instanceof Expr.Call outer)) {
-      return 0;
-    }
-    int count = 1;
-    for (int place = 0; place < outer.arguments().size() && count < enough; place++) {
-      count += countCalls(outer.arguments().get(place), enough - count);
-    }
-    return count;
   }
 
   /** Fills one cell. If that is long, it says by how much it is longer than what was read. */

@@ -14,17 +14,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The kernels that compare values. Both sides are always held alike. */
 public final class Comparisons {
   private Comparisons() {}
-
-  /** A strict test of a text, such as a match with a constant pattern. */
-  public static Kernel testText(Expr text, Predicate<String> test) {
-    return new ColumnTest.Satisfies(Kernels.compile(text), cell -> test.test((String) cell));
-  }
 
   static Kernel compare(Comparison comparison, Expr left, Expr right) {
     Type type = left.type();

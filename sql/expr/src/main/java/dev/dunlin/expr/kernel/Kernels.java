@@ -19,7 +19,7 @@ public final class Kernels {
     return switch (expression) {
       case Expr.Input input -> new InputColumn(input.index());
       case Expr.Literal literal -> new Constant(literal.type().heldAsLong(), literal.cell());
-      case Expr.Call call -> compileCall(call);
+      case Expr.Call call -> LargeCall.meterIfLarge(call, compileCall(call));
       case Expr.Parameter _, Expr.ReadVersion _ ->
           throw new IllegalArgumentException("no value was given for " + expression);
     };
@@ -83,7 +83,7 @@ public final class Kernels {
 
   /** A function that was folded into a constant, or makes no text of its own, needs no limit. */
   private static Kernel limitGrowth(Expr call, Expr limit) {
-    Kernel kernel = compile(call);
+    Kernel kernel = call instanceof Expr.Call made ? compileCall(made) : compile(call);
     return kernel instanceof Boxed boxed && limit instanceof Expr.Literal(Type _, Long characters)
         ? boxed.growingAtMost(characters)
         : kernel;

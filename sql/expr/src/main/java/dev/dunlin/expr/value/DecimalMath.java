@@ -3,6 +3,7 @@ package dev.dunlin.expr.value;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -14,6 +15,8 @@ import java.util.function.Function;
  * with spare digits, and rounds once.
  */
 public final class DecimalMath {
+  private static final int LONG_DIGITS_MIN = 1_000;
+
   private static final int SPARE_DIGITS = 25;
   private static final int ROUGH_DIGITS = 8;
   private static final double LOG10_OF_E = 0.434294481903252;
@@ -94,6 +97,7 @@ public final class DecimalMath {
     BigDecimal result = BigDecimal.ONE;
     BigDecimal square = base;
     for (long rest = Math.abs((long) exponent); rest > 0; rest >>= 1) {
+      checkIfLong(context);
       result = (rest & 1) == 0 ? result : result.multiply(square, context);
       square = rest == 1 ? square : square.multiply(square, context);
     }
@@ -117,15 +121,18 @@ public final class DecimalMath {
     BigDecimal reduced = power.apply(context);
     int halvings = 0;
     for (; reduced.abs().compareTo(NEAR_ZERO) > 0; halvings++) {
+      checkIfLong(context);
       reduced = reduced.divide(BigDecimal.TWO, context);
     }
     BigDecimal sum = BigDecimal.ONE;
     BigDecimal term = reduced;
     for (int n = 2; counts(term, sum, context); n++) {
+      checkIfLong(context);
       sum = sum.add(term, context);
       term = term.multiply(reduced, context).divide(BigDecimal.valueOf(n), context);
     }
     for (int i = 0; i < halvings; i++) {
+      checkIfLong(context);
       sum = sum.multiply(sum, context);
     }
     return sum.setScale(scale, RoundingMode.HALF_UP);
@@ -136,12 +143,14 @@ public final class DecimalMath {
     BigDecimal reduced = value;
     long factor = 2;
     for (; !isNearOne(reduced); factor *= 2) {
+      checkIfLong(context);
       reduced = reduced.round(context).sqrt(context);
     }
     BigDecimal odd = reduced.subtract(BigDecimal.ONE).divide(reduced.add(BigDecimal.ONE), context);
     BigDecimal square = odd.multiply(odd, context);
     BigDecimal sum = odd;
     for (int n = 3; counts(odd, sum, context); n += 2) {
+      checkIfLong(context);
       odd = odd.multiply(square, context);
       sum = sum.add(odd.divide(BigDecimal.valueOf(n), context), context);
     }
@@ -170,5 +179,12 @@ public final class DecimalMath {
 
   private static MathContext context(int digits) {
     return new MathContext(Math.max(digits, 0) + SPARE_DIGITS, RoundingMode.HALF_EVEN);
+  }
+
+  /** One step on so many digits takes long enough to be worth a look at the meter. */
+  private static void checkIfLong(MathContext context) {
+    if (context.getPrecision() > LONG_DIGITS_MIN) {
+      Meter.current().checkWithinValue();
+    }
   }
 }

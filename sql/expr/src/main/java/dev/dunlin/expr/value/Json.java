@@ -79,7 +79,9 @@ public sealed interface Json {
   /** Containment, as {@code @>} has it. At the top, an array also contains each of its scalars. */
   default boolean contains(Json other) {
     return containsNested(
-        this, this instanceof Items && other.isScalar() ? new Items(List.of(other)) : other);
+        this,
+        this instanceof Items && other.isScalar() ? new Items(List.of(other)) : other,
+        new Effort());
   }
 
   /** An object without a key, or an array without a string. */
@@ -159,18 +161,21 @@ public sealed interface Json {
         .toList();
   }
 
-  private static boolean containsNested(@Nullable Json whole, Json part) {
+  private static boolean containsNested(@Nullable Json whole, Json part, Effort effort) {
+    // Comparing two items costs about as much as this many characters.
+    effort.add(32);
     return switch (part) {
       case Members members ->
           whole instanceof Members
               && members.values().entrySet().stream()
-                  .allMatch(
-                      wanted -> containsNested(whole.member(wanted.getKey()), wanted.getValue()));
+                  .allMatch(wanted ->
+                      containsNested(whole.member(wanted.getKey()), wanted.getValue(), effort));
       case Items items ->
           whole instanceof Items held
               && items.values().stream()
                   .allMatch(wanted ->
-                      held.values().stream().anyMatch(found -> containsNested(found, wanted)));
+                      held.values().stream()
+                          .anyMatch(found -> containsNested(found, wanted, effort)));
       default -> whole != null && compareNested(whole, part) == 0;
     };
   }

@@ -55,6 +55,7 @@ public final class LikePattern implements Predicate<String> {
     // After a mismatch it is enough to let the latest % take one more character.
     int retryStep = -1;
     int retryAt = 0;
+    Effort effort = new Effort();
     while (at < text.length()) {
       int character = text.codePointAt(at);
       if (steps[step] == ANY_RUN) {
@@ -69,6 +70,7 @@ public final class LikePattern implements Predicate<String> {
       } else if (retryStep < 0) {
         return false;
       } else {
+        effort.add(at - retryAt);
         retryAt += Character.charCount(text.codePointAt(retryAt));
         at = retryAt;
         step = retryStep;

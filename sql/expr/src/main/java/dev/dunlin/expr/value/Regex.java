@@ -80,6 +80,7 @@ public final class Regex {
 
   /** Lowering moves no character, so a match's places are those of the text itself. */
   private Matcher matcher(String text) {
-    return pattern.matcher(lowered ? Texts.lower(text) : text);
+    return pattern.matcher(
+        Effort.metered(lowered ? Texts.lower(text) : text, pattern.programSize()));
   }
 }

@@ -83,21 +83,25 @@ public final class Texts {
   }
 
   public static int position(String text, String part) {
-    int at = text.indexOf(part);
+    int at = indexOf(text, part, 0, new Effort());
     return at < 0 ? 0 : text.codePointCount(0, at) + 1;
   }
 
   public static String trimStart(String text, String characters) {
+    Effort effort = new Effort();
     int start = 0;
     while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+      effort.add(characters.length());
       start = text.offsetByCodePoints(start, 1);
     }
     return text.substring(start);
   }
 
   public static String trimEnd(String text, String characters) {
+    Effort effort = new Effort();
     int end = text.length();
     while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+      effort.add(characters.length());
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(0, end);
@@ -112,17 +116,20 @@ public final class Texts {
     if (old.isEmpty()) {
       return text;
     }
+    List<String> parts = split(text, old);
     if (replacement.length() > old.length()) {
       long growth = (long) replacement.length() - old.length();
-      checkMadeLength(text.length() + growth * (split(text, old).size() - 1));
+      checkMadeLength(text.length() + growth * (parts.size() - 1));
     }
-    return text.replace(old, replacement);
+    return String.join(replacement, parts);
   }
 
   public static String translate(String text, String from, String to) {
     int[] replacements = to.codePoints().toArray();
     StringBuilder result = new StringBuilder();
+    Effort effort = new Effort();
     for (int character : text.codePoints().toArray()) {
+      effort.add(from.length());
       int at = from.indexOf(character);
       int place = at < 0 ? -1 : from.codePointCount(0, at);
       if (place < replacements.length) {
@@ -231,10 +238,30 @@ public final class Texts {
     return text.substring(text.offsetByCodePoints(0, first), text.offsetByCodePoints(0, last));
   }
 
+  /** A search may compare the whole part at each place, so a long one goes a stretch at a time. */
+  private static int indexOf(String text, String part, int from, Effort effort) {
+    long stretch = Math.max(1, Effort.STEPS_BETWEEN_CHECKS / Math.max(1, part.length()));
+    for (long start = from; start + part.length() <= text.length(); start += stretch) {
+      int found =
+          text.indexOf(
+              part,
+              (int) start,
+              (int) Math.min(text.length(), start + stretch - 1 + part.length()));
+      effort.add((found < 0 ? stretch : found - start) * part.length());
+      if (found >= 0) {
+        return found;
+      }
+    }
+    return -1;
+  }
+
   private static List<String> split(String text, String separator) {
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end = text.indexOf(separator); end >= 0; end = text.indexOf(separator, start)) {
+    Effort effort = new Effort();
+    for (int end = indexOf(text, separator, 0, effort);
+        end >= 0;
+        end = indexOf(text, separator, start, effort)) {
       parts.add(text.substring(start, end));
       start = end + separator.length();
     }
