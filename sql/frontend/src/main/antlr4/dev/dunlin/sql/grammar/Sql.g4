@@ -2,13 +2,14 @@
 //
 // It is parsed with SLL prediction alone, so no choice may depend on which rule called this one.
 // No choice looks past a whole expression or query either: a pass over the tokens has already
-// turned each parenthesis that opens a query into a QUERY_OPEN.
+// turned each parenthesis that opens a query into a QUERY_OPEN, and each that has a field after
+// it into a FIELD_OPEN.
 // Rules named `unsupported...` match only enough of a feature to name it.
 grammar Sql;
 
 options { caseInsensitive = true; }
 
-tokens { QUERY_OPEN }
+tokens { QUERY_OPEN, FIELD_OPEN }
 
 terminated : statement (';' | EOF) ;
 
@@ -311,7 +312,7 @@ operand
   | name '.' '*'                                                               # wholeRow
   | name                                                                       # column
   | QUERY_OPEN query ')'                                                       # scalarQuery
-  | row '.' label                                                              # field
+  | FIELD_OPEN expression ')' '.' label                                        # field
   | row                                                                        # nested
   | operand cast='::' type                                                     # postfixCast
   | operand '[' expression (':' expression)? ']'                               # subscript

@@ -106,7 +106,7 @@ record Expressions(Frame frame) {
               "array_element",
               List.of(bind(subscript.operand()), bind(subscript.expression(0))));
       case FieldContext field ->
-          ArrayRoutines.field(bind(field.row().expression(0)), Names.of(field.label()));
+          ArrayRoutines.field(bind(field.expression()), Names.of(field.label()));
       case BinaryContext binary ->
           routines.call(
               node,

@@ -1,5 +1,7 @@
 package dev.dunlin.sql.syntax;
 
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.sql.grammar.SqlParser;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -42,12 +44,19 @@ final class Predictions {
 
   ParserATNSimulator simulatorFor(Parser parser) {
     return new ParserATNSimulator(parser, SqlParser._ATN, decisions, contexts) {
+      private long ownConfigurations;
+
       @Override
       @SuppressWarnings("ReferenceEquality") // An equal state that is another object was known.
       protected DFAState addDFAState(DFA decision, DFAState state) {
         DFAState kept = super.addDFAState(decision, state);
         if (kept == state) {
           configurations.addAndGet(state.configs.size());
+          ownConfigurations += state.configs.size();
+          if (ownConfigurations > CONFIGURATIONS_MAX) {
+            throw new SqlException(
+                SqlState.LIMIT_EXCEEDED, "the statement is too complex to parse");
+          }
         }
         return kept;
       }

@@ -90,6 +90,12 @@ public final class Tokens {
         }
       } else if (type == SqlLexer.SHUT && !open.isEmpty()) {
         int inner = open.pop();
+        // Otherwise the parser would look ahead to the end of every parenthesis, at a cost of
+        // kilobytes a token.
+        if (tokens.get(at + 1).getText().equals(".")
+            && tokens.get(inner).getType() == SqlLexer.OPEN) {
+          ((WritableToken) tokens.get(inner)).setType(SqlParser.FIELD_OPEN);
+        }
         if (holdsQuery.get(inner) && !open.isEmpty() && open.element() == inner - 1) {
           holdsQuery.set(inner - 1, continuesQuery(next) || next == SqlLexer.SHUT);
           if (continuesQuery(next)) {

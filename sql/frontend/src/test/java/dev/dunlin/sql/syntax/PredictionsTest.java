@@ -22,11 +22,20 @@ class PredictionsTest {
   void everNewShapesOfStatementDoNotGrowTheParserForEver() {
     Random random = new Random(1);
     Predictions first = Predictions.current();
-    for (int count = 0; count < 5_000 && first.equals(Predictions.current()); count++) {
+    for (int count = 0; count < 5_000; count++) {
       assertThat(Sql.parse("SELECT " + expression(random, 4))).hasSize(1);
     }
-    assertThat(first.configurations()).isGreaterThan(Predictions.CONFIGURATIONS_MAX);
-    assertThat(Predictions.current().configurations()).isLessThan(Predictions.CONFIGURATIONS_MAX);
+    assertThat(Predictions.current()).isSameAs(first);
+    assertThat(first.configurations()).isLessThan(Predictions.CONFIGURATIONS_MAX);
+  }
+
+  @Test
+  void nestedParenthesesNeedNoLookingAhead() {
+    String doubled = "a";
+    for (int times = 0; times < 13; times++) {
+      doubled = "(%1$s || %1$s)".formatted(doubled);
+    }
+    assertThat(Sql.parse("SELECT " + doubled)).hasSize(1);
   }
 
   private static String expression(Random random, int depth) {
