@@ -61,6 +61,21 @@ Single runs on four shared cores, with the same statements.
 | Give each function its own time for a row (7559b037) | With a generated filter of very many calls (seed 116), others waited 37 s | The outer call of a large expression answers for all. That seed still takes 12 s, for a reason not yet found |
 | Count any function with a text argument as possibly slow | `date_trunc('hour', at)` then lost its shuffle | Constants do not count |
 
+## What the meters did not see
+
+We made the generator's statements against three node processes of one core, and took thread dumps whenever the other clients had waited. Those cores were shared with other work.
+
+| statement | others waited | cause | then |
+|---|---|---|---|
+| seed 116: a view with `LIKE` over 4,096 characters | 47 s | A constant pattern had a fast kernel of its own, with no meter. We had blamed the size of the expression | 1.5 s |
+| 900 columns of `md5` | 14 s | Each call was within its own time. Nothing added them up for the view, a stopped view's other calls went on, and marking a stopped row searched a list of texts | 2.7 to 5.4 s |
+| seed 123: 8,192 concatenations in parentheses | 10 s | The parser looked ahead to the end of each parenthesis, in case a field followed. It kept over 300 MB of predictions, and a heap of 512 MB needed a full collection | no longer parsed that way |
+| one `LIKE` on a million characters, as a constant | 10 s, and no cancel | It was folded on the session's virtual thread, which held the node's only carrier. `Thread.yield` did not let the others run, and a pause of 1 ms does | 0.2 s |
+| a slow `SELECT` whose table is dropped | the work went on for over 30 s | Only the next scan looked for the table | ends with the drop |
+
+The fourth led us to every function whose steps are the product of two lengths. Each now lets the meter look in after about a million steps. A write of one row had no trial, and a logged write
+cannot be stopped, so now it has one if it computes with text.
+
 ## Who waits for whom
 
 At first all tables were one stage, and so all aggregates of tables were another. Work that was slow but allowed, on any table, held up the views of every table.

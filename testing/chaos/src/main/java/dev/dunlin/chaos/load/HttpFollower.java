@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -14,6 +15,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -51,6 +54,11 @@ final class HttpFollower extends ListFollower {
   }
 
   private void follow(HttpResponse<InputStream> response) throws IOException {
+    // A machine that loses power closes no connection, and a read of the body has no time-out.
+    var _ =
+        CompletableFuture.runAsync(
+            () -> close(response.body()),
+            CompletableFuture.delayedExecutor(Session.SILENCE_SECONDS_MAX, TimeUnit.SECONDS));
     try (BufferedReader in =
         new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
       if (response.statusCode() != HttpURLConnection.HTTP_OK) {
@@ -69,6 +77,14 @@ final class HttpFollower extends ListFollower {
           event.add(line);
         }
       }
+    }
+  }
+
+  private static void close(InputStream body) {
+    try {
+      body.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
