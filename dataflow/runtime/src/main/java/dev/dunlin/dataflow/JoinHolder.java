@@ -312,13 +312,14 @@ final class JoinHolder implements Multiplier {
       return Batch.empty(stores.types);
     }
     Batch rows = Batch.concat(changes);
-    if (lineage.multiplies()) {
-      // Its fuse must count the same pairs however the rows were folded on their way. The readers
-      // of an arrangement have only tables' rows, which nothing folds.
-      return step.storage() == Step.Join.Storage.RIGHT_ARRANGED && !rows.hasDeletes()
-          ? rows
-          : Folding.consolidate(rows);
-    } else if (side != manySide) {
+    if (arrangement != null && (side == 1 || !rows.hasDeletes())) {
+      // It has only tables' rows, which nothing folds, and few of the right ones have a partner.
+      return rows;
+    } else if (lineage.multiplies()) {
+      // Its fuse must count the same pairs however the rows were folded on their way.
+      return Folding.consolidate(rows);
+
+} else if (side != manySide) {
       return rows.hasDeletes() ? Folding.consolidate(withoutUnread(side, stores, rows)) : rows;
     }
     long deleteCount = Arrays.stream(rows.weights()).filter(weight -> weight < 0).count();

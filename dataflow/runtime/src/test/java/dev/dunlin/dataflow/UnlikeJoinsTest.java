@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import java.util.function.LongConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -103,6 +104,40 @@ class UnlikeJoinsTest {
     Operator join = run.plan().nodes().get(run.operators(Step.Join.class).getLast()).operator();
     assertThat(((Step.Join) join.step()).left().getFirst().conditions())
         .anyMatch(condition -> ExprText.describe(condition).contains("= 7"));
+  }
+
+  @Test
+  void manyJoinsTravelInFewSectionsAndRunOnlyForTheirOwnKeys() {
+    CheckedRun run = new CheckedRun(1, 1);
+    int joinCount = 40;
+    for (int join = 0; join < joinCount; join++) {
+      run.add(
+          sql.view(
+              "SELECT x.id, y.id AS other FROM t x JOIN t y ON y.a = x.a AND y.b > x.b WHERE x.s = '%d'"
+                  .formatted(join)));
+    }
+    LongConsumer addOneRowForEachJoin =
+        first -> {
+          BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
+          for (long join = 0; join < joinCount; join++) {
+            rows.add(1, first + join, join, first, Long.toString(join));
+          }
+          run.change(RandomPlans.TABLES.getFirst(), rows.build());
+          run.finish();
+        };
+    addOneRowForEachJoin.accept(0);
+    addOneRowForEachJoin.accept(100);
+    long sectionsBefore = run.cluster().sentSections();
+    addOneRowForEachJoin.accept(200);
+    assertThat(run.cluster().sentSections() - sectionsBefore).isLessThan(joinCount / 4);
+
+    int last = run.operators(Step.Join.class).getLast();
+    long rowsBefore = run.cluster().rowsOf(last);
+    run.change(
+        RandomPlans.TABLES.getFirst(),
+        new BatchBuilder(RandomPlans.TABLE_TYPES, 1).add(1, 1000L, 0L, 1000L, "none").build());
+    run.finish();
+    assertThat(run.cluster().rowsOf(last)).isEqualTo(rowsBefore);
   }
 
   /** Column b is a time that moves on, while some rows come late, early, or are taken back. */
