@@ -319,7 +319,7 @@ final class JoinHolder implements Multiplier {
       // Its fuse must count the same pairs however the rows were folded on their way.
       return Folding.consolidate(rows);
 
-} else if (side != manySide) {
+    } else if (side != manySide) {
       return rows.hasDeletes() ? Folding.consolidate(withoutUnread(side, stores, rows)) : rows;
     }
     long deleteCount = Arrays.stream(rows.weights()).filter(weight -> weight < 0).count();

@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.function.LongConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -9,6 +8,7 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.ExprText;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -77,10 +77,14 @@ final class Outputs {
     return parcels.sections();
   }
 
+  /**
+   * A table keeps its old rows, since a subscriber may lack the only columns in which they differ.
+   */
   private static Batch shortened(Batch changes, RelationId origin, Rules rules) {
     return rules
         .catalog()
         .findByOrigin(origin)
+        .filter(Relation.View.class::isInstance)
         .flatMap(Relation::key)
         .map(key -> Replaces.mark(changes, key))
         .orElse(changes);
