@@ -66,12 +66,12 @@ public final class ClientServer {
       int length = input.readInt();
       int code = input.readInt();
       byte[] start = ByteBuffer.allocate(Long.BYTES).putInt(length).putInt(code).array();
-      Database own = new ConnectionDatabase(database, connection);
+      ConnectionDatabase own = new ConnectionDatabase(database, connection);
       if (HttpServer.isRequest(start)) {
         http.serve(start, connection, own);
       } else if (code == Frames.START_CODE) {
         Principal principal = DirectLogin.run(connection, logins);
-        DirectSession.serve(own, principal, connection, clientMemory, directSeats);
+        DirectSession.serve(own, own::isOutdated, principal, connection, clientMemory, directSeats);
       } else {
         postgres.serve(length, code, connection, own);
       }

@@ -62,7 +62,7 @@ final class ConnectionDatabase extends ForwardingDatabase {
     }
   }
 
-  private boolean isOutdated() {
+  boolean isOutdated() {
     return !tenure().lastsInto(super.tenure());
   }
 

@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** One connection of the Java client. It trusts nothing that it reads. */
@@ -58,6 +59,7 @@ public final class DirectSession {
   private static final Duration FAREWELL = Duration.ofSeconds(2);
 
   private final Database database;
+  private final BooleanSupplier isOutdated;
   private final Principal principal;
   private final ClientConnection connection;
   private final Seats seats;
@@ -74,6 +76,7 @@ public final class DirectSession {
 
   private DirectSession(
       Database database,
+      BooleanSupplier isOutdated,
       Principal principal,
       ClientConnection connection,
       ClientMemory memory,
@@ -82,20 +85,26 @@ public final class DirectSession {
     this.memory = memory;
     reading = memory.open("this request");
     this.database = database;
+    this.isOutdated = isOutdated;
     this.principal = principal;
     this.connection = connection;
     outbox = new Outbox(connection.output());
     feeds = new Feeds(database, principal, outbox);
   }
 
-  /** Serves a connection whose client has logged in, until it ends. */
+  /**
+   * Serves a connection whose client has logged in, until it ends.
+   *
+   * @param isOutdated whether the connection can no longer write, since the node was out
+   */
   public static void serve(
       Database database,
+      BooleanSupplier isOutdated,
       Principal principal,
       ClientConnection connection,
       ClientMemory memory,
       Seats seats) {
-    new DirectSession(database, principal, connection, memory, seats).run();
+    new DirectSession(database, isOutdated, principal, connection, memory, seats).run();
   }
 
   static Response failure(Throwable thrown, String stateIfUnexpected) {
@@ -152,8 +161,8 @@ public final class DirectSession {
   }
 
   /**
-   * Returns only if the client breaks the protocol, is shut out or finds no room, with what to tell
-   * it.
+   * Returns only if the client breaks the protocol, is shut out, must connect again or finds no
+   * room, with what to tell it.
    */
   private SqlException readAll() throws IOException, InterruptedException {
     SlowInput input = new SlowInput(connection.input(), this::speakUp);
@@ -183,6 +192,13 @@ public final class DirectSession {
         Optional<SqlException> shutOut = principal.whyEnded();
         if (shutOut.isPresent()) {
           return shutOut.get();
+        }
+        // To be told that the node is ready would bring a write, which could only be refused.
+        if (request instanceof Request.Ping
+            && isOutdated.getAsBoolean()
+            && database.status().wantsClients()) {
+          return new SqlException(
+              SqlState.UNAVAILABLE, "this node was out of the cluster: connect again");
         }
         handle(call, request);
       }
