@@ -76,6 +76,10 @@ final class Balance {
       // A shard runs on one thread, so even a single one would hold every version up.
       return !draft.isSlow(heir);
     }
+    if (group.weight > 1 && willOwn(heir) == 0) {
+      // A shard runs twice while it splits, which an idle node can afford and a busy one cannot.
+      return willOwn(owner) > group.weight && (long) willOwn(owner) * heirs.size() > totalWeight;
+    }
     return evensOut(group, willOwn(owner), willOwn(heir), totalWeight, heirs.size());
   }
 

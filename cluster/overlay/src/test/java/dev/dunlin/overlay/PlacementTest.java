@@ -137,6 +137,19 @@ class PlacementTest {
   }
 
   @Test
+  void newNodesRelieveTheOldOnesWithoutWaitingForSplits() {
+    Roster roster =
+        next(
+            founded(3, 4, 20, false),
+            Set.of(),
+            IntStream.range(3, 20).mapToObj(node -> start(node, 20)).toList());
+    Ring ring = new Ring(Placement.next(roster, reports(roster)).orElseThrow());
+    assertThat(List.of(0, 1, 2))
+        .allMatch(
+            old -> ring.ownedBy(new NodeId(old)).stream().mapToDouble(Shard::share).sum() < 0.09);
+  }
+
+  @Test
   void aFailureSplitsNothing() {
     Roster roster = settle(next(founded(5, 1, 5, false), Set.of(new NodeId(2)), List.of()));
     assertThat(roster.shards()).hasSize(5);

@@ -13,7 +13,7 @@ enum Urgency {
   STOP(50_000),
 
   /** In an overload no shadow keeps up, and these must still come to an end. */
-  DRAIN_OR_SPLIT(30_000),
+  DRAIN_OR_SPLIT(90_000),
 
   /** A node that cannot keep up with a shard would hold the whole cluster up as its owner. */
   BALANCE(300_000);
