@@ -51,12 +51,16 @@ class DiskGrowthTest {
     console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
     console.define(database, "CREATE MATERIALIZED VIEW c AS SELECT v, count(*) FROM t GROUP BY v");
 
-    long early = mostBytesIn(20);
-    mostBytesIn(30);
-    long late = mostBytesIn(10);
+    bytesIn(8);
+    LongSummaryStatistics early = bytesIn(16);
+    bytesIn(24);
+    LongSummaryStatistics late = bytesIn(16);
 
-    // Outcomes go too. This is room for a quarter of them, since merges come at uneven times.
-    assertThat(late - early).isLessThan(OUTCOME_BYTES_MAX * WRITES_PER_MINUTE * 10);
+    // Outcomes go too. This is room for a tenth of them, since merges come at uneven times.
+    assertThat(late.getAverage() - early.getAverage())
+        .isLessThan((double) OUTCOME_BYTES_MAX * WRITES_PER_MINUTE * 4);
+    // A peak depends on which merges happen to coincide.
+    assertThat(late.getMax()).isLessThan(2 * early.getMax());
     assertThat(console.countRows(database, "SELECT * FROM c")).isEqualTo(40);
   }
 
@@ -122,8 +126,8 @@ class DiskGrowthTest {
     return (long) sizes.getAverage();
   }
 
-  private long mostBytesIn(int minutes) {
-    long most = 0;
+  private LongSummaryStatistics bytesIn(int minutes) {
+    LongSummaryStatistics sizes = new LongSummaryStatistics();
     for (int write = 0; write < minutes * WRITES_PER_MINUTE; write++) {
       String value = "x".repeat(200) + ++sequence;
       String rows =
@@ -136,9 +140,9 @@ class DiskGrowthTest {
           "INSERT INTO t VALUES " + rows + " ON CONFLICT (k) DO UPDATE SET v = excluded.v");
       console.scheduler.runFor(60_000_000 / WRITES_PER_MINUTE);
       for (Machine machine : console.cluster.machines()) {
-        most = Math.max(most, machine.drives().stream().mapToLong(Drive::totalBytes).sum());
+        sizes.accept(machine.drives().stream().mapToLong(Drive::totalBytes).sum());
       }
     }
-    return most;
+    return sizes;
   }
 }
