@@ -166,13 +166,11 @@ public final class ShardWorker {
         warmer.finishAt(
             manifests.remove(),
             rules,
-            () ->
-                queueLoad(
-                    new Restorer(state, manifest, rules, (store, rows) -> load(store, rows, rules)),
-                    () -> {
-                      loaded(manifest.cut(), rules);
-                      turns.tellHub(done);
-                    })));
+            () -> {
+              readHalts(manifest, rules, (store, rows) -> flow.load(rules.plan(), store, rows));
+              loaded(manifest.cut(), rules);
+              turns.tellHub(done);
+            }));
   }
 
   /** Brings its caches up to a safe cut, before it is opened. {@code done} runs on the hub. */
@@ -187,19 +185,20 @@ public final class ShardWorker {
     turns.submit(() -> {
       Manifest offered = manifests.remove();
       if (offeredCut < firstOwnEpoch && finishedRules != null) {
-        Restorer.findHalts(
-            offered,
-            finishedRules,
-            settings,
-            (store, rows) -> flow.inheritHalts(Store.idOf(store), rows));
+        readHalts(offered, finishedRules, flow::inheritHalts);
       }
       offeredCut = offered.cut();
       state.offer(offered);
     });
   }
 
-  private void load(long store, Batch rows, Rules rules) {
-    flow.load(rules.plan(), Store.idOf(store), rows);
+  /** Halts are the only stores that a shard keeps whole in memory. They are few, and small. */
+  private void readHalts(Manifest manifest, Rules rules, BiConsumer<Long, Batch> out) {
+    for (long store : manifest.stores()) {
+      if (Store.isLoaded(store, rules)) {
+        manifest.scan(store, settings, rows -> out.accept(Store.idOf(store), rows));
+      }
+    }
   }
 
   private void loaded(long through, Rules rules) {
@@ -419,16 +418,6 @@ public final class ShardWorker {
     } catch (MalformedException _) {
       return null;
     }
-  }
-
-  private void queueLoad(Restorer restorer, Runnable done) {
-    turns.addSlice(() -> {
-      if (restorer.advance()) {
-        queueLoad(restorer, done);
-      } else {
-        done.run();
-      }
-    });
   }
 
   private void queueAdvance() {
