@@ -102,6 +102,29 @@ class AggregationTest {
   }
 
   @Test
+  void windowsThatHaveExpiredLeaveTheCacheBeforeTheyGoQuiet() {
+    List<Type> types = List.of(Type.BIGINT, Type.TIMESTAMP);
+    Aggregation aggregation = new Aggregation(types, 2, List.of(countRows()));
+    StoredOperator state = StoredOperator.of(aggregation, 2, 1, true, SegmentSettings.DEFAULT);
+    long[] mostBytes = new long[2];
+    for (long window = 0; window < 60; window++) {
+      BatchBuilder rows = new BatchBuilder(types, 0);
+      for (long key = 0; key < 100; key++) {
+        rows.add(1, key, window);
+        if (window >= 3) {
+          rows.add(-1, key, window - 3);
+        }
+      }
+      state.apply(input(aggregation.partials(rows.build())));
+      int part = window < 12 ? 0 : 1;
+      mostBytes[part] = Math.max(mostBytes[part], state.state().bytes());
+    }
+    assertThat(mostBytes[1]).isLessThanOrEqualTo(mostBytes[0]);
+    state.apply(input(aggregation.partials(Rows.batch(types, row(7L, 50L), 1))));
+    assertThat(state.result.weights).hasSize(301).containsKey(row(7L, 50L, 1L));
+  }
+
+  @Test
   void aNewOwnerSoonHasTheCurrentWindowAndNoOther() {
     List<Type> types = List.of(Type.BIGINT, Type.TIMESTAMP);
     Aggregation aggregation = new Aggregation(types, 2, List.of(countRows()));

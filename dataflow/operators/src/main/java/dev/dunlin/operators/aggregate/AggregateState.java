@@ -207,6 +207,7 @@ public final class AggregateState implements OperatorState, Warmable {
       summaries.save(table, touched, before, stores);
     }
     table.dropCopies();
+    cache.dropEmptied(touched, groups::hasRows);
     cache.bound();
   }
 

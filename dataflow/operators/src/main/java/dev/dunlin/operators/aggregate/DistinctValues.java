@@ -62,6 +62,7 @@ final class DistinctValues {
       long after = table.addNumber(ids[row], WEIGHT, change);
       presence[row] = (after != 0 ? 1L : 0L) - (after != change ? 1L : 0L);
     }
+    cache.dropEmptied(ids, id -> table.number(id, WEIGHT) != 0);
     cache.bound();
     return presence;
   }

@@ -41,6 +41,9 @@ public final class KeyCache {
   /** Bounds the pause in which the cache is filled. */
   private static final long FILL_ROWS_MAX = 250_000;
 
+  /** Fewer keys with no rows are not worth a pass over the table. */
+  private static final int EMPTIED_KEYS_MIN = 16;
+
   private static final int IDLE_AGES_MAX = 2;
   private static final int SAMPLES = 16;
   private static final long UNKNOWN = Long.MAX_VALUE;
@@ -60,6 +63,7 @@ public final class KeyCache {
   /** Every key that a later epoch has changed is in the table. Unknown until the next call. */
   private long intactAfter = UNKNOWN;
 
+  private long emptiedCount;
   private long calls;
   private long callsWhenAged;
   private int idleAges;
@@ -237,6 +241,22 @@ public final class KeyCache {
       intactAfter = UNKNOWN;
       return false;
     });
+  }
+
+  /**
+   * Hears of the keys that a call has used, and lets go of those with no rows once they may be half
+   * of all. Under a retention, whole windows would otherwise stay until they had gone quiet.
+   */
+  public void dropEmptied(int[] used, IntPredicate hasRows) {
+    for (int id : used) {
+      emptiedCount += hasRows.test(id) ? 0 : 1;
+    }
+    if (emptiedCount > Math.max(EMPTIED_KEYS_MIN, table.size() / 2)) {
+      emptiedCount = 0;
+      // The stores have none of these keys either, so the same windows stay complete.
+      table.retain(hasRows);
+      intactAfter = UNKNOWN;
+    }
   }
 
   public void clear() {
