@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** An operator whose state is in the shard's state tree: any but a table, constants or a join. */
 class StateHolder implements Holder {
   /** Larger input is applied in slices, so that other work gets its turns. */
-  private static final int SLICE_ROWS = 4_096;
+  static final int SLICE_ROWS = 4_096;
 
   OperatorState state;
 

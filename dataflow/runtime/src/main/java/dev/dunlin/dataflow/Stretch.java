@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Batch;
@@ -108,7 +110,7 @@ final class Stretch {
     if (portions.isEmpty()) {
       return shares.isEmpty()
           ? 0
-          : OPERATOR_COST_ROWS + storeShare(shares.keySet().iterator().next());
+          : OPERATOR_COST_ROWS + storeSlice(shares.keySet().iterator().next());
     }
     isSplitting = true;
     offload.run(
@@ -130,7 +132,9 @@ final class Stretch {
         split(lane.nextPortion()).run();
       }
     }
-    storeShare(operator.number());
+    while (shares.containsKey(operator.number())) {
+      storeSlice(operator.number());
+    }
   }
 
   /** One operator's input in the epochs up to a version. */
@@ -168,19 +172,25 @@ final class Stretch {
     };
   }
 
-  private long storeShare(int number) {
-    List<InputPart> share = shares.remove(number);
+  /** Stores a slice of an operator's share, and says about how many rows that had. */
+  private long storeSlice(int number) {
+    List<InputPart> share = shares.get(number);
     Running operator = operators.get(number);
-    if (share == null || operator == null) {
+    if (operator == null) {
+      shares.remove(number);
       return 0;
     }
     StateHolder holder = (StateHolder) operator.holder;
+    long count = InputPart.rowCount(requireNonNull(share));
     share.forEach(part -> holder.add(part.number(), part.rows()));
-    while (holder.absorb(lastEpoch)) {
-      // A share has few slices.
+    // The holder has the rest now. An empty share marks that it is not done.
+    share.clear();
+    operator.rowCount += count;
+    if (holder.absorb(lastEpoch)) {
+      return StateHolder.SLICE_ROWS;
     }
+    shares.remove(number);
     operator.weigh();
-    operator.rowCount += InputPart.rowCount(share);
-    return InputPart.rowCount(share);
+    return count;
   }
 }
