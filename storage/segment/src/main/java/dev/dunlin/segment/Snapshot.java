@@ -77,16 +77,26 @@ public final class Snapshot {
     return weights;
   }
 
-  /** Gives the rows whose keys hash onto an arc, a few thousand at a time. */
+  /**
+   * Gives the rows whose keys hash onto an arc: a few thousand at a time, or up to a memtable's
+   * worth of some times.
+   */
   public void scan(Arc arc, Consumer<Batch> out) {
-    cursor(arc).forEachRemaining(out);
+    // Each step reads a block of every run. One that decodes few of its rows can afford to be long.
+    SegmentSettings settings = rows.settings();
+    cursor(arc, times.equals(TimeRange.ALL) ? settings.stepRows() : settings.memtableRows())
+        .forEachRemaining(out);
   }
 
   /** The same in steps. A key's rows come one after another, but may span steps. */
   public RowCursor cursor(Arc arc) {
+    return cursor(arc, rows.settings().stepRows());
+  }
+
+  private RowCursor cursor(Arc arc, int stepRows) {
     return new RowCursor(
         this::sources,
-        rows.settings().stepRows(),
+        stepRows,
         Positions.first(arc.from()),
         Math.clamp(arc.to() - arc.from(), 0, Arc.TURN) * Positions.KEY_SPAN,
         UnaryOperator.identity());
