@@ -1,19 +1,20 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.Increment;
+import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class CacheWarmer {
 
   private record Goal(Manifest manifest, Rules rules, boolean isLast, Runnable done) {}
 
+  /** The first increment, and what gives it to the operators. */
+  private record UnderWay(Increment.Reader rows, BooleanSupplier steps) {}
+
   private final Shard shard;
   private final StateTree state;
   private final ShardFlow flow;
@@ -41,15 +45,15 @@ final class CacheWarmer {
   private final Turns turns;
   private final Deque<Goal> goals = new ArrayDeque<>();
 
-  /** Those that lead to the first goal. The first is under way if there are steps. */
+  /** Those that lead to the first goal. */
   private final Deque<Increment> increments = new ArrayDeque<>();
 
-  private @Nullable BooleanSupplier steps;
+  private @Nullable UnderWay underWay;
 
   /** The stores of the tables that those increments wrote to. Every write asks their filters. */
-  private final SequencedSet<Long> writtenTables = new LinkedHashSet<>();
+  private final SequencedMap<Long, Layout> writtenTables = new LinkedHashMap<>();
 
-  /** What the tree reads. It is released here, since each increment extends it. */
+  /** That of the last goal. It is released here, since the tree extends it by each increment. */
   private Manifest base = Manifest.EMPTY;
 
   private int restCuts = REST_CUTS_MIN;
@@ -120,8 +124,11 @@ final class CacheWarmer {
     } else if (isAwaited || writtenTables.isEmpty()) {
       reach(goals.getFirst());
       return;
-    } else if (!state.loadIndex(writtenTables.getFirst())) {
-      writtenTables.removeFirst();
+    } else {
+      Map.Entry<Long, Layout> table = writtenTables.firstEntry();
+      if (!state.prepareLookups(table.getKey(), table.getValue())) {
+        writtenTables.pollFirstEntry();
+      }
     }
     if (!isAwaited && !caches.fitInSpareRoom()) {
       rest();
@@ -130,24 +137,29 @@ final class CacheWarmer {
   }
 
   private void takeIncrement(Rules rules) {
-    if (steps == null) {
+    if (underWay == null) {
       Increment.Reader rows = new Increment.Reader(increments.getFirst(), shard::holds, settings);
-      steps = flow.warm(rules.plan(), rules.watches().views(), rows);
-      Arrays.stream(rows.stores()).filter(Store.TABLE::has).forEach(writtenTables::add);
+      underWay = new UnderWay(rows, flow.warm(rules.plan(), rules.watches().views(), rows));
+      Arrays.stream(rows.stores())
+          .filter(Store.TABLE::has)
+          .forEach(store -> noteWrites(store, rows));
     }
-    if (!steps.getAsBoolean()) {
-      steps = null;
-      Increment taken = increments.removeFirst();
-      readFrom(
-          new Manifest(
-              taken.through(),
-              Lists.concat(base.segments(), List.of(taken.segment())),
-              base.release()));
+    if (!underWay.steps().getAsBoolean()) {
+      state.extend(underWay.rows());
+      increments.removeFirst();
+      underWay = null;
     }
   }
 
+  private void noteWrites(long store, Increment.Reader rows) {
+    Layout layout = rows.layoutOf(store).orElseThrow();
+    long newRows = rows.rowsOf(store).orElseThrow().estimatedWeight();
+    state.noteNewKeys(store, layout, Math.clamp(newRows, 0, Integer.MAX_VALUE));
+    writtenTables.put(store, layout);
+  }
+
   private void rest() {
-    steps = null;
+    underWay = null;
     increments.clear();
     writtenTables.clear();
     flow.dropCaches();

@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -23,6 +24,10 @@ public record Increment(long after, long through, Segment segment) {
       tree.startFrom(manifest);
     }
 
+    Segment segment() {
+      return increment.segment();
+    }
+
     public long after() {
       return increment.after();
     }
@@ -36,9 +41,23 @@ public record Increment(long after, long through, Segment segment) {
       return manifest.stores();
     }
 
+    /** Gives the hash of each row's key. */
+    long[] keyHashes(long store) {
+      LongArrayList hashes = new LongArrayList();
+      layoutOf(store)
+          .ifPresent(layout ->
+              tree.latestSources(store, layout).readKeyHashes(0, Positions.END, hashes::add));
+      return hashes.toArray();
+    }
+
+    /** Empty if the store has no run. */
+    public Optional<Layout> layoutOf(long store) {
+      return manifest.layoutOf(store);
+    }
+
     /** Empty if the store has no run. */
     public Optional<Snapshot> rowsOf(long store) {
-      return manifest.layoutOf(store).map(layout -> tree.open(store, layout).latest());
+      return layoutOf(store).map(layout -> tree.open(store, layout).latest());
     }
   }
 }

@@ -113,8 +113,11 @@ final class KeyFilter {
     }
   }
 
-  /** Builds a part if one is due and paid for. The sources are those of the latest version. */
-  void tend(Supplier<Sources> latest) {
+  /**
+   * Builds a part if one is due and paid for, and says whether it did. The sources are those of the
+   * latest version.
+   */
+  boolean tend(Supplier<Sources> latest) {
     cache.trim();
     if (isInUse() && cache.isOverfull()) {
       dropLastPart();
@@ -122,11 +125,11 @@ final class KeyFilter {
     boolean isPassOver = builtCount == parts.length;
     if ((isPassOver && room > 0)
         || credit <= (long) BLOCK_COST * runCount + Math.min(rowCount, partRows)) {
-      return;
+      return false;
     }
 
     if (!cache.hasRoomForFilters(BloomFilter.bytesFor(2 * Math.min(rowCount, partRows)))) {
-      return;
+      return false;
     }
     Sources sources = latest.get();
     rowCount = sources.rowCount();
@@ -134,6 +137,7 @@ final class KeyFilter {
       startPass();
     }
     build(sources);
+    return true;
   }
 
   void clear() {

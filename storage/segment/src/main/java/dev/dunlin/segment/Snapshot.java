@@ -171,7 +171,7 @@ public final class Snapshot {
 
   private int[] screen(long[] keyHashes) {
     KeyFilter filter = rows.keyFilter();
-    filter.tend(() -> rows.sources(Long.MAX_VALUE, TimeRange.ALL));
+    var _ = filter.tend(() -> rows.sources(Long.MAX_VALUE, TimeRange.ALL));
     return filter.mayHave(keyHashes);
   }
 

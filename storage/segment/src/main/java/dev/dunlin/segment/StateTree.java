@@ -4,7 +4,9 @@ import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.cursors.LongObjectCursor;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Offload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,10 +85,36 @@ public final class StateTree {
 
   /** Starts from a cut, and forgets all that has been added. It has had no cut of its own. */
   public void startFrom(Manifest manifest) {
+    // Two manifests of one cut add up to the same rows.
+    if (manifest.cut() != files.manifest().cut()) {
+      dropKeyFilters(_ -> true);
+    }
+    restart(manifest);
+  }
+
+  /**
+   * As {@link #startFrom}, for the end of an increment that follows the present cut. The present
+   * manifest is released, so its files must be held open in another way.
+   */
+  public void extend(Increment.Reader increment) {
+    Manifest before = files.manifest();
+    check(increment.after() == before.cut(), "an increment does not follow the tree's cut");
+    for (LongObjectCursor<KeyFilter> filter : keyFilters) {
+      if (filter.value.isInUse()) {
+        filter.value.add(increment.keyHashes(filter.key));
+      }
+    }
+    restart(
+        new Manifest(
+            increment.through(),
+            Lists.concat(before.segments(), List.of(increment.segment())),
+            () -> {}));
+  }
+
+  private void restart(Manifest manifest) {
     check(generations.size() == 1 && offered.isEmpty(), "the tree has been in use");
     generations.getFirst().memtables.forEach(this::remove);
     due.clear();
-    dropKeyFilters(_ -> true);
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
     readableFrom = manifest.cut();
@@ -239,10 +267,23 @@ public final class StateTree {
     }
   }
 
+  /** Counts as lookups of so many new keys, which another owner of the shard has made. */
+  public void noteNewKeys(long store, Layout layout, int count) {
+    keyFilter(store).noteLookup(latestSources(store, layout), count);
+  }
+
   /**
-   * Loads some of a store's indexes and filters ahead of its reads, and says if more may be left.
+   * Does a step of what lookups in a store would have to do first, and says if more may be left.
    */
-  public boolean loadIndex(long store) {
+  public boolean prepareLookups(long store, Layout layout) {
+    return loadIndex(store) || keyFilter(store).tend(() -> latestSources(store, layout));
+  }
+
+  Sources latestSources(long store, Layout layout) {
+    return sources(store, layout, Long.MAX_VALUE, TimeRange.ALL);
+  }
+
+  private boolean loadIndex(long store) {
     int pagesLeft = STEP_PAGES;
     for (Run run : files.runsOf(store)) {
       pagesLeft -= run.loadPages(pagesLeft);
