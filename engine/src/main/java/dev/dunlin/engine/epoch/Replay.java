@@ -87,7 +87,10 @@ final class Replay {
       if (residents.isRestored(resident, start.safeCut()) && connected.add(resident.id())) {
         repeatedEpochs = Math.max(repeatedEpochs, start.firstLive() - 2 - resident.closed());
         log.seek(resident.id(), resident.closed(), resident.inputsTaken());
-        resident.worker().connect(trunk, ring, start.neededAfter().values(), start.firstFed());
+        resident
+            .worker()
+            .connect(
+                trunk, ring, start.neededAfter().values(), start.firstLive(), start.firstFed());
       }
     }
   }

@@ -26,7 +26,9 @@ public final class Straggling {
   /** About 2.4 times the usual cost. Sound machines of one type differ by up to 1.8 times. */
   private static final long SLOW_STEPS_MIN = 10;
 
-  private static final double BUSY_PART_MIN = 0.7;
+  /** On a sound machine that is short of cores, waits for one take this to about 0.75. */
+  private static final double BUSY_PART_MIN = 0.9;
+
   private static final double SATURATED_PART_MIN = 0.95;
 
   /**
@@ -39,6 +41,9 @@ public final class Straggling {
 
   /** A node that has gained a shard is not judged yet, since its compiler may still be busy. */
   private static final long SETTLING_MILLIS = 30_000;
+
+  /** It takes this many times as long while epochs are late, as they are after a cold start. */
+  private static final int LATE_SETTLING_FACTOR = 4;
 
   /**
    * A slow node owns nothing, so nothing shows when it is quick again. Its mark just ends, and it
@@ -85,7 +90,10 @@ public final class Straggling {
     lastShare = share;
     boolean hasLateEpochs = longestEpochMillis >= LATE_MILLIS_MIN;
     longestEpochMillis = 0;
-    restMillis = Math.max(hasGained ? SETTLING_MILLIS : 0, restMillis - windowMillis);
+    restMillis =
+        Math.max(
+            hasGained ? SETTLING_MILLIS : 0,
+            restMillis - (hasLateEpochs ? windowMillis / LATE_SETTLING_FACTOR : windowMillis));
     if (restMillis > 0) {
       slowWindows = 0;
       return;

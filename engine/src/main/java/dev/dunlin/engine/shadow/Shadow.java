@@ -226,7 +226,7 @@ final class Shadow {
             task.run();
           }
         };
-    resident.worker().connect(trunk, ring, neededAfter, Long.MAX_VALUE);
+    resident.worker().connect(trunk, ring, neededAfter, ledger.current(), Long.MAX_VALUE);
   }
 
   private boolean isDue(Step step) {

@@ -5,6 +5,7 @@ import dev.dunlin.core.ShardId;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a shard's rows over its {@link Connection}, and again over each later one. */
@@ -35,6 +36,11 @@ final class Sender {
   /** Earlier connections get nothing more. Call on the hub, ahead of {@link #connect}. */
   void announce(Connection next) {
     newest = next;
+  }
+
+  /** Whether it has taken up the newest connection. */
+  boolean isUpToDate() {
+    return Objects.equals(connection, newest);
   }
 
   /** Takes up a connection, and sends again what some shard lacks. */

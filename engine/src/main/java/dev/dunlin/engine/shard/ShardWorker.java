@@ -222,16 +222,19 @@ public final class ShardWorker {
    * more, and waiting questions are dropped.
    *
    * @param neededAfter for each shard of the ring, an epoch that it has finished
+   * @param firstLive the first epoch that no shard had closed
    * @param firstFeedEpoch the first epoch whose changes go to subscribers' nodes
    */
-  public void connect(Trunk trunk, Ring ring, long[] neededAfter, long firstFeedEpoch) {
+  public void connect(
+      Trunk trunk, Ring ring, long[] neededAfter, long firstLive, long firstFeedEpoch) {
     Connection next = new Connection(trunk, ring, neededAfter, firstFeedEpoch);
     sender.announce(next);
     turns.submit(() -> {
       questions.dropAll();
-      firstOwnEpoch = firstFeedEpoch;
+      // A shadow feeds nobody, and saves nothing.
+      firstOwnEpoch = Math.max(firstLive, firstFeedEpoch);
       sender.connect(next);
-      catchUp.begin(firstFeedEpoch);
+      catchUp.begin(firstLive);
     });
   }
 
@@ -325,7 +328,14 @@ public final class ShardWorker {
 
   /** As {@link #ask}, for a question that takes next to no time: it passes the queue if it can. */
   public void lookUp(Message.Ask ask, Allowance allowance) {
-    turns.submitNext(() -> questions.lookUp(ask, allowance));
+    turns.submitNext(() -> {
+      if (sender.isUpToDate()) {
+        questions.lookUp(ask, allowance);
+      } else {
+        // The connection that waits in the queue would drop it with the last term's questions.
+        ask(ask, allowance);
+      }
+    });
   }
 
   /** Tells the hub what the flow has found, and how many rows each table has here. */

@@ -18,7 +18,7 @@ class StragglingTest {
 
   @BeforeEach
   void settle() {
-    run(61, 300, 300, 300, 300, 300);
+    run(121, 300, 300, 300, 300, 300);
   }
 
   @Test
@@ -37,6 +37,7 @@ class StragglingTest {
     run(30, 450, 999, 999, 450, 450);
     run(4, 300, 900, 900, 900, 900);
     run(30, 50, 200, 200, 200, 200);
+    run(30, 280, 750, 750, 750, 750);
     run(30, 480, 960, 960, 960, 960);
     assertThat(marks).isEmpty();
   }
@@ -50,7 +51,7 @@ class StragglingTest {
 
   @Test
   void aNodeThatHasJustInheritedAShardIsNotJudged() {
-    run(30, 300, 900, 900, 900, 900, 900);
+    run(120, 300, 900, 900, 900, 900, 900);
     assertThat(marks).isEmpty();
     run(5, 300, 900, 900, 900, 900, 900);
     assertThat(marks).containsExactly(true);
@@ -60,7 +61,7 @@ class StragglingTest {
   void aNodeThatIsSlowAgainStaysMarkedLongerEachTime() {
     run(5, 300, 900, 900, 900, 900);
     run(70, 300);
-    run(35, 300, 900, 900, 900, 900);
+    run(125, 300, 900, 900, 900, 900);
     run(239, 300);
     assertThat(marks).containsExactly(true, false, true);
     run(1, 300);
@@ -75,7 +76,7 @@ class StragglingTest {
       TreeMap<Long, Long> costs = new TreeMap<>(Map.of(other.cost().orElseThrow(), 4L));
       node.cost().ifPresent(cost -> costs.merge(cost, 1L, Long::sum));
       node.heard(costs);
-      node.waited(epochMillis);
+      node.waited(ownMillis.length == 0 ? 0 : epochMillis);
       node.measured(work(ownMillis), 1_000);
     }
   }

@@ -44,7 +44,7 @@ final class Exchange implements ShardWorker.Trunk {
   }
 
   void connect(ShardWorker worker) {
-    worker.connect(this, script.ring, neededAfter, firstFeedEpoch);
+    worker.connect(this, script.ring, neededAfter, firstFeedEpoch, firstFeedEpoch);
   }
 
   void end() {

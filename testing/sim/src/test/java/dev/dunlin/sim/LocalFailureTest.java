@@ -11,6 +11,7 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +98,25 @@ class LocalFailureTest {
     assertThat(roster().shards()).hasSize(20);
     assertThat(longestWaitMicros).isLessThan(SECOND / 10);
     requireAllSaved();
+  }
+
+  /** Only the shards that have yet to answer are asked again, as lookups, which pass the queue. */
+  @Test
+  void aLongReadOnABusyNodeOutlivesAChangeOfOwners() {
+    console.write(
+        database,
+        1_000_000,
+        IntStream.range(0, 60_000)
+            .mapToObj(key -> "(" + -key + ")")
+            .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
+    writeFor(1);
+    cluster.processes().get(1).stallWorkers(3 * SECOND);
+    Statement.Select select = (Statement.Select) Console.bind(database, "SELECT count(*) FROM t");
+    CompletableFuture<Database.Answer> read = database.read(select.query(), 0, true);
+    console.scheduler.runFor(SECOND / 2);
+    cluster.stop(troubled, Cluster.Ending.KILL);
+    console.scheduler.runFor(10 * SECOND);
+    assertThat(read).isCompleted();
   }
 
   @Test
