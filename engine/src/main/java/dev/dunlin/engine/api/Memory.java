@@ -1,6 +1,7 @@
 package dev.dunlin.engine.api;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 
 /**
  * A node's heap, and the share of it that each use may take. The shares add up to more than the
@@ -8,13 +9,25 @@ import java.util.function.BooleanSupplier;
  *
  * @param cacheBytesMax what the caches of all shards may take together
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
+ * @param cacheShare how much of their most the caches may have at present, from 0 to 1. Any thread
+ *     may ask
  */
-public record Memory(long heapBytes, long cacheBytesMax, BooleanSupplier isNearlyFull) {
+public record Memory(
+    long heapBytes, long cacheBytesMax, BooleanSupplier isNearlyFull, DoubleSupplier cacheShare) {
   /** What an idle node holds, with room for the buffers of a load and a compaction. */
   private static final long FIXED_BYTES = 64L << 20;
 
   public Memory(long heapBytes, BooleanSupplier isNearlyFull) {
-    this(heapBytes, stateBytesMax(heapBytes) / 6 * 5, isNearlyFull);
+    this(heapBytes, isNearlyFull, () -> 1);
+  }
+
+  public Memory(long heapBytes, BooleanSupplier isNearlyFull, DoubleSupplier cacheShare) {
+    this(heapBytes, stateBytesMax(heapBytes) / 6 * 5, isNearlyFull, cacheShare);
+  }
+
+  /** What the caches may take now. */
+  public long cacheBytes() {
+    return (long) (cacheShare.getAsDouble() * (double) cacheBytesMax);
   }
 
   /** What caches may take if they cannot be evicted, since every epoch needs them whole. */
@@ -24,7 +37,7 @@ public record Memory(long heapBytes, long cacheBytesMax, BooleanSupplier isNearl
 
   /** The same, but with less room for caches. */
   public Memory cachingAtMost(long bytes) {
-    return new Memory(heapBytes, Math.min(cacheBytesMax, bytes), isNearlyFull);
+    return new Memory(heapBytes, Math.min(cacheBytesMax, bytes), isNearlyFull, cacheShare);
   }
 
   private static long stateBytesMax(long heapBytes) {

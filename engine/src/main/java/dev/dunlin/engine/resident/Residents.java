@@ -84,7 +84,7 @@ public final class Residents {
       Loop hub,
       List<WorkerThread> threads,
       Memory memory) {
-    cacheBudget = new CacheBudget(memory.cacheBytesMax());
+    cacheBudget = new CacheBudget(memory::cacheBytes);
     this.memory = memory;
     this.ledger = ledger;
     this.lifetimes = lifetimes;

@@ -5,6 +5,7 @@ import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.segment.StateTree;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The memory that all caches of a node's shards share: the filters and indexes of their segments,
@@ -12,11 +13,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * others leave room.
  */
 public final class CacheBudget {
-  private final long bytesMax;
+  private final LongSupplier bytesMax;
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile int shardCount = 1;
 
-  public CacheBudget(long bytesMax) {
+  public CacheBudget(LongSupplier bytesMax) {
     this.bytesMax = bytesMax;
   }
 
@@ -42,14 +43,14 @@ public final class CacheBudget {
     }
 
     long shareBytes() {
-      return bytesMax / shardCount;
+      return bytesMax.getAsLong() / shardCount;
     }
 
     /** Weighs the caches, evicts what is too much, and says how much the shard then holds. */
     long settle(long otherBytes) {
       long operatorBytes = flow.bytes();
       hold(otherBytes + operatorBytes + state.cacheBytes());
-      long excessBytes = Math.min(usedBytes.get() - bytesMax, heldBytes - shareBytes());
+      long excessBytes = Math.min(usedBytes.get() - bytesMax.getAsLong(), heldBytes - shareBytes());
 
       // A little more goes, so that the next epochs need not evict again.
       Eviction eviction =
@@ -68,7 +69,7 @@ public final class CacheBudget {
       hold(flow.bytes() + state.cacheBytes());
       state.limitCache(shareBytes() / 2);
       // The rest is for the running shards to grow into until the next cut.
-      return usedBytes.get() <= bytesMax / 8 * 7;
+      return usedBytes.get() <= bytesMax.getAsLong() / 8 * 7;
     }
 
     /**

@@ -11,7 +11,8 @@ import java.util.List;
 /**
  * The last defence against running out of memory, for whatever the engine's own counts miss. Only a
  * full collection tells live objects from garbage, and it stops the node. So one is asked for only
- * when the collector is about to need it anyway.
+ * when the collector is about to need it anyway. What it finds also sizes the caches, which give
+ * way to all that is not counted.
  */
 final class HeapWatch implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(HeapWatch.class.getName());
@@ -24,6 +25,17 @@ final class HeapWatch implements AutoCloseable {
   private static final double SUSPECT_SHARE = 0.9;
   private static final double FULL_SHARE = 0.75;
 
+  /** With more than this alive, the collector cannot keep up without full collections. */
+  private static final double ROOMY_SHARE = 0.55;
+
+  /** Of the heap, which the caches take at their most. */
+  private static final double CACHES_SHARE = 0.35;
+
+  private static final double CACHE_SHARE_MIN = 0.4;
+
+  /** For each pause. From their least, the caches are back at their most in ten minutes. */
+  private static final double CACHE_SHARE_REGAINED = 0.0001;
+
   /** Those where objects end up, as opposed to the nurseries. */
   static final List<MemoryPoolMXBean> OLD_POOLS =
       ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -32,17 +44,22 @@ final class HeapWatch implements AutoCloseable {
 
   private final Watcher watcher;
   private volatile boolean isNearlyFull;
+  private volatile double cacheShare = 1;
 
   HeapWatch(Guard guard) {
     watcher =
         new Watcher(
             "heap-watch",
             guard,
-            () -> isNearlyFull || usedShare() > SUSPECT_SHARE ? collect() : PAUSE);
+            () -> isNearlyFull || usedShare() > SUSPECT_SHARE ? collect() : pause());
   }
 
   boolean isNearlyFull() {
     return isNearlyFull;
+  }
+
+  double cacheShare() {
+    return cacheShare;
   }
 
   @Override
@@ -50,11 +67,21 @@ final class HeapWatch implements AutoCloseable {
     watcher.close();
   }
 
+  private Duration pause() {
+    setCacheShare(cacheShare + CACHE_SHARE_REGAINED);
+    return PAUSE;
+  }
+
+  private void setCacheShare(double share) {
+    cacheShare = Math.clamp(share, CACHE_SHARE_MIN, 1);
+  }
+
   /** Returns how long to rest. */
   private Duration collect() {
     long startNanos = System.nanoTime();
     System.gc();
     double used = usedShare();
+    setCacheShare(cacheShare - Math.max(0, used - ROOMY_SHARE) / CACHES_SHARE);
     if (isNearlyFull != used > FULL_SHARE) {
       isNearlyFull = !isNearlyFull;
       LOG.log(

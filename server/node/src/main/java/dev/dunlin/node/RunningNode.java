@@ -190,8 +190,9 @@ public final class RunningNode implements AutoCloseable {
                 options.cores(),
                 options.directory()));
     keep(new HeapWarmer(guard));
+    HeapWatch heap = keep(new HeapWatch(guard));
     Memory memory =
-        new Memory(Runtime.getRuntime().maxMemory(), keep(new HeapWatch(guard))::isNearlyFull)
+        new Memory(Runtime.getRuntime().maxMemory(), heap::isNearlyFull, heap::cacheShare)
             .cachingAtMost(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
     FreeSpace space = keep(new FreeSpace(options.directory(), options.diskReserveBytes(), guard));
     FileScratch scratch = keep(new FileScratch(folder.cold(), space::isFull));

@@ -3,6 +3,7 @@ package dev.dunlin.segment;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.PackedLongs;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Arrays;
@@ -41,9 +42,9 @@ public final class Directory {
     }
   }
 
-  private final Map<Field, long[]> columns;
+  private final Map<Field, PackedLongs> columns;
   private final long[] stores;
-  private final long[] layoutPlaces;
+  private final PackedLongs layoutPlaces;
   private final long[] offsets;
 
   /**
@@ -55,9 +56,11 @@ public final class Directory {
   /** With 0 for any tag, which keeps them few. */
   private final List<Layout> layouts;
 
-  private Directory(Map<Field, long[]> columns, long[] layoutPlaces, List<Layout> layouts) {
+  private Directory(
+      int size, Map<Field, PackedLongs> columns, PackedLongs layoutPlaces, List<Layout> layouts) {
     this.layoutPlaces = layoutPlaces;
-    stores = requireNonNull(columns.get(Field.STORE));
+    stores = new long[size];
+    requireNonNull(columns.remove(Field.STORE)).copyTo(0, size, stores, 0);
     this.columns = columns;
     this.layouts = layouts;
     offsets = new long[size() + 1];
@@ -91,11 +94,11 @@ public final class Directory {
   public static Directory read(ByteSource source, long end, int length) {
     WireReader in = Checksummed.read(source, end - length, length);
     int size = in.readInt();
-    Map<Field, long[]> columns = new EnumMap<>(Field.class);
+    Map<Field, PackedLongs> columns = new EnumMap<>(Field.class);
     for (Field field : Field.values()) {
       columns.put(field, readColumn(size, in));
     }
-    return new Directory(columns, readColumn(size, in), in.readList(Directory::readLayout));
+    return new Directory(size, columns, readColumn(size, in), in.readList(Directory::readLayout));
   }
 
   int size() {
@@ -150,7 +153,7 @@ public final class Directory {
   RunInfo run(int place) {
     return new RunInfo(
         store(place),
-        retag(layouts.get((int) layoutPlaces[place]), get(Field.TAG, place)),
+        retag(layouts.get((int) layoutPlaces.get(place)), get(Field.TAG, place)),
         get(Field.LENGTH, place),
         (int) get(Field.FOOTER_LENGTH, place),
         get(Field.ROW_COUNT, place),
@@ -161,7 +164,7 @@ public final class Directory {
   }
 
   private long get(Field field, int place) {
-    return requireNonNull(columns.get(field))[place];
+    return requireNonNull(columns.get(field)).get(place);
   }
 
   /** Neighbours are often alike, so their differences take a byte or two. */
@@ -173,10 +176,11 @@ public final class Directory {
     }
   }
 
-  private static long[] readColumn(int size, WireReader in) {
+  /** A node has hundreds of directories open, so they are packed in memory too. */
+  private static PackedLongs readColumn(int size, WireReader in) {
     long[] values = new long[size];
     Arrays.setAll(values, place -> in.readLong() + (place == 0 ? 0 : values[place - 1]));
-    return values;
+    return new WireReader(WireWriter.encode(out -> out.writePacked(values))).viewPacked(size);
   }
 
   private static OptionalLong tagOf(Layout layout) {

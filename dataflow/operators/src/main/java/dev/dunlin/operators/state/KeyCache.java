@@ -45,6 +45,7 @@ public final class KeyCache {
   private static final int EMPTIED_KEYS_MIN = 16;
 
   private static final int IDLE_AGES_MAX = 2;
+  private static final int RELUCTANCE_MAX = 64;
   private static final int SAMPLES = 16;
   private static final long UNKNOWN = Long.MAX_VALUE;
 
@@ -67,6 +68,12 @@ public final class KeyCache {
   private long calls;
   private long callsWhenAged;
   private int idleAges;
+
+  /**
+   * How many times its cost a fill must have saved. It rises while memory is too short to keep one.
+   */
+  private int reluctance = 1;
+
   private int firstNewId;
 
   /** What the misses in the windows in use have cost, counted in scanned rows. */
@@ -120,7 +127,7 @@ public final class KeyCache {
     Snapshot stored = stores.saved(0);
     Snapshot inUse = current == TIMELESS ? stored : stored.within(TimeRange.since(current));
     long costRows = costFactor * inUse.rowCount();
-    if (costRows > Math.min(missCostRows, FILL_ROWS_MAX)) {
+    if (costRows > Math.min(missCostRows / reluctance, FILL_ROWS_MAX)) {
       nextCheckRows = 2 * missCostRows;
       return;
     }
@@ -198,6 +205,7 @@ public final class KeyCache {
    * Evicts the past windows if those are much of it, or else the half that has been unused longest.
    */
   public void shrink() {
+    reluctance = Math.min(RELUCTANCE_MAX, 4 * reluctance);
     if (table.size() <= PRECIOUS_KEYS_MAX) {
       evict(_ -> isWorthEmptying());
       return;
@@ -225,6 +233,7 @@ public final class KeyCache {
     long usedAfter = callsWhenAged;
     idleAges = calls == callsWhenAged ? idleAges + 1 : 0;
     callsWhenAged = calls;
+    reluctance = Math.ceilDiv(reluctance, 2);
     if (idleAges >= IDLE_AGES_MAX) {
       return _ -> true;
     }
