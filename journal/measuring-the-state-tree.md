@@ -1,7 +1,7 @@
 # Measuring the state tree on separate machines
 
 These runs came between the redesign and [the current figures](../docs/performance.md), whose machines and method they share. All have the 3,000 queries. Each is one run, and its answers
-were checked and right unless it says that it was stopped. [The state tree](state-tree.md) has the runs on who merges.
+were checked and right unless it says that it was stopped. [Who merges](who-merges.md) has the runs on that question.
 
 ## The machines misled us twice
 

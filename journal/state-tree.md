@@ -58,21 +58,7 @@ the search for a key's page, which is now a table lookup by the top bits. That c
 
 ## Who merges
 
-Both ways were built. The loser is commit `176a26ab`, in which each replica merges for itself. Five machines of 4 cores, 3,000 queries, full scale, answers checked, one run each.
-
-| events/s | way | p99 | CPU an event | links an event |
-|---|---|---|---|---|
-| 200,000 | copy the owner's merges, at 150 MB/s | 841 ms, and 727 again | 49.6 us | 890 B |
-| | each replica merges | 362 ms | 57.0 us | 551 B |
-| | copy, at three times the input's rate | 669 ms | 57 us | |
-| 250,000, on other machines | copy, at 150 MB/s | 893 ms | 46.8 us | 836 B |
-| | each replica merges | 681 ms | 51.0 us | 542 B |
-
-I expected copying to win, since merging costs three times the CPU and bytes seemed cheap. It lost on p99, which matters most: copies of large merges came in bursts of 2 kB an event for 30 s.
-
-Paced copying is still what ships, for two reasons that the runs could not show. Replicas that merge by their own timing end with different boundaries, so one that returns after a short absence
-may share none with the others but epoch 0, and would then copy the whole shard. And a node that owns no shard has no catalog to tell it which stores are dropped. The next step is to choose merges by
-a rule that gives every replica the same boundaries, such as the cuts' ordinal numbers, and then to let each merge for itself.
+Each replica merges for itself. [Who merges](who-merges.md) has both sides and their runs, and [blocks and filters](blocks-and-filters.md) has what became of the costs above.
 
 Under a retention of 5 minutes at 100,000 events/s, the disks grew to 54 GB in 18 minutes and did not level off. A large merge rested until its shard had grown by a quarter of its input, and a node runs one at a time,
 so with four shards the garbage of all grew faster than it went. A large merge now hurries after a 64th. That cause is from reading the code.
