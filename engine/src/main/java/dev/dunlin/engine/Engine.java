@@ -107,7 +107,9 @@ public final class Engine {
     gateway = new Gateway(environment, settings.lifetimes(), membership, process);
     health = new Health(environment, membership::setHealthy);
     straggling = new Straggling(membership::setSlow);
-    workerTimes = new WorkerTimes(environment.workers(), environment.hub(), straggling);
+    workerTimes =
+        new WorkerTimes(
+            environment.workers(), environment.hub(), environment.cpuMillisPerCore(), straggling);
     logDisk = health.watching(environment.disks().log());
     log = new InputLog(logDisk, new FromLog(), settings.log());
     syncPace = new SyncPace(environment.hub(), log::flush);

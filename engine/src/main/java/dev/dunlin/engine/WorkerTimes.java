@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** Times the workers by the clock, so that waits for a core count, and tells {@link Straggling}. */
 final class WorkerTimes {
@@ -32,9 +33,12 @@ final class WorkerTimes {
   private final Loop clock;
   private final List<Timed> workers;
   private final Straggling straggling;
+  private final LongSupplier cpuMillis;
   private long windowStartMillis;
+  private long windowStartCpuMillis;
 
-  WorkerTimes(List<Executor> workers, Loop clock, Straggling straggling) {
+  WorkerTimes(List<Executor> workers, Loop clock, LongSupplier cpuMillis, Straggling straggling) {
+    this.cpuMillis = cpuMillis;
     this.clock = clock;
     this.workers = workers.stream().map(Timed::new).toList();
     this.straggling = straggling;
@@ -53,6 +57,8 @@ final class WorkerTimes {
       return;
     }
     windowStartMillis += windowMillis;
+    long usedMillis = cpuMillis.getAsLong() - windowStartCpuMillis;
+    windowStartCpuMillis += usedMillis;
     int count = Math.min(owned.size(), workers.size());
     double share = owned.stream().mapToDouble(Shard::share).sum() / Math.max(1, count);
     List<Long> millis = workers.stream().map(worker -> worker.busyMillis.getAndSet(0)).toList();
@@ -62,6 +68,7 @@ final class WorkerTimes {
             .limit(count)
             .map(each -> new Straggling.Work(each, share))
             .toList(),
+        usedMillis,
         windowMillis);
   }
 }

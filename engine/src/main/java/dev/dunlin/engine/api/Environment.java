@@ -9,6 +9,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,6 +24,7 @@ import java.util.random.RandomGenerator;
  * @param queries runs the last steps of one-off queries, in any order
  * @param offload takes the hub's work on rows
  * @param calendar the time of day, which only retention reads
+ * @param cpuMillisPerCore the CPU time of the process so far, over the number of its cores
  */
 public record Environment(
     Loop hub,
@@ -38,6 +40,7 @@ public record Environment(
     Memory memory,
     RandomGenerator random,
     InstantSource calendar,
+    LongSupplier cpuMillisPerCore,
     Observer observer) {
   /** The sentry's thread, and the links of the control lane, which are used on it. */
   public record Control(Loop loop, Network network) {}

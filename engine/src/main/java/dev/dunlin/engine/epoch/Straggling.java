@@ -11,8 +11,8 @@ import java.util.function.Consumer;
  *
  * <p>A node's <em>cost</em> is the time that its workers spend on a part of the ring, going by its
  * median worker, so that a hot key does not count. Barriers carry all nodes' costs. A node is slow
- * if its workers are busy and its cost is far above the usual one. Overload makes all nodes busy,
- * and none slow.
+ * if it gets little CPU time, its workers are busy and its cost is far above the usual one.
+ * Overload makes all nodes busy, and none slow.
  */
 public final class Straggling {
   /** How long each measurement takes. */
@@ -36,6 +36,12 @@ public final class Straggling {
    * is late.
    */
   private static final long LATE_MILLIS_MIN = 600;
+
+  /**
+   * A node that uses more of its cores is merely busy, as with a hot key, and the others would be
+   * overloaded without it. One that gets less though it has work adds little that they could miss.
+   */
+  private static final double CPU_PART_MAX = 0.4;
 
   private static final int WINDOWS_TO_SLOW = 5;
 
@@ -75,7 +81,7 @@ public final class Straggling {
   }
 
   /** Takes the work of each worker that has a shard, in a window of this length. */
-  public void measured(List<Work> workers, long windowMillis) {
+  public void measured(List<Work> workers, long cpuMillisPerCore, long windowMillis) {
     double[] costs =
         workers.stream()
             .mapToDouble(work -> (double) Math.max(1, work.millis()) / work.share())
@@ -104,7 +110,8 @@ public final class Straggling {
         workers.stream().mapToLong(Work::millis).average().orElse(0) / (double) windowMillis;
     boolean seemsSlow =
         busyPart >= (hasLateEpochs ? BUSY_PART_MIN : SATURATED_PART_MIN)
-            && excess >= SLOW_STEPS_MIN;
+            && excess >= SLOW_STEPS_MIN
+            && (double) cpuMillisPerCore <= CPU_PART_MAX * (double) windowMillis;
     // One odd window, as of a garbage collection, does not start the count again.
     slowWindows = seemsSlow ? slowWindows + 1 : Math.max(0, slowWindows - 1);
     if (isSlow) {

@@ -15,6 +15,7 @@ class StragglingTest {
   private final List<Boolean> marks = new ArrayList<>();
   private final Straggling node = new Straggling(marks::add);
   private long epochMillis = 800;
+  private long cpuMillis = 300;
 
   @BeforeEach
   void settle() {
@@ -50,6 +51,13 @@ class StragglingTest {
   }
 
   @Test
+  void aNodeThatGetsItsCoresIsMerelyBusy() {
+    cpuMillis = 550;
+    run(30, 300, 999, 999, 999, 999);
+    assertThat(marks).isEmpty();
+  }
+
+  @Test
   void aNodeThatHasJustInheritedAShardIsNotJudged() {
     run(120, 300, 900, 900, 900, 900, 900);
     assertThat(marks).isEmpty();
@@ -71,13 +79,13 @@ class StragglingTest {
   /** Some seconds in which the others' shards take {@code usualMillis} each. */
   private void run(int windows, long usualMillis, long... ownMillis) {
     Straggling other = new Straggling(_ -> {});
-    other.measured(work(usualMillis), 1_000);
+    other.measured(work(usualMillis), 500, 1_000);
     for (int window = 0; window < windows; window++) {
       TreeMap<Long, Long> costs = new TreeMap<>(Map.of(other.cost().orElseThrow(), 4L));
       node.cost().ifPresent(cost -> costs.merge(cost, 1L, Long::sum));
       node.heard(costs);
       node.waited(ownMillis.length == 0 ? 0 : epochMillis);
-      node.measured(work(ownMillis), 1_000);
+      node.measured(work(ownMillis), cpuMillis, 1_000);
     }
   }
 

@@ -72,6 +72,7 @@ class RetrialTest {
                 memory,
                 new Random(1),
                 null,
+                () -> 0,
                 null));
     List<Member> members =
         IntStream.rangeClosed(1, 3)

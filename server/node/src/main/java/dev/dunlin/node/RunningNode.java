@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
@@ -12,6 +13,7 @@ import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Monitor;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -268,6 +270,7 @@ public final class RunningNode implements AutoCloseable {
                 options.cores(), new Suspects(options.directory().resolve("suspects")), guard));
     Switchboard links = connect(origin.address(), cluster, tls, memory, hub, sentry);
     Commentary commentary = new Commentary(() -> database().status(), hub);
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Environment environment =
         new Environment(
             hub,
@@ -283,6 +286,7 @@ public final class RunningNode implements AutoCloseable {
             memory,
             new SecureRandom(),
             InstantSource.system(),
+            () -> system.getProcessCpuTime() / 1_000_000 / options.cores(),
             new ToOperator(folder, hub, commentary));
     hub.execute(() -> {
       Engine made = new Engine(origin, environment, options.settings());

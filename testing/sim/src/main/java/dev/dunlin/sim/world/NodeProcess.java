@@ -162,6 +162,7 @@ public final class NodeProcess {
             cluster.memoryOf(machine),
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),
+            () -> 0,
             new Observer());
     engine = new Engine(origin, environment, layout.settings());
     hub.execute(engine::start);
