@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Offload;
 import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.segment.StateTree;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * A read of a version inside a stretch adds the effect of the stretch's rows up to that version.
  */
 final class Backlog {
-  /** A cut mostly comes first, so each store takes one batch for each checkpoint. */
-  private static final int STRETCH_ROWS_MAX = 1 << 19;
+  /**
+   * A stretch may be as large as this many memtables, whose size follows the heap. A cut mostly
+   * comes first, so each store takes one batch for each checkpoint.
+   */
+  private static final int STRETCH_MEMTABLES_MAX = 4;
 
   /** An epoch with this many rows for a stage is a large batch by itself. */
   private static final int EPOCH_ROWS_MAX = 1 << 16;
@@ -39,7 +43,7 @@ final class Backlog {
   private static final int READS_MAX = 16;
 
   private final IntObjectHashMap<Running> operators;
-  private final LongFunction<Runnable> hold;
+  private final Supplier<StateTree> state;
 
   /** By stage, the operators that may wait unless an epoch says otherwise. */
   private final Map<Integer, BitSet> candidates = new HashMap<>();
@@ -55,9 +59,8 @@ final class Backlog {
   private final Deque<Stretch> stored = new ArrayDeque<>();
   private int lateEpochs;
 
-  /** {@code hold} keeps an epoch's checkpoint waiting, as {@link StateTree#hold} does. */
-  Backlog(IntObjectHashMap<Running> operators, LongFunction<Runnable> hold) {
-    this.hold = hold;
+  Backlog(IntObjectHashMap<Running> operators, Supplier<StateTree> state) {
+    this.state = state;
     this.operators = operators;
   }
 
@@ -90,7 +93,9 @@ final class Backlog {
       epoch.removeUrgent(waitingNow);
     }
     Stretch open = openByStage.get(stage);
-    if (open != null && open.waiting.equals(waitingNow) && open.rowCount < STRETCH_ROWS_MAX) {
+    if (open != null
+        && open.waiting.equals(waitingNow)
+        && open.bytes < STRETCH_MEMTABLES_MAX * state.get().memtableBytesMax()) {
       return open;
     }
     close(stage);
@@ -98,7 +103,8 @@ final class Backlog {
       return null;
     }
     open =
-        new Stretch((BitSet) waitingNow.clone(), epoch.number, hold.apply(epoch.number), operators);
+        new Stretch(
+            (BitSet) waitingNow.clone(), epoch.number, state.get().hold(epoch.number), operators);
     openByStage.put(stage, open);
     behind.or(waitingNow);
     return open;

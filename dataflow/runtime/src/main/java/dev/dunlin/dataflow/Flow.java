@@ -54,7 +54,7 @@ final class Flow implements ShardFlow {
 
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
   private final Map<RelationId, Running> tables = new TreeMap<>();
-  private final Backlog backlog = new Backlog(operators, this::holdEpoch);
+  private final Backlog backlog;
   private final Halts halts = new Halts();
   private final Overruns overruns = new Overruns(halts, open);
   private final HotValues hotValues = new HotValues();
@@ -94,6 +94,7 @@ final class Flow implements ShardFlow {
 
   Flow(Shard shard) {
     this.shard = shard;
+    backlog = new Backlog(operators, shard::state);
   }
 
   @Override
@@ -359,10 +360,6 @@ final class Flow implements ShardFlow {
       watchers = new Watchers(of, watched);
     }
     return watchers;
-  }
-
-  private Runnable holdEpoch(long epoch) {
-    return shard.state().hold(epoch);
   }
 
   /** Each epoch takes a few of the operators. */

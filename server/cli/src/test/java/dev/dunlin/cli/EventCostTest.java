@@ -24,8 +24,8 @@ class EventCostTest {
   void aPaymentSendsFewRowsAndMakesLittleGarbage() {
     FlowBenchmark.Cost cost =
         FlowBenchmark.measure(QuerySet.named("full"), SCALE, SHARDS, WARM_UP_EPOCHS, EPOCHS);
-    assertThat(cost.rowsSent()).as("%s", cost).isLessThan(14.5);
-    assertThat(cost.garbageBytes()).as("%s", cost).isLessThan(20_000);
-    assertThat(cost.savedBytes()).as("%s", cost).isLessThan(130);
+    assertThat(cost.rowsSent()).as("%s", cost).isLessThan(14.0);
+    assertThat(cost.garbageBytes()).as("%s", cost).isLessThan(13_000);
+    assertThat(cost.savedBytes()).as("%s", cost).isLessThan(110);
   }
 }

@@ -301,6 +301,11 @@ public final class StateTree {
     return memtableBytes;
   }
 
+  /** The size at which one memtable is full. */
+  public long memtableBytesMax() {
+    return settings.memtableBytes();
+  }
+
   public long cacheBytes() {
     return cache.bytes();
   }

@@ -1,0 +1,80 @@
+package dev.dunlin.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.SegmentSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What views that nobody follows cost. No answer shows whether their input really waits. */
+class BacklogTest implements FakeCluster.Observer {
+  private static final int ROWS = 100;
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT);
+
+  private final SqlViews sql = new SqlViews();
+  private final RelationId table =
+      sql.table("CREATE TABLE t (id BIGINT PRIMARY KEY, shop BIGINT)").id();
+  private final SharedPlanner planner = new SharedPlanner();
+  private final FakeCluster cluster =
+      new FakeCluster(1, new Random(1), this, SegmentSettings.DEFAULT);
+  private long nextId;
+
+  BacklogTest() {
+    planner.addTable(table, List.of(0));
+  }
+
+  @Test
+  void inputWaitsUntilTheCutBesideKeptRows() {
+    RelationId counts = add("SELECT shop, count(*) FROM t GROUP BY 1");
+    RelationId kept = add("SELECT id, shop FROM t");
+    run(0);
+    for (int epoch = 2; epoch < FakeCluster.CUT_EPOCHS; epoch++) {
+      run(ROWS);
+    }
+    assertThat(List.of(rowsOf(counts), rowsOf(kept))).containsOnly(0L);
+    run(ROWS);
+    assertThat(rowsOf(counts)).isPositive();
+    assertThat(rowsOf(kept)).isEqualTo(nextId);
+  }
+
+  @Test
+  void equalKeptRowsFoldOnTheirWay() {
+    add("SELECT shop FROM t");
+    run(0);
+    run(ROWS);
+    assertThat(cluster.sentRows()).isEqualTo(2);
+  }
+
+  @Override
+  public void changed(RelationId view, long epoch, Batch changes) {}
+
+  @Override
+  public void stageFinished(int stage, long epoch) {}
+
+  private RelationId add(String select) {
+    Relation.View view = sql.view(select);
+    planner.add(view);
+    return view.id();
+  }
+
+  private void run(int rowCount) {
+    BatchBuilder rows = new BatchBuilder(TYPES, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      rows.add(1, nextId++, row % 2L);
+    }
+    cluster.open(planner.plan(), Set.of(), Map.of(table, rows.build()));
+    cluster.settle();
+  }
+
+  private long rowsOf(RelationId view) {
+    return cluster.rowsOf(((SharedPlan) planner.plan()).tailOf(view));
+  }
+}
