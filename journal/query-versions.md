@@ -78,7 +78,8 @@ of 160 views on 3 nodes, each node had 88 MB of checkpoints, and a restart took 
 | **Save the planner and the catalog at a logged recap** | Built. After 40,000 replaces, a restart took 6.8 s, against 5.2 s after 10,000. Checkpoints rose to 453 MB, and fell to 178 MB as shards reached their usual threshold for compaction |
 
 Those runs took a recap after 1 MiB. With the 3,000 queries, whose definitions take 3.0 MB, a recap takes 6.5 MB and 99 ms of
-the hub's thread. Reading it takes 0.14 s, against 0.84 s to apply them again. So the least is now 4 MiB, and loading them takes none.
+the hub's thread. Reading it takes 0.14 s, against 0.84 s to apply them again. So the least is 4 MiB while definitions keep coming, and loading them takes none.
+Those times were of compiled code, though. A process that has just started took 3.6 to 4.0 s to apply them, and 0.9 to 1.1 s to read the recap. So one is now taken once they have settled.
 
 The price is a codec that must follow the planner's state. The dataflow tests give a second planner the same calls, make it
 anew from its saved form every five epochs, and compare the two forms. Three seeds in four of the simulator take recaps as often as they can.

@@ -37,7 +37,20 @@ which is 1 to 3 s, as it is with little data.
 | cold: open the files, and replay | none | reads, which grow with the data |
 | cold, with cheaper reads: many epochs in one sorted batch, on several threads | none | Not built. By the shares above it would at best halve the time, and the growth would stay. A threshold's 20,000 keys lie in as many blocks however they are sorted |
 | **a warm replica**, fed from the checkpoints | 4% to 5% of CPU, and a second copy of the followed caches | a replay of 1 to 3 s at a warm shard's speed |
-| a shadow for every shard (`--standby`), fed with the owner's inputs and parcels | every shard's work twice | the handshake |
+| a shadow for every shard (`--standby`), fed with the owner's inputs and parcels | every shard's work twice | the handshake, and what the shadow lags by |
+
+The design asked for the first and the last. Both were built, and the third came of the profile above. These runs are on one set of five machines of 4 cores, with 10 million cards, 20 million payments of history and 120,000 events/s.
+Each cell is one fault, in seconds until acknowledged and until fresh, and all answers were right. A fresh of 0 means that no write took over 2 s.
+
+| | commit | kill | pause | CPU in a profile before the faults | links an event |
+|---|---|---|---|---|---|
+| cold, with a million cards, on other machines | `aec53e6d` | 0.7, 10.4 | 4.0, 17.4 | | |
+| warm replicas | `d7c1ce50` | 0.7, 3.7 | 2.0, 4.7 | 1, of which warming is 4.9% | 752 B |
+| shadows | `d7c1ce50` with `--standby` | 1.9, 8.8 | 1.8, 2.9 | 1.8 | 911 B |
+| warm replicas, with the changes below | `ff5dad37` | 1.0, 0 | 1.6, 2.8 | | |
+
+Shadows gave the first new version sooner. But after the kill results were late a second time, and the paused node's return made them 3 s late. We did not profile that. At 1.8 times the CPU they cannot be the default.
+The code stays, since planned moves use it for a few seconds each, and `--standby` is a released option. Warming also took 4.9% of the CPU at 250,000 and at 400,000 events/s, and up to 18% in the first minute, while the caches filled.
 
 
 
@@ -49,7 +62,8 @@ its stored rows it derived. A join joins nothing: it counts each side's changes 
 
 A cache is either brought up to date or dropped at each cut. It is dropped if its operator has no follower or has halted, if a checkpoint was missed or is very large, and if memory is short.
 
-The heir must be known in advance. It follows from the roster, and is not stored in it: a place in the group's order would have been more stable, but each change of that order starts a new term of the log.
+The heir must be known in advance. At first every node worked it out from the roster, by an even matching. But one failure then gave three shards in four a new heir, and the return did so again. So the heir is now the second
+of its group, the order of followers starts no new term, and a roster changes an heir only if it is unfit, or to even out a node whose groups are at rest.
 
 ## What else the machines showed
 
@@ -57,22 +71,26 @@ The heir must be known in advance. It follows from the roster, and is not stored
 - **A third of a warm replay was for checkpoints:** encoding, and the input of views that nobody follows. A worker gives such chores half of its turns once it has been busy for a while, which a replay always is. They now wait until it has caught up.
   The first version of that forgot to encode a cut that a chore had completed, which `RecoveryTest` found.
 - **Warming took a tenth of all CPU in an overload,** and half of the workers' time after a cold start. It was to stop when over four epochs were unfinished, but an overloaded cluster makes longer epochs and not more. It now goes by how long they take, and replicas fill one at a time.
+- **Waiting cuts are a debt.** An heir takes them before it acknowledges a write, and sixteen took 3.8 s. So at most eight may wait.
+- **With 200 million payments, the table was the largest part of the replay.** An owner asks one filter whether a key is new. Its heir had none, so it asked every run, and built that filter from the disk meanwhile: 2 to 2.6 s of CPU for each heir,
+  against 0.12 s for a shard that stayed. A warm replica now builds the filter too, and adds each checkpoint's keys.
+- **Every return from a pause or a partition refused one write.** The node told a Java client that it was ready, on a connection that could no longer write. It now ends that connection at its next heartbeat.
 
 ## Parcels still do not outlive a change of owners
 
-In every failover that was timed, the handshake ended 0 to 35 ms after the logs had opened, and 32 to 76 ms after the roster. That is all that nested names could save. The rows for the heir must be sent again either way.
+In all changes of owners on five machines but cold starts, the handshake ended at most 82 ms after the logs had opened, and 103 ms after the roster. That is all that nested names could save. The rows for the heir must be sent again either way.
 
 ## Can the checks fail?
 
-`RecoveryTest` warms half of its heirs through a random choice of earlier cuts, and compares all that they do with a run that lost nothing. We planted seven bugs.
+`RecoveryTest` warms half of its heirs through a random choice of earlier cuts, and compares all that they do with a run that lost nothing. We planted eight bugs.
 
 | | bugs |
 |---|---|
 | caught by its seeds | a missed cut keeps the caches; the tree is not extended between two checkpoints; the rows that the operators stored stay in the tree; a top-N takes only its leaders; a join's cache skips the changes |
-| caught by a case written after the seeds missed it | an operator that loses its followers keeps its cache |
+| caught by cases that were written after those missed them | an operator that loses its followers keeps its cache; a filter lacks a checkpoint's keys (`IncrementTest`) |
 | not caught, and harmless to answers | a replica that is short of memory keeps its caches, until the next cut drops them |
 
 ## What is left
 
-- A replica needs some tens of seconds of slack to fill. A second failure within that time, or one in an overload, meets a cold heir. The heirs also change while shards move back.
+- A replica needs some tens of seconds of slack to fill. A second failure within that time, or one in an overload, meets a cold heir. About half of the heirs also change when shards move back.
 - Window functions and views that nobody follows are not kept warm.
