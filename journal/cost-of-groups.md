@@ -28,6 +28,13 @@ so no test failed. Those rows did not fold either, even under a hot key.
 
 Looking for hot values in only every eighth delivery saved 1% of the plan, and missed a drifting key in the tests. The search is now skipped only when no key can have most of a delivery's rows.
 
+Before and after all of this, with the tree's new encoding too, the benchmark on 8 shards gave 20.0 and 9.1 µs, and 27.5 and 11.8 kB. Those runs were an hour and a half apart, so only the bytes compare well.
+
+None of it helps a single view. Side by side with `08332dc8`, `TimeBenchmark` gave the same rates for sums, `max`, `count(DISTINCT)` and the latest row, within 12%. The top 10 of 100,000 keys gained 19%. Kept rows came out a fifth to a quarter lower, in
+runs of a third of a second, which we did not follow up.
+
+**`HOP` over keys that seldom repeat** is no faster. A followed view must give 120 changed rows for each row of input, and its profile is spread over finding, copying, adding and storing those groups.
+
 ## The rows that stay
 
 A payment still sends 13.2 rows on 20 shards, and stores 11.1 after folding. These are counts from the benchmark, which does not fold across a node's shards as the trees do.
