@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,9 +23,8 @@ class LargeCorrectionTest {
   private static final String VIEW = "CREATE MATERIALIZED VIEW %s AS SELECT %s";
   private static final String JOINED = " FROM pay JOIN fx USING (cur)";
 
-  /** No join is spread, so one shard has all the payments of a rate. */
-  private static final BuildSettings BY_KEY =
-      new BuildSettings(BuildSettings.DEFAULT.sliceRows(), 1, Long.MAX_VALUE, 0);
+  /** No join is spread, so one shard has all the payments of a rate. Builds take steps. */
+  private static final BuildSettings BY_KEY = new BuildSettings(1000, 8, Long.MAX_VALUE, 0);
 
   private final Console console = Console.quick(3, Settings.DEFAULT.withBuilds(BY_KEY), 1L << 30);
   private final Database database = console.cluster.processes().getFirst().database();
@@ -54,6 +57,7 @@ class LargeCorrectionTest {
     console.define(database, VIEW.formatted("folded", "sum(amount * rate) AS usd" + JOINED));
 
     for (int rate = 3; rate <= 4; rate++) {
+      letJoinsSettle();
       console.write(database, ++sequence, "UPDATE fx SET rate = %d WHERE cur = 0".formatted(rate));
       assertThat(
               countOnceBuilt(
@@ -65,6 +69,28 @@ class LargeCorrectionTest {
     }
     assertThat(queryVersion("flooded")).isEqualTo(3);
     assertThat(queryVersion("folded")).isOne();
+  }
+
+  @Test
+  void theBuildGoesOnThroughALossOfPower() {
+    console.define(
+        database,
+        VIEW.formatted(
+            "flooded",
+            "id / 2 AS pair, max(amount * rate + id % 2) AS usd" + JOINED + " GROUP BY 1"));
+    letJoinsSettle();
+    console.write(database, ++sequence, "UPDATE fx SET rate = 3 WHERE cur = 0");
+    console.awaitUntil(
+        () -> database.viewStates().stream().anyMatch(ViewState.Building.class::isInstance));
+    List<Machine> machines = console.cluster.machines();
+    machines.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
+    machines.forEach(console.cluster::start);
+    console.awaitUntil(console.cluster::isHealthy);
+
+    Database restarted = console.cluster.processes().getFirst().database();
+    console.awaitUntil(() -> restarted.viewStates().isEmpty());
+    assertThat(console.countRows(restarted, "SELECT pair FROM flooded WHERE usd = 7"))
+        .isEqualTo(ROWS / 2);
   }
 
   @Test
@@ -80,6 +106,11 @@ class LargeCorrectionTest {
         .isEqualTo(SqlState.SUSPENDED);
     console.scheduler.runFor(5_000_000);
     assertThat(queryVersion("shares")).isOne();
+  }
+
+  /** A new join may start with a copy of the rates, and is then gathered by its key. */
+  private void letJoinsSettle() {
+    console.scheduler.runFor(60_000_000);
   }
 
   /** A session binds its query again if a view has been replaced meanwhile. */
