@@ -169,6 +169,47 @@ class StateTreeTest {
     assertThat(times(all::forEach)).isEqualTo(LongStream.range(0, 200_000).boxed().toList());
   }
 
+  @Test
+  void aLookupInColdFilesAnnouncesEveryBlockButItsFirst() {
+    List<String> announced = new ArrayList<>();
+    List<String> read = new ArrayList<>();
+    List<Segment> segments = new ArrayList<>();
+    for (long cut = 0; cut < 4; cut++) {
+      Segment saved = longSegment(cut);
+      String name = "segment " + cut;
+      segments.add(
+          saved.withBytes(
+              new ByteSource() {
+                @Override
+                public byte[] read(long offset, int length) {
+                  read.add(name + " at " + offset);
+                  return saved.bytes().read(offset, length);
+                }
+
+                @Override
+                public boolean isCold() {
+                  return true;
+                }
+
+                @Override
+                public void prefetch(long offset, int length) {
+                  announced.add(name + " at " + offset);
+                }
+              }));
+    }
+    StateTree tree = new StateTree(_ -> true, SegmentSettings.DEFAULT);
+    tree.startFrom(new Manifest(1, segments, () -> {}));
+    Snapshot rows = tree.open(1, Layout.keyed(List.of(1))).latest();
+    Batch keys = timed(0, 8000, 1).where(row -> row % 2000 == 7);
+    // The first lookup also reads the indexes.
+    rows.get(List.of(keys.column(1)), 4, _ -> {});
+    announced.clear();
+    read.clear();
+
+    assertThat(times(out -> rows.get(List.of(keys.column(1)), 4, out))).hasSize(4);
+    assertThat(announced).hasSize(3).isEqualTo(read.subList(1, read.size()));
+  }
+
   private static Segment longSegment(long cut) {
     Batch rows = timed(2000 * cut, 2000 * (cut + 1), 1);
     return Segment.inMemory(
