@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,9 +60,6 @@ final class Balance {
     free.forEach(this::moveOwnerWithinGroup);
     free.forEach(this::moveOwnerElsewhere);
     free.forEach(this::moveReplica);
-    if (draft.wantsStandby()) {
-      nameStandbys();
-    }
     return moving;
   }
 
@@ -117,7 +113,7 @@ final class Balance {
     }
     if (gains(group, heir)) {
       plan(group, heir);
-    } else if (!draft.wantsStandby() || draft.isLeaving(heir)) {
+    } else {
       group.successor = null;
     }
   }
@@ -252,26 +248,6 @@ final class Balance {
   private boolean keepsMachinesApart(Draft.Group group, NodeId leaving, NodeId newcomer) {
     return draft.machineClash(group, leaving, newcomer)
         <= draft.machineClash(group, leaving, leaving);
-  }
-
-  private void nameStandbys() {
-    Map<NodeId, Integer> standing = new HashMap<>();
-    for (Draft.Group group : draft.groups) {
-      if (group.successor != null) {
-        standing.merge(group.successor, 1, Integer::sum);
-      }
-    }
-    for (Draft.Group group : draft.groups) {
-      if (group.successor == null) {
-        group.followers().stream()
-            .filter(node -> !draft.isLeaving(node))
-            .min(Comparator.comparingInt(node -> standing.getOrDefault(node, 0)))
-            .ifPresent(node -> {
-              group.successor = node;
-              standing.merge(node, 1, Integer::sum);
-            });
-      }
-    }
   }
 
   private void plan(Draft.Group group, NodeId heir) {

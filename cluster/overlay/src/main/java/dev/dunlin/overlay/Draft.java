@@ -133,10 +133,6 @@ final class Draft {
     histories = histories.beginIn(before.number() + 1);
   }
 
-  boolean wantsStandby() {
-    return before.standby();
-  }
-
   boolean isActive() {
     return groups.stream().allMatch(group -> group.active);
   }

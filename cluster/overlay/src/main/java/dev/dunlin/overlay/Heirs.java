@@ -41,9 +41,7 @@ final class Heirs {
     for (List<Draft.Group> owned : byOwner.values()) {
       Heirs heirs = new Heirs(draft, byOwner.keySet(), owned);
       // While copies or planned moves are under way, the best choice is about to change again.
-      if (owned.stream()
-          .allMatch(
-              group -> group.isSettled() && (group.successor == null || draft.wantsStandby()))) {
+      if (owned.stream().allMatch(group -> group.isSettled() && group.successor == null)) {
         heirs.evenOut();
       }
     }

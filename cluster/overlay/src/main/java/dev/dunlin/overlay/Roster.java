@@ -13,7 +13,7 @@ import java.util.Optional;
  * @param members in the order of their ids
  * @param shards in ring order. Together they hold every hash once
  * @param gridWidth the most nodes that one hop chooses among
- * @param standby whether every shard has a successor, not only one that is about to move
+ * @param standby part of the cluster's identity, with no other effect: every shard has a warm heir
  * @param nextNodeNumber no id is used twice
  * @param shardsPerNode about how many shards each member is to own, as the cluster grows
  * @param routing the roster since which the shards have had the same owners. See {@link Terms}
@@ -106,8 +106,7 @@ public record Roster(
 
   /** Whether some shard is loaded, as a whole or as halves, only so that it can move or split. */
   public boolean isRearranging() {
-    return shards.stream()
-        .anyMatch(shard -> shard.splitting() || (!standby && shard.successor().isPresent()));
+    return shards.stream().anyMatch(shard -> shard.splitting() || shard.successor().isPresent());
   }
 
   /** Whether epochs can close: that takes every shard. */

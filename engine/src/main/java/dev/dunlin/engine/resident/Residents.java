@@ -222,7 +222,6 @@ public final class Residents {
     return ring.keptBy(self).stream()
         .filter(shard -> shard.heir().equals(Optional.of(self)) && shard.complete().contains(self))
         .filter(shard -> !owned.isEmpty() && !residents.containsKey(shard.id()))
-        .filter(_ -> !ring.roster().standby())
         .toList();
   }
 

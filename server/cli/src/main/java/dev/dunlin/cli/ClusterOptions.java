@@ -91,7 +91,7 @@ public final class ClusterOptions {
       description = "For tests: build in this many steps, and take any busy key for hot. 0 is off.")
   @Nullable Integer buildSlices;
 
-  @Option(names = "--standby", description = "Name each shard's next owner in advance. Fixed too.")
+  @Option(names = "--standby", description = "No effect: every shard has a warm heir. Fixed too.")
   @Nullable Boolean standby;
 
   @Option(

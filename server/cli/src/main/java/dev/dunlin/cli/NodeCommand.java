@@ -118,7 +118,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--standby",
-      description = "Name each shard's next owner in advance. Founders must agree.")
+      description = "No effect: every shard has a warm heir. Founders must agree.")
   private @Nullable Boolean standby;
 
   @Option(
