@@ -146,6 +146,10 @@ final class Overruns {
     return bursts.stream().filter(burst -> burst.view().equals(view)).mapToLong(Burst::bytes).sum();
   }
 
+  boolean hasLaterPlan(SharedPlan plan) {
+    return !open.getLast().plan.hasOperatorsOf(plan);
+  }
+
   /**
    * Whether a later epoch has dropped all that an operator works for. A view that is replaced must
    * be whole until its successor takes over, so nothing is abandoned while one may be on its way.

@@ -140,6 +140,7 @@ final class PassMeter extends Meter {
 
   private boolean isTurnOver;
 
+  private long passNanos;
   private long inputRows;
   private long sourceRows;
   private long sentRows;
@@ -181,8 +182,12 @@ final class PassMeter extends Meter {
     running.cpuNanos += nanos;
     isTurnOver |= nanos > TURN_NANOS;
     ownNanos += nanos;
-    if (verdict == null && ownNanos > LONG_NANOS) {
-      verdict = judgeLongEpoch(running, hasMore);
+    passNanos += nanos;
+    if (verdict == null && ownNanos > LONG_NANOS && !hasMore && fallsBehind(running)) {
+      verdict = Overrun.Kind.FALLS_BEHIND;
+    }
+    if (verdict == null && passNanos > LONG_NANOS && overruns.hasLaterPlan(epoch.plan)) {
+      abandonWhatIsDropped(running.node);
     }
     ownNanos = hasMore && verdict == null ? ownNanos : 0;
     return verdict;
@@ -368,23 +373,45 @@ final class PassMeter extends Meter {
     }
   }
 
-  private Overrun.@Nullable Kind judgeLongEpoch(Running running, boolean hasMore) {
-    if (hasMore) {
-      return overruns.isAbandoned(running.number, epoch.plan) ? Overrun.Kind.ABANDONED : null;
-    }
+  private boolean fallsBehind(Running running) {
     long events = epoch.tableChanges.values().stream().mapToLong(Batch::size).sum();
     long excessNanos = ownNanos - EVENT_NANOS * events - ROW_NANOS * inputRows;
     // A build has a pace of its own.
-    boolean fallsBehind =
-        excessNanos > LONG_NANOS
-            && epoch.handouts(running.node.operator().stage()).isEmpty()
-            && !epoch.fills(running.number)
-            && Blame.canFallBehind(running.node.operator(), epoch.plan)
-            && overruns.fallsBehind(running.number, excessNanos, host.elapsedNanos());
-    if (fallsBehind) {
-      return Overrun.Kind.FALLS_BEHIND;
+    return excessNanos > LONG_NANOS
+        && epoch.handouts(running.node.operator().stage()).isEmpty()
+        && !epoch.fills(running.number)
+        && Blame.canFallBehind(running.node.operator(), epoch.plan)
+        && overruns.fallsBehind(running.number, excessNanos, host.elapsedNanos());
+  }
+
+  /** An operator that other views keep may still be computing for one that is dropped. */
+  private void abandonWhatIsDropped(Node source) {
+    int orderCount = ordered.cardinality();
+    for (Feed feed : source.allFeeds()) {
+      if (feed.inlet().stage() != source.operator().stage()
+          && !ordered.get(feed.target())
+          && overruns.isAbandoned(feed.target(), epoch.plan)) {
+        order(feed.target(), Overrun.Kind.ABANDONED);
+      }
     }
-    return overruns.isAbandoned(running.number, epoch.plan) ? Overrun.Kind.ABANDONED : null;
+    if (ordered.cardinality() > orderCount) {
+      discardUnwanted();
+    }
+    if (overruns.isAbandoned(source.operator().number(), epoch.plan)) {
+      verdict = Overrun.Kind.ABANDONED;
+    }
+  }
+
+  /** Lets go of the rows that wait for operators which this pass has ordered to halt. */
+  private void discardUnwanted() {
+    waiting.accept((lane, rows) ->
+        lane == Halts.LANE
+            ? rows
+            : wanted(
+                Shuffle.hasLane(lane)
+                    ? Shuffle.of(lane, epoch.plan.nodes()).inlet()
+                    : epoch.plan.inletsByLane().get(lane),
+                rows));
   }
 
   /**
@@ -421,14 +448,7 @@ final class PassMeter extends Meter {
       blame
           .flooded(epoch.plan, 0, (_, bytes) -> bytes > bytesMax / CORRECTION_PART)
           .forEach(target -> order(target, kind));
-      waiting.accept((lane, rows) ->
-          lane == Halts.LANE
-              ? rows
-              : wanted(
-                  Shuffle.hasLane(lane)
-                      ? Shuffle.of(lane, epoch.plan.nodes()).inlet()
-                      : epoch.plan.inletsByLane().get(lane),
-                  rows));
+      discardUnwanted();
     }
   }
 

@@ -308,6 +308,36 @@ class SharingTest {
   }
 
   @Test
+  void viewsComeAndGoWhileAJoinIsStalled() {
+    RelationId stalled = add("SELECT t.id, u.s FROM t JOIN u ON u.id = t.a");
+    RelationId dropped = add("SELECT b, count(*) FROM t GROUP BY 1");
+    revise(1);
+    run.cluster().block(run.plan().stageOf(stalled));
+    run.epoch();
+    RelationId added = add("SELECT a, count(*) FROM t GROUP BY 1");
+    run.epoch();
+    run.remove(dropped);
+    run.epoch();
+    run.cluster().settle();
+    assertThat(run.isUpToDate(stalled)).isFalse();
+    assertThat(run.isUpToDate(added)).isTrue();
+  }
+
+  @Test
+  void stalledAggregatesDelayNeitherThoseOfAnotherTableNorAWindowFunction() {
+    RelationId stalled = add("SELECT a, count(*) FROM t GROUP BY 1");
+    RelationId otherTable = add("SELECT a, count(*) FROM u GROUP BY 1");
+    RelationId window = add("SELECT id, lag(a) OVER (ORDER BY id) FROM t");
+    revise(1);
+    run.cluster().block(run.plan().stageOf(stalled));
+    run.epoch();
+    run.cluster().settle();
+    assertThat(run.isUpToDate(stalled)).isFalse();
+    assertThat(run.isUpToDate(otherTable)).isTrue();
+    assertThat(run.isUpToDate(window)).isTrue();
+  }
+
+  @Test
   void stagesStayFewHoweverManyJoinsThereAre() {
     for (int offset = 1; offset <= 100; offset++) {
       add("SELECT u.s, count(*) FROM t JOIN u ON u.id = t.a % " + offset + " GROUP BY 1");

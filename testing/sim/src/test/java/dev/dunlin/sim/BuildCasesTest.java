@@ -10,6 +10,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
@@ -176,6 +177,41 @@ class BuildCasesTest {
         assertThat(rows("SELECT * FROM calm", false)).containsExactly("[20]");
       }
     });
+  }
+
+  @Test
+  void aViewThatWasBuiltUnderOtherZoneRulesIsSuspendedAtTheNextStart() {
+    console = Console.quick(3, Settings.DEFAULT, 1L << 30);
+    console.define(any(), "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ)");
+    String days =
+        "CREATE MATERIALIZED VIEW %s WITH (timezone = '%s') AS SELECT at::date, count(*) FROM t GROUP BY 1";
+    console.define(any(), days.formatted("same", "Asia/Tokyo"));
+    Relation.View paris =
+        (Relation.View)
+            ((Definition.Create) bound(days.formatted("changed", "Europe/Paris"))).relation();
+    Relation.View london =
+        (Relation.View)
+            ((Definition.Create) bound(days.formatted("changed", "Europe/London"))).relation();
+    // As if Paris had had London's rules when the view was defined.
+    console.await(
+        any()
+            .define(
+                new Definition.Create(
+                    new Relation.View(
+                        paris.id(),
+                        paris.name(),
+                        paris.fields(),
+                        paris.key(),
+                        paris.text().withZoneRulesOf(london.query()),
+                        paris.query()),
+                    false)));
+
+    List<Machine> all = List.copyOf(console.cluster.machines());
+    all.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.KILL));
+    all.forEach(console.cluster::start);
+    assertThatThrownBy(() -> rows("SELECT * FROM changed", false))
+        .hasMessageContaining("other time zone rules");
+    assertThat(rows("SELECT * FROM same", false)).isEmpty();
   }
 
   @Test
