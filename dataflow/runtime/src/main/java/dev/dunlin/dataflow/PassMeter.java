@@ -489,5 +489,8 @@ final class PassMeter extends Meter {
             (view, bytes) ->
                 overruns.addBurst(view, epoch.number, bytes, host.elapsedNanos()) > bytesMax)
         .forEach(target -> order(target, Overrun.Kind.MANY_ROWS));
+    if (!ordered.isEmpty()) {
+      discardUnwanted();
+    }
   }
 }
