@@ -35,6 +35,9 @@ runs of a third of a second, which we did not follow up.
 
 **`HOP` over keys that seldom repeat** is no faster. A followed view must give 120 changed rows for each row of input, and its profile is spread over finding, copying, adding and storing those groups.
 
+**The aim is missed.** At `8f75d731` five machines held 400,000 events/s for 120 s at 27.6 µs an event, in one checked run, with the changes to storage and joins of the same day. The profile is flat again.
+Nexmark's q4 and q6 were slower than the released build in one pair of runs. Their aggregates and ranks took under 2% of a local cluster's CPU, so the cause is elsewhere, and we did not find it.
+
 ## The rows that stay
 
 A payment still sends 13.2 rows on 20 shards, and stores 11.1 after folding. These are counts from the benchmark, which does not fold across a node's shards as the trees do.
