@@ -18,7 +18,7 @@ The causes come from reading the code beside a run that showed the stall. They w
 
 | option | |
 |---|---|
-| Send feed parcels again, as the plan's are | Only argued. Shards would hold them until a cut is safe, and a node that was out for longer still needs a second way |
+| Send feed parcels again, as the plan's are | Only argued at first, and [added later](shadows.md#what-went-wrong) for the last few epochs. Shards hold them until a cut is safe, and a node that was out for longer still needs a second way |
 | Fetch up to the newest version when the cluster is live again | Only argued. That also fetches the first large epochs of the backlog, which are on their way anyhow |
 | **Let the feed flow on, and fetch the gap** | Built (`07e32861`). A later version on a route shows that an earlier one is lost. The gateway needs to know nothing of why |
 

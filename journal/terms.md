@@ -44,6 +44,8 @@ part of a failover, and the replay is most of it. That was not measured on hundr
 
 ## Moves
 
+[Shadows](shadows.md) have since replaced the rehearsal and the pacing of moves, and a slow node now keeps no shard.
+
 Every version waits for a new owner's replay, so the cure is to make each replay small and quick.
 
 - **One shard for each heir and roster.** The handshake made that affordable.
