@@ -33,8 +33,10 @@ final class WarmReplicas {
    */
   private static final int WAITING_CUTS_MAX = 8;
 
-  /** No shard begins until the node has kept up for this long. */
-  private static final long CALM_MILLIS = 5_000;
+  /** No shard begins until the node has kept up while so many cuts became safe. */
+  private static final int CALM_CUTS = 3;
+
+  private static final long REST_MILLIS_MAX = 5_000;
 
   private record Cut(Resident resident, Manifest manifest, Rules rules) {}
 
@@ -50,7 +52,7 @@ final class WarmReplicas {
   private @Nullable Resident working;
   private boolean isResting;
   private boolean hasSlack;
-  private long calmAtMillis = Long.MIN_VALUE;
+  private long calmCuts;
 
   WarmReplicas(Loader loader, Loop hub, Function<Shard, Resident> newResident) {
     this.loader = loader;
@@ -98,7 +100,8 @@ final class WarmReplicas {
 
   /** A cut that these rules govern has become safe. */
   void safe(long cut, Rules rules) {
-    if (!cold.isEmpty() && waiting.isEmpty() && hasSlack && hub.nowMillis() >= calmAtMillis) {
+    calmCuts += hasSlack ? 1 : 0;
+    if (!cold.isEmpty() && waiting.isEmpty() && calmCuts >= CALM_CUTS) {
       Shard shard = cold.pollFirstEntry().getValue();
       replicas.put(shard.id(), newResident.apply(shard));
     }
@@ -114,7 +117,7 @@ final class WarmReplicas {
   /** Says whether the node's own shards keep up. */
   void setSlack(boolean slack) {
     hasSlack = slack;
-    calmAtMillis = slack ? calmAtMillis : hub.nowMillis() + CALM_MILLIS;
+    calmCuts = slack ? calmCuts : 0;
     advance();
   }
 
@@ -147,7 +150,7 @@ final class WarmReplicas {
       hub.schedule(
           waiting.size() > replicas.size()
               ? 0
-              : Math.min(CALM_MILLIS, hub.nowMillis() - startMillis),
+              : Math.min(REST_MILLIS_MAX, hub.nowMillis() - startMillis),
           () -> {
             isResting = false;
             advance();
