@@ -39,6 +39,9 @@ final class JoinHolder implements Multiplier {
   /** A many side's changes are worth consolidating if at least one in this many is a delete. */
   private static final int ROWS_PER_DELETE_MAX = 8;
 
+  /** The one side is settled while it changes by less than one row in this many. */
+  private static final int SETTLED_ROWS_PER_CHANGE = 64;
+
   private final Step.Join step;
   private final Lineage lineage;
   private final Running running;
@@ -52,6 +55,10 @@ final class JoinHolder implements Multiplier {
   private @Nullable JoinHolder arrangement;
   private boolean begun;
   private long rowsWhenCounted;
+
+  // What each side has taken since the one side was last found unsettled.
+  private long settledManyChanges;
+  private long settledOneChanges;
 
   private record Added(int part, Batch rows) {}
 
@@ -251,7 +258,8 @@ final class JoinHolder implements Multiplier {
         manySideKeys.lead(),
         oneSideRows,
         recentChanges[manySide],
-        recentChanges[1 - manySide]);
+        recentChanges[1 - manySide],
+        settledManyChanges);
   }
 
   private void advanceSnapshot() {
@@ -300,6 +308,15 @@ final class JoinHolder implements Multiplier {
     }
     // Spreading an old join that is not hot would move all its rows for little gain.
     recentChanges[side] += step.isOfFirstPlanVersion() ? 0 : rows.size();
+    if (side == manySide) {
+      settledManyChanges += rows.size();
+    } else {
+      settledOneChanges += rows.size();
+      if (settledOneChanges * SETTLED_ROWS_PER_CHANGE > recentChanges[side]) {
+        settledManyChanges = 0;
+        settledOneChanges = 0;
+      }
+    }
     if (recentChanges[0] + recentChanges[1] > CHANGES_MAX) {
       Arrays.setAll(recentChanges, each -> recentChanges[each] / 2);
     }

@@ -43,6 +43,7 @@ public record Survey(
    * @param oneSideRows the size of the other side, in which a very wide row counts as several
    * @param manySideChanges the rows that the many side has taken lately, or 0 if only a hot key may
    *     move it
+   * @param settledChanges the rows that the many side has taken while the other has barely changed
    */
   public record Join(
       int operator,
@@ -50,7 +51,8 @@ public record Survey(
       long leadRows,
       long oneSideRows,
       long manySideChanges,
-      long oneSideChanges) {}
+      long oneSideChanges,
+      long settledChanges) {}
 
   /** The pairs for each stored row past which a join explodes, if it has many pairs in all. */
   private static final int EXPLODING_PAIRS_PER_ROW = 1_000;

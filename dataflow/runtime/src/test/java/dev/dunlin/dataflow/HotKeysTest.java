@@ -113,6 +113,29 @@ class HotKeysTest {
   }
 
   @Test
+  void onlyTheRowsSinceTheSmallSideStoppedGrowingSpeakForCopies() {
+    add(TOTALS);
+    fillKeys();
+    run.finish();
+    BatchBuilder many = new BatchBuilder(RandomPlans.TABLE_TYPES, EPOCH_ROWS);
+    for (long id = 0; id < EPOCH_ROWS; id++) {
+      many.add(1, id, id % KEYS, 0L, "");
+    }
+    run.change(T, many.build());
+    run.finish();
+    assertThat(surveyed().stream().mapToLong(Survey.Join::settledChanges).sum())
+        .isEqualTo(EPOCH_ROWS);
+
+    BatchBuilder more = new BatchBuilder(RandomPlans.TABLE_TYPES, KEYS);
+    for (long key = 0; key < KEYS; key++) {
+      more.add(1, 10 * KEYS + key, 0L, 0L, "new");
+    }
+    run.change(U, more.build());
+    run.finish();
+    assertThat(surveyed()).isNotEmpty().allMatch(join -> join.settledChanges() == 0);
+  }
+
+  @Test
   void aJoinOfALargeTableWithASmallOneIsSpreadFromTheStart() {
     fillKeys();
     append(35);

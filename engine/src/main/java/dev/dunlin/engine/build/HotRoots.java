@@ -52,7 +52,8 @@ public final class HotRoots {
    * join is spread then, the fewer rows must move.
    */
   private boolean copiesPay(Survey.Join join) {
-    return isHot(join.manySideChanges())
+    // A side that is still growing would soon outgrow its copies, and all rows would move back.
+    return isHot(Math.min(join.manySideChanges(), join.settledChanges()))
         && join.oneSideRows() > 0
         && join.manySideChanges() > shardCount * join.oneSideChanges();
   }
