@@ -46,7 +46,7 @@ Five machines of 4 cores, 3,000 queries and 10 million cards, at 180,000 events/
 A slow node used to keep one shard, so that it could serve its clients and measure itself. But a shard runs on one thread, and at 60% load that thread cannot keep up at a third of its speed. Now the node gives up all.
 Nothing then shows when it is quick again, and nothing has to: its mark ends by time, and it gets back only the shards that it keeps up with as a shadow. The price is that its SQL clients must use another node meanwhile.
 
-That made a false mark dear, and the rule gave them in six runs, each time for the worse. We had timed the workers by the clock, so that waits for a core count. On a sound machine that was only short of cores, a worker ran
+That made a false mark dear, and the rule gave them in at least six runs, each time for the worse. We had timed the workers by the clock, so that waits for a core count. On a sound machine that was only short of cores, a worker ran
 for 23% of the time and waited for 48%, against 15% and 20% on the others. Asking for late epochs too was not enough, since a hot key makes them late. What tells the two apart is the process's CPU time: the busy nodes used over
 half of their cores, and one that is stopped or throttled to a third cannot. So a machine whose cores all run, but slowly, is not found.
 
