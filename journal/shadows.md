@@ -30,6 +30,7 @@ A shadow is ready when it has finished each epoch within 100 ms of its owner for
 - **With no replay left, subscribers still waited,** once for 7 s through three switches in 5 s. Each switch left a gap in every feed, each subscriber fetched it, and the next switch interrupted that.
   Shards now send their last feeds again, a stopping node's shards move in one roster, and other switches are 2 s apart. These came together, so their shares are not known.
 - **A read that was sent again could be lost.** It passed the worker's queue, and was then dropped with the last term's questions. That was as old as the lookups' express lane, and showed only when moves became frequent.
+- **A shadow keeps up easily with an owner that is late.** So a move for balance came in the middle of a failover, and acknowledgments waited 8 s. Such a move now gives way while epochs are late, for 30 s at most. That was not measured again.
 - **Growth waited for splits on the busiest nodes.** From 3 nodes to 20, each shard is larger than a node's share, so none moved until its old owner had split it. A large shard now goes to an idle node first.
 
 Five machines of 4 cores, 3,000 queries and 10 million cards, at 180,000 events/s unless it says otherwise. Each row is one run with checked answers, on machines that differed.

@@ -39,15 +39,20 @@ final class Backlog {
   /** When word came that the owner had finished each epoch. */
   private final NavigableMap<Long, Long> finishedAtMillis = new TreeMap<>();
 
+  /** When word came that all had closed each epoch which the owner has yet to finish. */
+  private final NavigableMap<Long, Long> closedAtMillis = new TreeMap<>();
+
   private long nextSequence;
   private long movedAtMillis;
   private long bytes;
   private long droppedThrough;
+  private long ownerFinished;
 
   Backlog(long stream, long after) {
     this.stream = stream;
     this.after = after;
     droppedThrough = after;
+    ownerFinished = after;
   }
 
   void add(long sequence, List<Step> steps, long nowMillis) {
@@ -84,6 +89,13 @@ final class Backlog {
   long lagMillis(long finished, long nowMillis) {
     Map.Entry<Long, Long> next = finishedAtMillis.higherEntry(finished);
     return next == null ? 0 : nowMillis - next.getValue();
+  }
+
+  /**
+   * How long ago the oldest epoch closed that the owner has not finished, or 0 if there is none.
+   */
+  long ownerLagMillis(long nowMillis) {
+    return closedAtMillis.isEmpty() ? 0 : nowMillis - closedAtMillis.firstEntry().getValue();
   }
 
   /** The next input or close, in the order of the log. */
@@ -153,10 +165,15 @@ final class Backlog {
       }
       case Step.Barrier barrier -> {
         barriers.put(step.epoch(), barrier.notices());
+        if (step.epoch() > ownerFinished) {
+          closedAtMillis.put(step.epoch(), nowMillis);
+        }
         bytes -= step.bytes();
       }
       case Step.Finish _ -> {
         finishedAtMillis.put(step.epoch(), nowMillis);
+        ownerFinished = step.epoch();
+        closedAtMillis.headMap(ownerFinished, true).clear();
         bytes -= step.bytes();
       }
     }

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class Shadow {
   private static final long REQUEST_MILLIS = 300;
   private static final long REPORT_MILLIS = 5_000;
+  private static final long OWNER_LAG_MILLIS_MAX = 700;
   private static final long GAP_MILLIS_MAX = 2_000;
 
   /** Enough to keep its worker busy, and too few to hold up a live shard on the same thread. */
@@ -71,6 +72,11 @@ final class Shadow {
 
   boolean isReady(Urgency urgency) {
     return readiness.isReady(urgency, nowMillis());
+  }
+
+  /** Whether the owner is late too, as every shard is while any replays. */
+  boolean isOwnerLate() {
+    return backlog != null && backlog.ownerLagMillis(nowMillis()) > OWNER_LAG_MILLIS_MAX;
   }
 
   /** Whether anybody could notice its takeover. */

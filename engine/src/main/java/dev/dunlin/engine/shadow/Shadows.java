@@ -43,6 +43,9 @@ public final class Shadows {
    */
   private static final long SWITCH_GAP_MILLIS = 2_000;
 
+  /** A cluster that is late for longer is overloaded, and moves are what may relieve it. */
+  private static final long RECOVERY_MILLIS_MAX = 30_000;
+
   private record Running(Shadow shadow, Ring ring, NodeId owner, Urgency urgency) {}
 
   private final Environment environment;
@@ -103,9 +106,21 @@ public final class Shadows {
     Running one = running.get(part);
     return one != null
         && one.shadow().isReady(one.urgency())
+        && !givesWay(one)
         && (one.urgency().isPressing()
             || !one.shadow().hasWrites()
-            || environment.hub().nowMillis() - switchedAtMillis >= SWITCH_GAP_MILLIS);
+            || sinceSwitchMillis() >= SWITCH_GAP_MILLIS);
+  }
+
+  /** A move that can wait does not add to the cluster's trouble after a failure. */
+  private boolean givesWay(Running one) {
+    return !one.urgency().isPressing()
+        && one.shadow().isOwnerLate()
+        && sinceSwitchMillis() < RECOVERY_MILLIS_MAX;
+  }
+
+  private long sinceSwitchMillis() {
+    return environment.hub().nowMillis() - switchedAtMillis;
   }
 
   public void tick() {
@@ -155,6 +170,10 @@ public final class Shadows {
         Math.max(1, environment.workers().size() / WORKERS_FOR_EACH_CATCH_UP)
             - running.values().stream().filter(one -> one.shadow().isCatchingUp()).count();
     for (Running one : running.values()) {
+      if (givesWay(one) && !residents.owned().isEmpty()) {
+        // This node's own shards need the cores.
+        continue;
+      }
       boolean wasCatchingUp = one.shadow().isCatchingUp();
       one.shadow().advance(one.ring(), openingsLeft > 0 || one.urgency().isPressing());
       openingsLeft -= !wasCatchingUp && one.shadow().isCatchingUp() ? 1 : 0;

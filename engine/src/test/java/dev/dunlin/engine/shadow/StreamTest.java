@@ -87,6 +87,15 @@ class StreamTest {
   }
 
   @Test
+  void theOwnerLagsFromABarrierUntilItHasFinishedThatEpoch() {
+    add(frame(new Step.Barrier(11, List.of())), 0);
+    add(frame(new Step.Barrier(12, List.of())), 100);
+    assertThat(backlog.ownerLagMillis(900)).isEqualTo(800);
+    add(frame(new Step.Finish(12), new Step.Finish(13), new Step.Barrier(13, List.of())), 1000);
+    assertThat(backlog.ownerLagMillis(2000)).isZero();
+  }
+
+  @Test
   void halvesShareKeyedRowsAndBothGetTheOthers() {
     Batch rows = Batch.inserts(List.of(new LongColumn(LongStream.range(0, 100).toArray())), 100);
     Step delivery =

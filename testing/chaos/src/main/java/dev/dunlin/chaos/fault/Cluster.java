@@ -111,6 +111,15 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
+  /** Whether some shard is to get another owner. A shadow may take long, with no new roster. */
+  boolean hasMoves() {
+    try (Connection connection = Jdbc.connect(address(members().getFirst()), "socketTimeout=5")) {
+      return Jdbc.number(connection, "SELECT count(successor) FROM dunlin.shards") > 0;
+    } catch (SQLException e) {
+      throw new BenchException("a whole cluster did not list its shards", e);
+    }
+  }
+
   /** The places at which a node could join. */
   List<Integer> vacant() {
     return IntStream.range(0, places).filter(node -> !members.contains(node)).boxed().toList();

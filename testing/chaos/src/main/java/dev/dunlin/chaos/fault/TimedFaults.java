@@ -353,7 +353,7 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
       awaitWhole();
       before = rosterNumber();
       Thread.sleep(plan.length().dividedBy(2));
-    } while (before != rosterNumber());
+    } while (before != rosterNumber() || cluster.hasMoves());
     recorder.say("at rest under roster " + before);
   }
 
