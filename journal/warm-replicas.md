@@ -37,7 +37,7 @@ which is 1 to 3 s, as it is with little data.
 | cold: open the files, and replay | none | reads, which grow with the data |
 | cold, with cheaper reads: many epochs in one sorted batch, on several threads | none | Not built. By the shares above it would at best halve the time, and the growth would stay. A threshold's 20,000 keys lie in as many blocks however they are sorted |
 | **a warm replica**, fed from the checkpoints | 4% to 5% of CPU, and a second copy of the followed caches | a replay of 1 to 3 s at a warm shard's speed |
-| a shadow for every shard (`--standby`), fed with the owner's inputs and parcels | every shard's work twice | the handshake, and what the shadow lags by |
+| a [shadow](shadows.md) for every shard, fed with the owner's inputs and parcels | every shard's work twice | the handshake, and what the shadow lags by |
 
 The design asked for the first and the last. Both were built, and the third came of the profile above. These runs are on one set of five machines of 4 cores, with 10 million cards, 20 million payments of history and 120,000 events/s.
 Each cell is one fault, in seconds until acknowledged and until fresh, and all answers were right. A fresh of 0 means that no write took over 2 s.
@@ -50,7 +50,7 @@ Each cell is one fault, in seconds until acknowledged and until fresh, and all a
 | warm replicas, with the changes below | `ff5dad37` | 1.0, 0 | 1.6, 2.8 | | |
 
 Shadows gave the first new version sooner. But after the kill results were late a second time, and the paused node's return made them 3 s late. We did not profile that. At 1.8 times the CPU they cannot be the default.
-The code stays, since planned moves use it for a few seconds each, and `--standby` is a released option. Warming also took 4.9% of the CPU at 250,000 and at 400,000 events/s, and up to 18% in the first minute, while the caches filled.
+That way is `--standby` from `b2203d62` to `4330054a`, and was then removed. Planned moves still use a shadow. Warming also took 4.9% of the CPU at 250,000 and at 400,000 events/s, and up to 18% in the first minute, while the caches filled.
 
 
 
@@ -90,7 +90,17 @@ In all changes of owners on five machines but cold starts, the handshake ended a
 | caught by cases that were written after those missed them | an operator that loses its followers keeps its cache; a filter lacks a checkpoint's keys (`IncrementTest`) |
 | not caught, and harmless to answers | a replica that is short of memory keeps its caches, until the next cut drops them |
 
+The simulator at first missed even an aggregate that skipped half of its checkpoints. Only 3 of its 3,000 heirs were warm, since replicas waited for five calm seconds. They now wait for three calm cuts, and 11 seeds in 100 catch that bug.
+A term that ignores a new owner within one group fails 15 seeds in 20.
+
+## A cold start
+
+Taking writes came 1.5 s sooner once definitions were [recapped](query-versions.md). The replay of about 25 epochs still takes 12 s or more, with 20 million payments as with 200. Over a third of the CPU goes to the compiler, and over a quarter to reads in code that is not
+compiled yet. Each worker also waited about 2,000 times a second, which we took for the disk. But reading each shard's newest 250 MB ahead gave 13.3 s against 14.2, on other machines, so it was left out.
+
 ## What is left
 
 - A replica needs some tens of seconds of slack to fill. A second failure within that time, or one in an overload, meets a cold heir. About half of the heirs also change when shards move back.
 - Window functions and views that nobody follows are not kept warm.
+- With 200 million payments the heaps held as much as the caches may take, and three replicas in four were not being warmed. We take it that they had given way to the owners' past windows. The two warm heirs of that kill used a tenth of a core, and the two cold ones held results up for 13 s.
+- At 60% of the sustained rate only the first of five faults met its goal. Four nodes then have little time to spare for the copies, the moves back and the filling of new heirs, and the next fault came before those had ended.
