@@ -18,8 +18,11 @@ final class Prefetcher implements AutoCloseable {
   /** A read from the cache takes a few microseconds, and under a nanosecond for each byte. */
   private static final long SLOW_NANOS = 60_000;
 
-  /** A slow read counts as this many quick ones. A thread that loses its core looks slow too. */
-  private static final int SLOW_WEIGHT = 24;
+  /**
+   * A slow read counts as this many quick ones. Where fewer are slow, waking threads costs more
+   * than it saves.
+   */
+  private static final int SLOW_WEIGHT = 6;
 
   private static final int COLD_SCORE = 8 * SLOW_WEIGHT;
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The list of a segment's runs, which ends the segment. Runs lie end to end, in the order of their
@@ -53,6 +54,10 @@ public final class Directory {
    */
   private final long[] visitCosts;
 
+  // The merge policy asks for these at every cut.
+  private final int[] placesThatDiscard;
+  private final double retractionBytes;
+
   /** With 0 for any tag, which keeps them few. */
   private final List<Layout> layouts;
 
@@ -68,6 +73,9 @@ public final class Directory {
     for (int place = 0; place < size(); place++) {
       offsets[place + 1] = offsets[place] + get(Field.LENGTH, place);
     }
+    placesThatDiscard =
+        IntStream.range(0, size).filter(place -> discardedBefore(place) > Long.MIN_VALUE).toArray();
+    retractionBytes = IntStream.range(0, size).mapToDouble(this::retractionBytes).sum();
   }
 
   /** Takes the runs in the order that they were written in. */
@@ -133,9 +141,21 @@ public final class Directory {
     return get(Field.LATEST, place);
   }
 
-  double negativeShare(int place) {
-    return (double) get(Field.NEGATIVE_ROWS, place)
+  /** About how much of a run is rows that take back others. */
+  double retractionBytes(int place) {
+    return (double) get(Field.LENGTH, place)
+        * (double) get(Field.NEGATIVE_ROWS, place)
         / (double) Math.max(1, get(Field.ROW_COUNT, place));
+  }
+
+  /** The same of all runs. */
+  double retractionBytes() {
+    return retractionBytes;
+  }
+
+  /** Those of the runs that record a time before which rows may be discarded. */
+  int[] placesThatDiscard() {
+    return placesThatDiscard;
   }
 
   /** The place of the first run of this store or a later one. */

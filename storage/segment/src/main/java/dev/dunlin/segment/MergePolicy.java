@@ -180,10 +180,9 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     LongLongHashMap discardedBefore = new LongLongHashMap();
     for (Segment segment : manifest.segments()) {
       Directory runs = segment.directory();
-      for (int place = 0; place < runs.size(); place++) {
+      for (int place : runs.placesThatDiscard()) {
         long time = runs.discardedBefore(place);
-        if (time > Long.MIN_VALUE
-            && time > discardedBefore.getOrDefault(runs.store(place), Long.MIN_VALUE)) {
+        if (time > discardedBefore.getOrDefault(runs.store(place), Long.MIN_VALUE)) {
           discardedBefore.put(runs.store(place), time);
         }
       }
@@ -219,15 +218,14 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
       Segment segment, LongPredicate isLive, LongLongHashMap discardedBefore) {
     Directory runs = segment.directory();
     long deadBytes = 0;
-    double retractionBytes = 0;
+    double retractionBytes = runs.retractionBytes();
     for (int place = 0; place < runs.size(); place++) {
       long store = runs.store(place);
       long length = runs.offset(place + 1) - runs.offset(place);
-      if (!isLive.test(store)
-          || runs.latest(place) < discardedBefore.getOrDefault(store, Long.MIN_VALUE)) {
+      long floor = discardedBefore.getOrDefault(store, Long.MIN_VALUE);
+      if (!isLive.test(store) || (floor > Long.MIN_VALUE && runs.latest(place) < floor)) {
         deadBytes += length;
-      } else {
-        retractionBytes += (double) length * runs.negativeShare(place);
+        retractionBytes -= runs.retractionBytes(place);
       }
     }
     boolean isUntidy = segment.isMixed() || hasSplinters(runs);
