@@ -46,4 +46,6 @@ Together they would not reach the goal of 100 B a copy. That takes storing fewer
 It has a part for each arc of 32,000 keys, so no step of building is long, and a cache that is too small holds some of the parts. Checking a key and adding it touch the same line.
 A store earns its filter by the lookups that it would have spared, and added rows spend that credit. So no operator has to say whether it wants one, and a store that is only written never pays.
 
+One aggregate over one table had become dearer when tables moved into the tree: 9.4 µs an event against 7.6 in `5bce8da`. At 800,000 events/s on the five machines it is now 6.8 against 6.1, so half of that loss is left.
+
 On the five machines, the table's lookups went from 12% of all CPU to 2.7%, with revisions. The first figure is of a build before `08332dc8`, at 300,000 events/s, and the second is at 250,000.

@@ -55,6 +55,11 @@ were rewritten only to have fewer runs, and on two replicas of three nobody read
 Each process counts what it spends on turning to each run, in the directory that its readers and its merges share. So there is no new field and no message. An owner joins its table, a follower does not, and a new owner
 joins a segment's runs once they have cost it as much as that will. On those twelve deltas with no reads, a merge took 0.37 of the time of their encoding, where it had taken 0.71. Both are from one thread on a busy machine, so only the ratios count.
 
+The price is a wide merge at the next level. Joining 300 runs took 112 to 130 ns a row, and joining 16 took 70.
+
+Under a retention this helps less, since a merge from the oldest segment must join whatever has retractions, on all three replicas. At 150,000 events/s with a retention of 5 minutes, merges took 24% of all CPU.
+Letting followers keep more garbage would trade that for disk, and was not tried.
+
 ## A wrong turn
 
 For expiry, a discard was made to cover only the segments before it, with every read applying it, and a median time in each run (`d879f7d3`). Expiry gained nothing from it, since half of the bytes have no usable time, and it was taken out again.
