@@ -31,7 +31,7 @@ It starts only while reads are slow. At first one slow read in 25 was enough, an
 
 ## What is left
 
-The last run cost 147 µs an event, where the same work in memory costs about 35. Half of the workers' time was lookups: of groups that no longer fit in the cache (18% of all CPU), of cards and devices, and of thresholds' cells.
+The last run cost 147 µs an event, where the same work in memory costs about 40. Half of the workers' time was lookups: of groups that no longer fit in the cache (18% of all CPU), of cards and devices, and of thresholds' cells.
 A shard's cache of 100 MB or less does not hold the current hour of its half million cards, so every event reads several blocks, each with a call to the system, a copy and a checksum.
 
 - A group's partials lie in many runs, and each costs a block. Merging such stores more eagerly on their owner would cut that.
