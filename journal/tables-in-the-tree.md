@@ -74,8 +74,8 @@ A `TIMESTAMP` was read as UTC, so `now()` from a western session expired hours e
 |---|---|
 | Read it as UTC-12 (argued) | Never early. But a count over the last 24 hours would silently cover 36, and a retention of 5 minutes would fill the disks |
 | The zone of the session that sets it (argued) | From Tokyo, that expires times in UTC nine hours early |
-| The westernmost of UTC and that session's, with writes from further west refused. Built first | Programs in UTC saw no change. But HTTP rows and the Java client have no zone, and a driver may send local times in a session that is in UTC. Those still expired early |
 | Learn the zone from how old rows look as they arrive (argued) | It fails for times in the future, such as the end of a booking, and one late row would keep all others for hours |
-| **Refuse a definition that names no zone** | It breaks definitions that were right. But it does so at once, with an error that gives the fix, and it is the only way that is never silently wrong |
+| Refuse a definition that names no zone (`700ebdd8`) | It is never silently wrong. But it refused the retention of Tollgate's own payments, as the released benchmark sets it, and every other program that had followed the docs and sent UTC. Those gain nothing |
+| **The westernmost of UTC and that session's, with writes from further west refused** | Programs in UTC see no change, and `now()` from a western session is safe. HTTP rows and the Java client have no zone, so their times mean UTC, as they always did. Local times sent that way still expire early unless the zone is named |
 
 Tables of format 4 keep UTC, as their release documented. A replay of their logs must refuse and expire the same rows.

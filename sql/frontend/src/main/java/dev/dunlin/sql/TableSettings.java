@@ -85,25 +85,23 @@ record TableSettings(Map<String, TableOptionContext> byName) {
 
   Alteration retention() {
     TableOptionContext length = byName.get(RETENTION);
+    TableOptionContext zone = byName.get(TIMEZONE);
     return new Alteration.SetRetention(
         Optional.ofNullable(byName.get(EVENT_TIME)).map(TableSettings::text),
         length == null
             ? OptionalLong.empty()
             : OptionalLong.of(Errors.located(length, () -> micros(text(length)))),
-        Optional.ofNullable(byName.get(TIMEZONE))
-            .map(zone -> RetentionZone.of(ViewZones.named(zone, true))));
+        RetentionZone.of(
+            zone == null ? SessionZone.current() : ViewZones.named(zone, true), zone != null));
   }
 
-  /**
-   * Throws if a retention of format 4, which names no zone, would take this session's local times
-   * for older than they are.
-   */
+  /** Throws if the retention would take this session's local times for older than they are. */
   static void checkSessionZone(Relation.Table table) {
     TableOptions.Retention kept = table.options().retention().orElse(null);
     if (kept == null || table.fields().get(kept.column()).type().kind() != Type.Kind.TIMESTAMP) {
       return;
     }
-    RetentionZone session = RetentionZone.of(SessionZone.current());
+    RetentionZone session = RetentionZone.of(SessionZone.current(), false);
     if (kept.zone().wouldExpireEarly(session)) {
       throw new SqlException(
               SqlState.INVALID_PARAMETER,

@@ -56,7 +56,7 @@ public sealed interface Alteration {
   }
 
   /** Gives a table a retention, or changes it. What is not given stays as it is. */
-  record SetRetention(Optional<String> eventTime, OptionalLong micros, Optional<RetentionZone> zone)
+  record SetRetention(Optional<String> eventTime, OptionalLong micros, RetentionZone zone)
       implements Alteration {
     @Override
     public Relation.Table applyTo(Relation.Table table) {
@@ -76,35 +76,19 @@ public sealed interface Alteration {
             "the event_time column \"%s\" must be a timestamp, not %s"
                 .formatted(field.name(), field.type().sqlName()));
       }
-      TableOptions.Retention kept =
-          new TableOptions.Retention(
-              column,
-              micros.orElseGet(() -> old.orElseThrow().micros()),
-              zoneOf(field, old.filter(before -> before.column() == column)));
-      return table.with(table.options().withRetention(Optional.of(kept)));
-    }
-
-    /**
-     * Nothing in a TIMESTAMP says whose local time it is. Any guess would either expire rows hours
-     * early or keep them in the views for hours too long, so the user must say.
-     */
-    private RetentionZone zoneOf(Field field, Optional<TableOptions.Retention> ofSameColumn) {
-      if (field.type().kind() == Type.Kind.TIMESTAMP) {
-        return zone.or(() -> ofSameColumn.map(TableOptions.Retention::zone))
-            .orElseThrow(() ->
-                new SqlException(
-                        SqlState.INVALID_PARAMETER,
-                        "the event_time column \"%s\" has no time zone, so its retention needs the option \"timezone\""
-                            .formatted(field.name()))
-                    .withDetail(
-                        "Name the zone of its times, as in timezone = 'UTC', or use a TIMESTAMPTZ."));
-      }
-      if (zone.filter(RetentionZone::isNamed).isPresent()) {
+      boolean isLocal = field.type().kind() == Type.Kind.TIMESTAMP;
+      if (!isLocal && zone.isNamed()) {
         throw new SqlException(
             SqlState.INVALID_PARAMETER,
             "the option \"timezone\" is only for an event_time of type timestamp without time zone");
       }
-      return RetentionZone.UTC;
+      RetentionZone before = old.map(TableOptions.Retention::zone).orElse(RetentionZone.UTC);
+      TableOptions.Retention kept =
+          new TableOptions.Retention(
+              column,
+              micros.orElseGet(() -> old.orElseThrow().micros()),
+              isLocal ? before.then(zone) : RetentionZone.UTC);
+      return table.with(table.options().withRetention(Optional.of(kept)));
     }
   }
 
@@ -160,11 +144,14 @@ public sealed interface Alteration {
         out.writeBoolean(add.ifNotExists());
       }
       case SetRetention set ->
-          out.writeByte(4)
-              .writeList(set.eventTime().stream().toList(), (name, to) -> to.writeString(name))
-              .writeList(
-                  set.micros().stream().boxed().toList(), (micros, to) -> to.writeLong(micros))
-              .writeList(set.zone().stream().toList(), RetentionZone::write);
+          set.zone()
+              .write(
+                  out.writeByte(4)
+                      .writeList(
+                          set.eventTime().stream().toList(), (name, to) -> to.writeString(name))
+                      .writeList(
+                          set.micros().stream().boxed().toList(),
+                          (micros, to) -> to.writeLong(micros)));
       case DropRetention _ -> out.writeByte(3);
       case Rename rename -> out.writeByte(5).writeString(rename.name());
     }
@@ -183,10 +170,8 @@ public sealed interface Alteration {
           new SetRetention(
               in.readList(WireReader::readString).stream().findFirst(),
               in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst(),
-              // Format 4 always read UTC.
-              tag == 2
-                  ? Optional.of(RetentionZone.UTC)
-                  : in.readList(RetentionZone::read).stream().findFirst());
+              // Format 4 had no zone.
+              tag == 2 ? RetentionZone.UTC : RetentionZone.read(in));
       case 3 -> new DropRetention();
       case 5 -> new Rename(in.readString());
       default -> throw new MalformedException("unknown kind of alteration " + tag);

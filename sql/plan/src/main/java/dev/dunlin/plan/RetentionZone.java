@@ -14,13 +14,13 @@ import java.util.List;
  * The time zone in which a retention reads a TIMESTAMP column. A row must never leave early, so a
  * zone counts with its westernmost offset of the year.
  *
- * @param isNamed whether the user named it. Only a retention of format 4, which always read UTC,
- *     has none on a TIMESTAMP
+ * @param isNamed whether the user named it. If not, it is the westernmost of UTC and the zones of
+ *     the sessions that set the retention
  */
 public record RetentionZone(String name, int offsetSeconds, boolean isNamed) {
   public static final RetentionZone UTC = new RetentionZone("UTC", 0, false);
 
-  public static RetentionZone of(ZoneId zone) {
+  public static RetentionZone of(ZoneId zone, boolean isNamed) {
     ZoneRules rules = zone.getRules();
     List<ZoneOffsetTransition> past = rules.getTransitions();
     int offsetSeconds =
@@ -30,7 +30,12 @@ public record RetentionZone(String name, int offsetSeconds, boolean isNamed) {
     for (ZoneOffsetTransitionRule yearly : rules.getTransitionRules()) {
       offsetSeconds = Math.min(offsetSeconds, yearly.getOffsetAfter().getTotalSeconds());
     }
-    return new RetentionZone(Zones.name(zone.normalized()), offsetSeconds, true);
+    return new RetentionZone(Zones.name(zone), offsetSeconds, isNamed);
+  }
+
+  /** The zone after a statement that came with another. */
+  RetentionZone then(RetentionZone next) {
+    return next.isNamed || wouldExpireEarly(next) ? next : this;
   }
 
   /**

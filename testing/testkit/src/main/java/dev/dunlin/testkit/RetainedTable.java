@@ -8,25 +8,19 @@ import java.util.Random;
 /** A table whose retention is shortened from time to time, so that rows expire. */
 final class RetainedTable extends RandomTable {
   private final int timeColumn;
-  private final String zoneOption;
 
   /** Rows' ages are multiples of 20 years, and below this. */
   private int years = 90;
 
   RetainedTable(String name, List<Family> families, Random random) {
     super(name, families, random);
-    String type = values.pick("TIMESTAMP", "TIMESTAMPTZ");
-    timeColumn = addColumn(type);
-    zoneOption = type.equals("TIMESTAMP") ? ", timezone = 'UTC'" : "";
+    timeColumn = addColumn(values.pick("TIMESTAMP", "TIMESTAMPTZ"));
   }
 
   @Override
   String create() {
     return super.create()
-        + Dialect.either(
-            " WITH (event_time = 'c%d', retention = '90 years'%s)"
-                .formatted(timeColumn, zoneOption),
-            "");
+        + Dialect.either(" WITH (event_time = 'c" + timeColumn + "', retention = '90 years')", "");
   }
 
   @Override

@@ -66,11 +66,10 @@ class PsqlTest {
   @Test
   void describesATablesOptionsAndChecks() throws Exception {
     psql(
-        "CREATE TABLE log (at TIMESTAMP NOT NULL, n INT CHECK (n > 0)) WITH (event_time = 'at', retention = '36 hours', timezone = 'UTC')");
+        "CREATE TABLE log (at TIMESTAMP NOT NULL, n INT CHECK (n > 0)) WITH (event_time = 'at', retention = '36 hours')");
     assertThat(psql("\\d+ log"))
         .contains(
-            "\"log_n_check\" CHECK ((n > 0))",
-            "Options: event_time=at, retention=1 day 12:00:00, timezone=UTC")
+            "\"log_n_check\" CHECK ((n > 0))", "Options: event_time=at, retention=1 day 12:00:00")
         .doesNotContain("pkey");
   }
 

@@ -35,44 +35,38 @@ class RetentionLengthsTest {
   }
 
   @Test
-  void aRetentionOnLocalTimesMustNameTheirZone() throws Exception {
+  void localTimesOfAWesternZoneDoNotExpireEarly() throws Exception {
     String create =
-        "CREATE TABLE local (k INT, at TIMESTAMP DEFAULT now(), other TIMESTAMP) WITH (event_time = 'at', retention = '2 hours'%s)";
+        "CREATE TABLE %s (k INT, at TIMESTAMP DEFAULT now()) WITH (event_time = 'at', retention = '2 hours')";
     try (Connection utc = CLUSTER.connect(0);
         Connection west = CLUSTER.connect(1)) {
       run(utc, "SET timezone = 'UTC'");
       run(west, "SET timezone = 'Pacific/Honolulu'");
-      for (Connection db : List.of(utc, west)) {
-        assertThat(error(() -> run(db, create.formatted(""))).getMessage())
-            .contains("needs the option \"timezone\"");
-      }
-      run(utc, create.formatted(", timezone = 'Pacific/Honolulu'"));
-      run(west, "INSERT INTO local VALUES (1), (2)");
-      run(utc, "ALTER TABLE local SET (retention = '1 hour')");
-      run(west, "INSERT INTO local VALUES (3)");
-      assertThat(rows(utc, "SELECT count(*) FROM local")).containsExactly("3");
+      run(west, create.formatted("made_west"));
+      run(west, "INSERT INTO made_west VALUES (1), (2)");
+      run(utc, "ALTER TABLE made_west SET (retention = '1 hour')");
+      run(west, "INSERT INTO made_west VALUES (3)");
+      assertThat(rows(utc, "SELECT count(*) FROM made_west")).containsExactly("3");
       assertThat(
-              error(() -> run(west, "INSERT INTO local VALUES (4, now() - interval '61 minutes')"))
+              error(() ->
+                      run(west, "INSERT INTO made_west VALUES (4, now() - interval '61 minutes')"))
                   .getMessage())
           .contains("older than its retention");
 
-      // The zone belongs to the column, and goes with the retention.
-      assertThat(error(() -> run(utc, "ALTER TABLE local SET (event_time = 'other')")).getMessage())
-          .contains("needs the option \"timezone\"");
-      run(utc, "ALTER TABLE local RESET (retention)");
-      String again = "ALTER TABLE local SET (event_time = 'at', retention = '1 hour')";
-      assertThat(error(() -> run(utc, again)).getMessage())
-          .contains("needs the option \"timezone\"");
+      run(utc, create.formatted("made_utc"));
+      assertThat(error(() -> run(west, "INSERT INTO made_utc VALUES (1)")).getMessage())
+          .contains("would expire early");
+      run(utc, "ALTER TABLE made_utc SET (timezone = 'Pacific/Honolulu')");
+      run(west, "INSERT INTO made_utc VALUES (1)");
+      assertThat(rows(utc, "SELECT k FROM made_utc")).containsExactly("1");
     }
   }
 
   @Test
-  void theSessionsZoneDoesNotShortenTheRetentionOfTimesInUtc() throws Exception {
+  void anEasternSessionDoesNotShortenTheRetentionOfTimesInUtc() throws Exception {
     try (Connection db = CLUSTER.connect(0)) {
       run(db, "SET timezone = 'Asia/Tokyo'");
-      run(
-          db,
-          "CREATE TABLE east (at TIMESTAMP) WITH (event_time = 'at', retention = '1 hour', timezone = 'UTC')");
+      run(db, "CREATE TABLE east (at TIMESTAMP) WITH (event_time = 'at', retention = '1 hour')");
       run(db, "INSERT INTO east VALUES (now() AT TIME ZONE 'UTC')");
       assertThat(rows(db, "SELECT count(*) FROM east")).containsExactly("1");
     }

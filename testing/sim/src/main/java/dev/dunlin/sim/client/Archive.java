@@ -73,7 +73,7 @@ final class Archive {
     name = hasKey ? "revised" : "keyless";
     model = new ExpiringTable(hasKey);
     definitions.add(
-        "CREATE TABLE IF NOT EXISTS %s (k INT %s, rev BIGINT, at TIMESTAMP, v INT) WITH (%s event_time = 'at', timezone = 'UTC', %s)"
+        "CREATE TABLE IF NOT EXISTS %s (k INT %s, rev BIGINT, at TIMESTAMP, v INT) WITH (%s event_time = 'at', %s)"
             .formatted(
                 name,
                 hasKey ? "PRIMARY KEY" : "",
