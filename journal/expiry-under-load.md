@@ -55,5 +55,23 @@ there. We could not run that, and did not keep a logged protocol on a guess.
 | merges were short of time | Any run with many retractions was joined at the first level, though they were of rows minutes older | A sample says whether they cancel. If not, the runs keep their bytes |
 | caches grew for as long as an hourly window | A threshold's cache only appends, deletions too | A scan fills a new one once two thirds of it are deleted rows and deletions |
 | pauses of a top-N | A window that drains made it read its whole partition three or four times, and sort its best rows again at each step | A refill keeps an eighth of what it read, and sorts when its rows have doubled |
+| a sweep took 17% of the slower nodes' workers | Each step of 8,192 rows opened a block of every run again | It scans in longer steps |
 
 One cause was not expiry at all. A threshold gave up after some minutes at any high rate, and its two scans fell in the minute in which expiry began.
+
+## What came of it
+
+[The runs](../docs/performance.md#long-runs): 150,000 events/s now hold for 30 minutes, on level disks. A kill during expiry, in one run, stalled acknowledgments for 0.9 s.
+**The goal was missed.** It was 60% of the sustained rate, which meanwhile rose to 400,000, with p99 under 1 s in every minute.
+
+At 200,000 the nodes fell behind after ten minutes, with over a quarter of their cores idle. Thresholds renew their caches at about that time, and the caches reach their budget.
+We have not shown that either is the cause. Profile that minute first.
+
+Two more attempts did not do what we hoped:
+
+| attempt | result, in the benchmark of one thread |
+|---|---|
+| Drop a group from the cache when expiry empties it. Kept | Caches still grew by about 60 MB a minute for each shard, until the budget stopped them |
+| Let a top-N keep whole partitions while it has room. Not kept | No refills after the first window, but 2.3 µs more for each event, and the first minute's stalls remained |
+
+A refill still takes one turn of its worker, which was up to 0.8 s. It has to go in steps before every minute can stay under 1 s.

@@ -17,3 +17,14 @@ each new row would flood it again. Such a view stays suspended.
 The limit is now one share, and those rows are dropped.
 
 With a subscriber, other readers then waited 4 s. The switch read all of the new version, to compare it with a last one that had no rows. It now skips that.
+
+**Results.** One run each, with `careless.py` and two cases added to it, on three nodes of one core and 512 MB. Both added cases change 4 million rows.
+
+| case | longest wait of other views | the view itself |
+|---|---|---|
+| `rate-update` | 1.1 s | right |
+| `cold-groups-delete`, `cold-groups-update` | 0.4 s, 0.7 s | right |
+| grouped by a unique text | 1.5 s | answers after 47 s |
+| with a subscriber | 0.8 s | answers after 23 s. The subscriber gets `55000` |
+
+**Still open.** The limit does not apply to a correction in the same epoch as a build's handout.

@@ -38,6 +38,7 @@ In the same run it then took 2.0%. Other changes landed between the two, and the
 ## What expiry still costs
 
 Each expired row goes through every operator as a delete. No view drops a whole slice: that would take a rule for which windows a horizon empties, under joins too, and was not built.
+[A later entry](expiry-under-load.md) weighs it, with measurements.
 
 On five machines with the full set and a retention of 5 minutes, 150,000 events/s held until expiry began, and then fell behind with half of the cores idle. Three causes were changed
 afterwards, by reading the profile, and **that run was not repeated here**:
