@@ -67,14 +67,17 @@ We made the generator's statements against three node processes of one core, and
 
 | statement | others waited | cause | then |
 |---|---|---|---|
-| seed 116: a view with `LIKE` over 4,096 characters | 47 s | A constant pattern had a fast kernel of its own, with no meter. We had blamed the size of the expression | 1.5 s |
+| seed 116: a view with `LIKE` over 4,096 characters | 47 s | A constant pattern had a fast kernel of its own, with no meter. We had blamed the size of the expression | 1.5 to 2.4 s |
 | 900 columns of `md5` | 14 s | Each call was within its own time. Nothing added them up for the view, a stopped view's other calls went on, and marking a stopped row searched a list of texts | 2.7 to 5.4 s |
-| seed 123: 8,192 concatenations in parentheses | 10 s | The parser looked ahead to the end of each parenthesis, in case a field followed. It kept over 300 MB of predictions, and a heap of 512 MB needed a full collection | no longer parsed that way |
+| seed 123: 8,192 concatenations in parentheses | 10 s | The parser looked ahead to the end of each parenthesis, in case a field followed. It kept over 300 MB of predictions, and a heap of 512 MB needed a full collection | 2.6 s, in its trial |
 | one `LIKE` on a million characters, as a constant | 10 s, and no cancel | It was folded on the session's virtual thread, which held the node's only carrier. `Thread.yield` did not let the others run, and a pause of 1 ms does | 0.2 s |
 | a slow `SELECT` whose table is dropped | the work went on for over 30 s | Only the next scan looked for the table | ends with the drop |
 
 The fourth led us to every function whose steps are the product of two lengths. Each now lets the meter look in after about a million steps. A write of one row had no trial, and a logged write
 cannot be stopped, so now it has one if it computes with text.
+
+What is left is the price of finding out. A shard spends about 0.2 s of CPU time before it calls an expression slow, a node of one core has three shards, and a cold JIT compiler wants the same core. Less
+slack would suspend honest views while the code is still interpreted, which is worse than a wait, so we left it.
 
 ## Who waits for whom
 

@@ -48,6 +48,9 @@ write through each place where it can wait.
 | a link | Pieces and barriers share one ordered lane. A link that stalls is dropped after 6 s, and the new term fences what it held | the same |
 | the client's kernel | **Minutes.** A closed socket goes on sending, and the node's keep-alive was Linux's default of two hours | Probes end the connection after 30 s |
 
+We saw the last row on real processes, with a client whose address was taken away after it had sent an `UPDATE`. After a partition of 5 s the old value still landed over the newer one. After 34 s the client got a
+reset, and the newer value stayed.
+
 Stopping a large write leaves it in part, which a lost connection has always allowed. Going on would undo a write that was acknowledged, which is worse.
 
 No bound can be zero. The node learns that a client has left only by a message, and the client's next write may be faster than that message. Nothing ties
