@@ -43,7 +43,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +77,6 @@ public final class ShardWorker {
   /** A shard that is catching up may hold as much of recent changes as this many memtables. */
   private static final int CATCH_UP_MEMTABLES_MAX = 16;
 
-  /** Work on less than this part of a memtable stays on the worker. */
-  private static final int BRIEF_WORK_DIVISOR = 64;
-
   private final Shard shard;
   private final Turns turns;
   private final Hub hub;
@@ -103,6 +99,7 @@ public final class ShardWorker {
   private final CacheBudget.Account caches;
   private final CacheWarmer warmer;
   private final CatchUp catchUp;
+  private final Chores chores;
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Answers answers;
@@ -120,8 +117,6 @@ public final class ShardWorker {
   private @Nullable Rules flowedRules;
 
   private boolean advanceQueued;
-  private boolean tidyQueued;
-  private boolean sweepQueued;
 
   private long openEpoch = 1;
 
@@ -149,6 +144,9 @@ public final class ShardWorker {
     caches = budget.open(state, flow);
     warmer = new CacheWarmer(shard, state, flow, caches, settings, turns);
     catchUp = new CatchUp(CATCH_UP_MEMTABLES_MAX * settings.memtableBytes());
+    chores =
+        new Chores(
+            turns, flow, sent, state, settings, new LiveWork(), cut -> hub.cut(shard.id(), cut));
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new History(shard.id(), state);
     outputs = new Outputs(history);
@@ -444,71 +442,9 @@ public final class ShardWorker {
         queueAdvance();
       }
       questions.answerWaiting();
-      queueTidy();
-      queueSweep();
+      chores.queue();
       footprint.weighIfPast(caches.shareBytes() / 4);
     });
-  }
-
-  private void queueSweep() {
-    if (!sweepQueued && flow.needsSweeping()) {
-      sweepQueued = true;
-      turns.addChore(this::sweep);
-    }
-  }
-
-  private void sweep() {
-    sweepQueued = false;
-    if (!putsChoresOff()) {
-      flow.sweep();
-      queueSweep();
-      queueTidy();
-    }
-  }
-
-  /** Encodes what is kept for recovery, after the rows themselves have gone on. */
-  private void queueTidy() {
-    if (!tidyQueued && (sent.hasWork() || state.hasWork())) {
-      tidyQueued = true;
-      turns.addChore(this::tidy);
-    }
-  }
-
-  private void tidy() {
-    tidyQueued = false;
-    if (putsChoresOff()) {
-      return;
-    }
-    sent.advance();
-    state.advance(this::offload);
-    reportCheckpoints();
-    queueTidy();
-  }
-
-  /** Little work is done at once, since handing it over would cost as much. */
-  private void offload(long bytes, Supplier<Runnable> work) {
-    if (bytes < settings.memtableBytes() / BRIEF_WORK_DIVISOR) {
-      work.get().run();
-      return;
-    }
-    turns.putAside(() -> {
-      Runnable done = work.get();
-      return () -> {
-        done.run();
-        queueAdvance();
-      };
-    });
-  }
-
-  /** The slice that is queued will queue the chores again. */
-  private boolean putsChoresOff() {
-    return advanceQueued && catchUp.isOn();
-  }
-
-  private void reportCheckpoints() {
-    for (StateTree.Checkpoint checkpoint : state.takeCheckpoints()) {
-      turns.tellHub(() -> hub.cut(shard.id(), checkpoint));
-    }
   }
 
   private void countInFlow(long epoch, Batch rows) {
@@ -567,9 +503,9 @@ public final class ShardWorker {
       }
       if (openCuts.remove(finished)) {
         state.seal(finished);
-        reportCheckpoints();
+        chores.reportCheckpoints();
       }
-      queueTidy();
+      chores.queue();
       long epoch = finished;
       turns.tellHub(() -> hub.finished(shard.id(), epoch));
     }
@@ -577,6 +513,18 @@ public final class ShardWorker {
 
   private void reply(NodeId gateway, Message.Reply reply) {
     turns.tellHub(() -> hub.reply(gateway, reply));
+  }
+
+  private final class LiveWork implements Chores.Epochs {
+    @Override
+    public boolean areUrgent() {
+      return advanceQueued && catchUp.isOn();
+    }
+
+    @Override
+    public void queueSlice() {
+      queueAdvance();
+    }
   }
 
   private final class FlowShard implements ShardFlow.Shard {
@@ -592,7 +540,7 @@ public final class ShardWorker {
 
     @Override
     public Offload offload() {
-      return ShardWorker.this::offload;
+      return chores;
     }
 
     @Override
