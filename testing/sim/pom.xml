@@ -11,6 +11,8 @@
   <description>The seeded simulator</description>
 
   <properties>
+    <!-- Its long cases use one core each, so a machine of 32 cores runs three classes at once. -->
+    <test.forks>0.1C</test.forks>
     <skipTests>${skip.simulator}</skipTests>
   </properties>
 
