@@ -82,6 +82,10 @@ Over empty tables nothing says which side will be small. Copying at once would c
 would bar a later spread. So a join over a small many side starts by key, and is spread once that side has brought a shard more rows than a copy would.
 Over a large one the planner goes by a logged fact, that a table once had too many rows.
 
+That rule copied Nexmark's auctions within a second, though they grow with the bids. At 200,000 auctions the join went back to its key, with every bid so far. Now only the rows count
+that came while the small side changed by under a 64th. On three nodes of one core at 70,000 events/s, timed over the 25 s in which that move fell, q4 took 37 and 39 µs an event before, and
+32 and 30 after, in turns.
+
 ## A correction larger than memory
 
 Five exchange rates change 4 million kept rows, on three heaps of 512 MB. A parcel is whole at both ends, so all three nodes died, also with the joins in the tree.

@@ -44,6 +44,13 @@ Joins hold all columns so that views can share them, and so a renamed merchant m
 Aggregating below the join was only argued. For cards it saves nothing, as a card's minute has about one payment. For merchants, the full set's 120 views would need three more aggregates and joins
 if currency joined the key, or 48 if not, and every event would pay for them. A spread join shares the storm among all shards at no cost to the others.
 
+## A p99 of 5 s that was no storm
+
+One run at 150,000 events/s had a p99 of 5 s. Its seconds and its log showed the great storms passing in 0.7 s, and each long wait beginning with a roster: a node had been marked as slow, and its shards moved
+away and back. The next run had no such mark, and [its figures](../docs/hot-keys.md#storms-1) are those of the storms.
+
+Giving a stage that lags only the turns that the others leave was argued again, and not built. Great storms are 2% of a run, so they set the touched views' p99, which would pass its second.
+
 ## The switch of a replace (4762171)
 
 It scanned both results in one turn: 1.4 s over 5 million payments, on three nodes of 2 cores. Slicing the scans alone would not have helped. The exchange was one message, and the stage's feed waited for it. So

@@ -60,6 +60,7 @@ On five machines at 260,000 events/s the collector still took 16% of the CPU, an
 on 8 shards, most of a few rows, with some two dozen objects each. They live for seconds, so all were copied to the old generation and traced there.
 
 Joining a store's batches every few epochs would not help, since whatever is alive at one young collection is promoted. So a small batch's cells are copied at once into two arrays that grow.
+The next runs took 41 µs an event under both loads, where they had taken 47 and 52. They were on other machines, at higher rates and with other changes, so the share of this one is not known.
 
 ## What is left
 
