@@ -30,9 +30,13 @@ final class Predictions {
 
   private Predictions() {}
 
-  /** Parses that are under way keep the old store. */
   static Predictions current() {
-    if (shared.configurations() > CONFIGURATIONS_MAX) {
+    return current(CONFIGURATIONS_MAX);
+  }
+
+  /** Parses that are under way keep the old store. */
+  static Predictions current(long configurationsMax) {
+    if (shared.configurations() > configurationsMax) {
       shared = new Predictions();
     }
     return shared;

@@ -30,6 +30,18 @@ class PredictionsTest {
   }
 
   @Test
+  void aFullStoreIsReplacedAndStatementsParseAsBefore() {
+    String statement = "SELECT f(a, (SELECT a FROM t WHERE a))";
+    assertThat(Sql.parse(statement)).hasSize(1);
+    Predictions full = Predictions.current();
+    Predictions fresh = Predictions.current(full.configurations() - 1);
+    assertThat(fresh).isNotSameAs(full);
+    assertThat(fresh.configurations()).isZero();
+    assertThat(Sql.parse(statement)).hasSize(1);
+    assertThat(fresh.configurations()).isPositive();
+  }
+
+  @Test
   void nestedParenthesesNeedNoLookingAhead() {
     String doubled = "a";
     for (int times = 0; times < 13; times++) {
