@@ -47,7 +47,8 @@ if currency joined the key, or 48 if not, and every event would pay for them. A 
 ## A p99 of 5 s that was no storm
 
 One run at 150,000 events/s had a p99 of 5 s. Its seconds and its log showed the great storms passing in 0.7 s, and each long wait beginning with a roster: a node had been marked as slow, and its shards moved
-away and back. The next run had no such mark, and [its figures](../docs/hot-keys.md#storms-1) are those of the storms.
+away and back. With no such mark, at 220,000 events/s, untouched views had a p99 of 423 ms and the others 630. [At 280,000](../docs/hot-keys.md#storms-1) both were over a second, and the median had doubled too.
+I did not find why: the storms' own work should be over long before the next begins.
 
 Giving a stage that lags only the turns that the others leave was argued again, and not built. Great storms are 2% of a run, so they set the touched views' p99, which would pass its second.
 
