@@ -13,11 +13,7 @@ import java.util.function.LongSupplier;
  * others leave room.
  */
 public final class CacheBudget {
-  /** Shards that are only kept warm have a right to this part of it, unless that is very little. */
-  private static final int WARM_PART = 3;
-
   private final LongSupplier bytesMax;
-  private final AtomicLong warmBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile int shardCount = 1;
 
@@ -39,10 +35,6 @@ public final class CacheBudget {
     private final StateTree state;
     private final ShardFlow flow;
     private long heldBytes;
-
-    /** What it has of that by right, as a shard that is kept warm. */
-    private long claimedBytes;
-
     private volatile Optional<Eviction.Pinned> pinned = Optional.empty();
 
     private Account(StateTree state, ShardFlow flow) {
@@ -51,13 +43,11 @@ public final class CacheBudget {
     }
 
     long shareBytes() {
-      long all = bytesMax.getAsLong();
-      return (all - Math.min(warmBytes.get(), all / WARM_PART)) / shardCount;
+      return bytesMax.getAsLong() / shardCount;
     }
 
     /** Weighs the caches, evicts what is too much, and says how much the shard then holds. */
     long settle(long otherBytes) {
-      claim(0);
       long operatorBytes = flow.bytes();
       hold(otherBytes + operatorBytes + state.cacheBytes());
       long excessBytes = Math.min(usedBytes.get() - bytesMax.getAsLong(), heldBytes - shareBytes());
@@ -74,26 +64,12 @@ public final class CacheBudget {
       return heldBytes;
     }
 
-    /**
-     * Weighs the caches of a shard that is only kept warm, and says whether they may stay. Running
-     * shards fill any room with past windows, so it would get none if it always gave way.
-     *
-     * @param usefulBytesMin with a right to less, it would only fill and evict by turns
-     * @param mayEvict whether it is between two increments, and so may make them fit
-     */
-    boolean fitWarm(long usefulBytesMin, boolean mayEvict) {
-      long all = bytesMax.getAsLong();
-      long rightBytes = all / WARM_PART / shardCount;
-      rightBytes = rightBytes < usefulBytesMin ? 0 : rightBytes;
+    /** Weighs the caches of a shard that is only kept warm, and says whether they may stay. */
+    boolean fitInSpareRoom() {
       hold(flow.bytes() + state.cacheBytes());
+      state.limitCache(shareBytes() / 2);
       // The rest is for the running shards to grow into until the next cut.
-      boolean isCrowded = usedBytes.get() > all / 8 * 7;
-      if (isCrowded && mayEvict && rightBytes > 0 && heldBytes > rightBytes) {
-        hold(heldBytes - flow.shrink(heldBytes - rightBytes + rightBytes / 8).freedBytes());
-      }
-      state.limitCache(isCrowded && rightBytes > 0 ? rightBytes / 2 : shareBytes() / 2);
-      claim(Math.min(heldBytes, rightBytes));
-      return !isCrowded || (rightBytes > 0 && heldBytes <= 2 * WARM_PART * rightBytes);
+      return usedBytes.get() <= bytesMax.getAsLong() / 8 * 7;
     }
 
     /**
@@ -105,13 +81,7 @@ public final class CacheBudget {
     }
 
     void close() {
-      claim(0);
       hold(0);
-    }
-
-    private void claim(long bytes) {
-      warmBytes.addAndGet(bytes - claimedBytes);
-      claimedBytes = bytes;
     }
 
     private void hold(long bytes) {

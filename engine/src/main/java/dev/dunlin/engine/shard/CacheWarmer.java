@@ -27,9 +27,6 @@ final class CacheWarmer {
   /** The rows of a checkpoint are all in memory at once, so it may be this many memtables long. */
   private static final int INCREMENT_MEMTABLES_MAX = 4;
 
-  /** Caches of less than this many memtables take no room from running shards. */
-  private static final int USEFUL_MEMTABLES_MIN = 12;
-
   /** Caches that did not fit are left empty for this many cuts, and twice as many each time. */
   private static final int REST_CUTS_MIN = 8;
 
@@ -133,7 +130,7 @@ final class CacheWarmer {
         writtenTables.pollFirstEntry();
       }
     }
-    if (!isAwaited && !fit()) {
+    if (!isAwaited && !caches.fitInSpareRoom()) {
       rest();
     }
     queueStep();
@@ -161,10 +158,6 @@ final class CacheWarmer {
     writtenTables.put(store, layout);
   }
 
-  private boolean fit() {
-    return caches.fitWarm(USEFUL_MEMTABLES_MIN * settings.memtableBytes(), underWay == null);
-  }
-
   private void rest() {
     underWay = null;
     increments.clear();
@@ -184,7 +177,7 @@ final class CacheWarmer {
       restingCuts--;
       readFrom(Manifest.EMPTY);
       goal.manifest().release().run();
-      var _ = fit();
+      var _ = caches.fitInSpareRoom();
     } else {
       readFrom(goal.manifest());
     }

@@ -79,7 +79,7 @@ final class Incarnation implements ShardWorker.Hub {
         new ShardWorker(
             script.ring.roster().shards().get(index),
             new WorkerThread(workerTasks::add, workerTasks::add),
-            new CacheBudget(() -> List.of(1L, Long.MAX_VALUE / 2, 300_000L).get(index % 3)),
+            new CacheBudget(() -> index % 2 == 0 ? 1 : Long.MAX_VALUE / 2),
             SegmentSettings.TINY,
             hubTasks::add,
             this);
