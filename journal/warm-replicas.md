@@ -103,6 +103,6 @@ compiled yet. Each worker also waited about 2,000 times a second, which we took 
 - A replica needs some tens of seconds of slack to fill. A second failure within that time, or one in an overload, meets a cold heir. About half of the heirs also change when shards move back.
 - Window functions and views that nobody follows are not kept warm.
 - With 200 million payments the heaps held as much as the caches may take, and three replicas in four were not being warmed. We take it that they had given way to the owners' past windows. The two warm heirs of that kill used a tenth of a core, and the two cold ones held results up for 13 s.
-  We tried giving replicas a right to a third of the caches' memory, within which they evict as owners do. The first new version then came 3.9 s after the roster, against 8.5, and the nodes had caught up after 9.8 s, against 12.7.
+  We tried giving replicas a right to a third of the caches' memory (`cc3725b5`), within which they evict as owners do. The first new version then came 3.9 s after the roster, against 8.5, and the nodes had caught up after 9.8 s, against 12.7.
   That was one kill on other machines, and its cost to the owners in a long run is not measured, so it is not in yet. It is the next thing to try.
 - At 60% of the sustained rate only the first of five faults met its goal. Four nodes then have little time to spare for the copies, the moves back and the filling of new heirs, and the next fault came before those had ended.
