@@ -41,6 +41,7 @@ Five machines of 4 cores, 3,000 queries and 10 million cards, at 180,000 events/
 | `d7c1ce50` | 5.1 s | 0 | the first shadows, at 120,000/s and a million cards |
 | `58e1aa69` | 16 s | 1.6 million | a sound node was marked as slow, which left three to do the work |
 | `02412be5` | 0.82 s | 0 | with the changes above |
+| `291224ac` | 14 s | 0 | at 240,000/s, five nodes 60 s apart. Each stop came before the last node had its shards back and its heirs were warm. The fifth ran out of patience |
 
 ## Slow nodes
 
@@ -50,6 +51,11 @@ Nothing then shows when it is quick again, and nothing has to: its mark ends by 
 That made a false mark dear, and the rule gave them in at least six runs, each time for the worse. We had timed the workers by the clock, so that waits for a core count. On a sound machine that was only short of cores, a worker ran
 for 23% of the time and waited for 48%, against 15% and 20% on the others. Asking for late epochs too was not enough, since a hot key makes them late. What tells the two apart is the process's CPU time: the busy nodes used over
 half of their cores, and one that is stopped or throttled to a third cannot. So a machine whose cores all run, but slowly, is not found.
+
+## What is left
+
+A cold shadow gains little on its owner, since it must run the owner's short epochs one by one, on one thread. That sets the pace of a return, and decides whether a stop at a high load is noticed. Filling its caches
+from checkpoints first, as a [warm replica](warm-replicas.md) does, is the next thing to try. Draining 15 of 20 nodes at once made results 4 s late, and we did not find out why.
 
 ## Copies
 
