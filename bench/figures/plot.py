@@ -127,22 +127,22 @@ def main() -> None:
     draw(
         "latency-by-load.svg",
         "p99 from a revision to its result, under 3,000 queries on 20 cores",
-        Axis("events/s (a hollow point was not sustained)", list(range(100_000, 350_001, 50_000)), logarithmic=False),
+        Axis("events/s (a hollow point was not sustained)", list(range(200_000, 500_001, 50_000)), logarithmic=False),
         Axis("ms", [100, 300, 1000, 3000, 10_000]),
         [
-            latency(runs, "defaults", "this version", BLUE),
-            latency(runs, "earlier", "the earlier release", ORANGE),
+            latency(runs, "touched", "heaps touched at the start", BLUE),
+            latency(runs, "defaults", "default settings", ORANGE),
         ],
     )
     draw(
         "cost-by-queries.svg",
         "CPU time for each event, by the number of queries",
         Axis("queries", [1, 3, 10, 30, 100, 300, 1000, 3000]),
-        Axis("µs of CPU for each event", [3, 10, 30, 100, 300]),
+        Axis("µs of CPU for each event", [3, 10, 30, 100, 300, 1000]),
         [
             cost(runs, "peers-flink", "Flink with Kafka, one machine", GRAY),
-            cost(runs, "peers-dunlin", "the earlier release, the same machine", GREEN),
-            cost(runs, "defaults", "this version, five machines", BLUE),
+            cost(runs, "peers-dunlin", "Dunlin, the same machine", GREEN),
+            cost(runs, "touched", "Dunlin, five machines", BLUE),
         ],
     )
 
