@@ -93,7 +93,9 @@ final class Backlog {
       epoch.removeUrgent(waitingNow);
     }
     Stretch open = openByStage.get(stage);
+    // A stage that a switch has overtaken comes to the new plan's epochs after that switch.
     if (open != null
+        && epoch.plan.hasOperatorsOf(open.plan)
         && open.waiting.equals(waitingNow)
         && open.bytes < STRETCH_MEMTABLES_MAX * state.get().memtableBytesMax()) {
       return open;
@@ -103,8 +105,7 @@ final class Backlog {
       return null;
     }
     open =
-        new Stretch(
-            (BitSet) waitingNow.clone(), epoch.number, state.get().hold(epoch.number), operators);
+        new Stretch((BitSet) waitingNow.clone(), epoch, state.get().hold(epoch.number), operators);
     openByStage.put(stage, open);
     behind.or(waitingNow);
     return open;

@@ -27,6 +27,9 @@ final class Stretch {
   /** What storing for an operator costs before its first row, counted in rows. */
   private static final int OPERATOR_COST_ROWS = 16;
 
+  /** The plan of its first epoch. A lane's columns may differ under one with other operators. */
+  final SharedPlan plan;
+
   final BitSet waiting;
   final long firstEpoch;
 
@@ -74,10 +77,11 @@ final class Stretch {
 
   private record Share(int operator, InputPart input) {}
 
-  Stretch(BitSet waiting, long firstEpoch, Runnable release, IntObjectHashMap<Running> operators) {
+  Stretch(BitSet waiting, Epoch first, Runnable release, IntObjectHashMap<Running> operators) {
     this.release = release;
     this.waiting = waiting;
-    this.firstEpoch = firstEpoch;
+    plan = first.plan;
+    firstEpoch = first.number;
     this.operators = operators;
     lastEpoch = firstEpoch;
   }

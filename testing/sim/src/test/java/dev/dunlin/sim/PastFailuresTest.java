@@ -53,6 +53,11 @@ class PastFailuresTest {
   }
 
   @Test
+  void waitingInputOfTwoPlansIsNotMixed() {
+    Simulation.run(9451114);
+  }
+
+  @Test
   void aJoinOutlastsAPowerCut() {
     Simulation.run(10008928);
   }
