@@ -33,6 +33,7 @@ import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
@@ -111,8 +112,26 @@ public final class Gateway implements Database {
     Query nothing =
         new Query(new Rel.Values(List.of(), List.of()), List.of(), List.of(), 0, Long.MAX_VALUE);
     CompletableFuture<Answer> answered = new CompletableFuture<>();
-    desk.hub.execute(() -> reads.start(nothing, 0, true, false, answered));
-    return answered.thenApply(_ -> catalog());
+    desk.hub.execute(() -> reads.start(nothing, 0, !mayAllOwnersBeOut(), false, answered));
+    return answered.thenApply(answer -> {
+      if (answer.stale()) {
+        throw Desk.unavailable();
+      }
+      return catalog();
+    });
+  }
+
+  /**
+   * Owners that are no majority may all have been voted out, and still answer each other. Only a
+   * new version, which they could not log, then shows that the catalog is current.
+   */
+  private boolean mayAllOwnersBeOut() {
+    if (desk.cluster() == null) {
+      return false;
+    }
+    Roster roster = desk.place().ring().roster();
+    return 2 * roster.shards().stream().map(Shard::owner).distinct().count()
+        <= roster.members().size();
   }
 
   @Override

@@ -173,6 +173,12 @@ final class Subscriber {
             Optional.empty(),
             part -> putAway(part, spool),
             rows -> {
+              // With no rows to read, no shard has checked that the relation lasts until that
+              // version.
+              if (!snapshot && desk.rules().catalog().findByOrigin(relation.origin()).isEmpty()) {
+                detach();
+                return;
+              }
               outlet.precedeWith(spool);
               caughtUp(version, Map.of(version, rows));
             },

@@ -58,6 +58,16 @@ class PastFailuresTest {
   }
 
   @Test
+  void aSubscriptionWithNoSnapshotDoesNotStartPastItsViewsEnd() {
+    Simulation.run(9400212);
+  }
+
+  @Test
+  void aLoneOwnerThatWasVotedOutConfirmsNoCatalog() {
+    Simulation.run(9070245);
+  }
+
+  @Test
   void aJoinOutlastsAPowerCut() {
     Simulation.run(10008928);
   }
