@@ -149,3 +149,15 @@ A few hundred seeds before each change were not enough: most of these faults sho
 | | 2 | A failed trial of a voted-out owner was kept across a roster, and gave a wrong `23505` |
 | | 1 | Cold rows expired only on a shard that had input |
 | ed1931b8 | 0 | |
+
+## Faults at query changes
+
+A run of 25,488 seeds found three faults that runs of a few hundred before each change had missed. `PastFailuresTest` has a seed for each.
+
+| seeds | what happened | cause and fix |
+|---|---|---|
+| 9451114 and six others. 7460210 at `b68216ba` | A node stopped. In the last, a sum was wrong | A switch of plans closes all stretches, but a stage that it has overtaken then opens one under the old plan, and went on into the new plan's epochs. A shuffle's columns follow from its source's readers, so they can change for a stage that looks unchanged. A stretch now ends with its plan |
+| 9400212 | A subscription with no snapshot began at the version in which its view's columns changed, and named the old query | It reads no rows, so no shard checked that the view still exists. The gateway now does |
+| 9070245 | A node that had been voted out confirmed an old catalog | It confirms by asking every shard, and it owned them all. Where the owners are no majority, it now waits for a new version, which it could not log |
+
+The first came of two changes that were each right alone: input that waits for a whole checkpoint, and switches that overtake. It showed in about one seed in 3,600.
