@@ -34,6 +34,7 @@ import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.plan.Level;
 import dev.dunlin.tree.Trees;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -64,6 +65,8 @@ final class Run implements Cluster, Residents.Listener {
   private final Epochs epochs;
   private final Requests requests;
   private final Foreman foreman;
+  private final boolean ownsFirstShard;
+  private boolean hasLoggedUpgrade;
   private boolean turnQueued;
   private long wakeAtMillis = Long.MAX_VALUE;
   private boolean abandoned;
@@ -104,7 +107,7 @@ final class Run implements Cluster, Residents.Listener {
             straggling,
             new Timeline(seat.roster.number(), hub, observer::log));
     requests = new Requests(seat.self, grid, environment, residents, epochs, gateway, this);
-    boolean ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
+    ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     foreman =
         new Foreman(
             residents,
@@ -247,8 +250,12 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   private void log(BuildOrder order) {
+    log(new Command.Build(order));
+  }
+
+  private void log(Command.Notice notice) {
     ShardId shard = residents.owned().getFirst().id();
-    requests.handle(new Message.Append(shard, new Bytes(new Command.Build(order).encode())));
+    requests.handle(new Message.Append(shard, new Bytes(notice.encode())));
   }
 
   private void forward(NodeId to, byte[] message) {
@@ -293,6 +300,21 @@ final class Run implements Cluster, Residents.Listener {
             });
   }
 
+  /**
+   * Says whether the newest level governs, and otherwise calls for it. The cluster must be live:
+   * every epoch in which an older release logged anything has then closed, and keeps its level.
+   */
+  private boolean settleLevel() {
+    if (rules().catalog().level() == Level.NEWEST) {
+      return true;
+    }
+    if (ownsFirstShard && !hasLoggedUpgrade) {
+      hasLoggedUpgrade = true;
+      log(new Command.Upgrade(Level.NEWEST));
+    }
+    return false;
+  }
+
   private void turn() {
     turnQueued = false;
     if (abandoned) {
@@ -300,11 +322,13 @@ final class Run implements Cluster, Residents.Listener {
     }
     long due = epochs.advance();
     requests.advance();
-    if (epochs.isLive() && foreman.areViewsValid()) {
-      gateway.advanced(this);
-    }
-    if (epochs.hasCaughtUp()) {
-      foreman.advance();
+    if (epochs.isLive() && settleLevel()) {
+      if (foreman.areViewsValid()) {
+        gateway.advanced(this);
+      }
+      if (epochs.hasCaughtUp()) {
+        foreman.advance();
+      }
     }
     epochs.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));
     log.flush();

@@ -12,6 +12,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.MutationCodec;
 import dev.dunlin.plan.access.User;
@@ -34,6 +35,7 @@ public sealed interface Command {
   byte FORMAT_4_FORGET = 21;
   byte FORGET = 23;
   byte REGISTER = 40;
+  byte UPGRADE = 60;
 
   /** A command that settles one piece of a write, unless an earlier one has. Its shard answers. */
   sealed interface OfPiece extends Command {
@@ -165,6 +167,9 @@ public sealed interface Command {
    */
   record Recap() implements Notice {}
 
+  /** Raises the level. One that is no higher than the present one does nothing. */
+  record Upgrade(Level level) implements Notice {}
+
   /** What one node wants of a relation's changes. */
   record Watch(NodeId node, long ticket, RelationId relation, Interest interest)
       implements Notice {}
@@ -233,6 +238,7 @@ public sealed interface Command {
               .writeLong(forget.arc().to());
       case Cut _ -> out.writeByte(CUT);
       case Recap _ -> out.writeByte(RECAP);
+      case Upgrade upgrade -> upgrade.level().write(out.writeByte(UPGRADE));
       case Build build -> build.order().write(out.writeByte(BUILD));
       case Tick tick ->
           out.writeByte(TICK)
@@ -283,6 +289,7 @@ public sealed interface Command {
       case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE);
       case CUT -> new Cut();
       case RECAP -> new Recap();
+      case UPGRADE -> new Upgrade(Level.read(in));
       case BUILD -> new Build(BuildOrder.read(in));
       case TICK, FORMAT_4_TICK ->
           new Tick(

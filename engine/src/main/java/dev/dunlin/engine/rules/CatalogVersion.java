@@ -6,6 +6,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -25,7 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogVersion implements Catalog {
   public static final CatalogVersion EMPTY =
       new CatalogVersion(
-          new LinkedHashMap<>(), new HashMap<>(), 0, TableDates.NONE, Access.NONE, Connectors.NONE);
+          new LinkedHashMap<>(),
+          new HashMap<>(),
+          0,
+          TableDates.NONE,
+          Access.NONE,
+          Connectors.NONE,
+          Level.V5);
 
   private record Entry(Relation relation, QueryVersions versions) {}
 
@@ -40,6 +47,7 @@ public final class CatalogVersion implements Catalog {
   private final TableDates tableDates;
   private final Access access;
   private final Connectors connectors;
+  private final Level level;
 
   private CatalogVersion(
       Map<RelationId, Entry> byId,
@@ -47,7 +55,9 @@ public final class CatalogVersion implements Catalog {
       int lastNumber,
       TableDates tableDates,
       Access access,
-      Connectors connectors) {
+      Connectors connectors,
+      Level level) {
+    this.level = level;
     this.connectors = connectors;
     this.access = access;
     this.byId = byId;
@@ -93,6 +103,11 @@ public final class CatalogVersion implements Catalog {
         .filter(pair -> pair.getKey().equals(pair.getValue().relation().id()))
         .map(pair -> pair.getValue().relation())
         .toList();
+  }
+
+  @Override
+  public Level level() {
+    return level;
   }
 
   @Override
@@ -144,7 +159,13 @@ public final class CatalogVersion implements Catalog {
         PastVersions.beyondLimits(relations().stream().map(this::queryVersions).toList());
     CatalogVersion next =
         new CatalogVersion(
-            new LinkedHashMap<>(), new HashMap<>(), lastNumber, tableDates, access, connectors);
+            new LinkedHashMap<>(),
+            new HashMap<>(),
+            lastNumber,
+            tableDates,
+            access,
+            connectors,
+            level);
     relations()
         .forEach(relation ->
             next.put(
@@ -167,7 +188,7 @@ public final class CatalogVersion implements Catalog {
         });
   }
 
-  static CatalogVersion read(WireReader in) {
+  static CatalogVersion read(WireReader in, Level level) {
     CatalogVersion catalog =
         new CatalogVersion(
             new LinkedHashMap<>(),
@@ -175,7 +196,8 @@ public final class CatalogVersion implements Catalog {
             in.readInt(),
             TableDates.read(in),
             Access.read(in),
-            Connectors.read(in));
+            Connectors.read(in),
+            level);
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
     return catalog;
@@ -184,7 +206,13 @@ public final class CatalogVersion implements Catalog {
   /** This catalog, in which the numbers up to that of a relation are taken. */
   CatalogVersion reserving(Relation numbered) {
     return new CatalogVersion(
-        byId, byName, Math.max(lastNumber, numbered.id().number()), tableDates, access, connectors);
+        byId,
+        byName,
+        Math.max(lastNumber, numbered.id().number()),
+        tableDates,
+        access,
+        connectors,
+        level);
   }
 
   /** With a relation, which if it is a later query version takes the place of the last. */
@@ -210,16 +238,20 @@ public final class CatalogVersion implements Catalog {
     return next.with(tableDates.with(table, version).alteredAt(version));
   }
 
+  CatalogVersion with(Level newer) {
+    return new CatalogVersion(byId, byName, lastNumber, tableDates, access, connectors, newer);
+  }
+
   CatalogVersion with(Access other) {
-    return new CatalogVersion(byId, byName, lastNumber, tableDates, other, connectors);
+    return new CatalogVersion(byId, byName, lastNumber, tableDates, other, connectors, level);
   }
 
   CatalogVersion with(Connectors others) {
-    return new CatalogVersion(byId, byName, lastNumber, tableDates, access, others);
+    return new CatalogVersion(byId, byName, lastNumber, tableDates, access, others, level);
   }
 
   private CatalogVersion with(TableDates dates) {
-    return new CatalogVersion(byId, byName, lastNumber, dates, access, connectors);
+    return new CatalogVersion(byId, byName, lastNumber, dates, access, connectors, level);
   }
 
   CatalogVersion without(Collection<Relation> dropped) {
@@ -230,7 +262,8 @@ public final class CatalogVersion implements Catalog {
             lastNumber,
             tableDates,
             access,
-            connectors);
+            connectors,
+            level);
     TableDates dates = tableDates;
     for (Relation relation : dropped) {
       next.byId.remove(relation.id());

@@ -12,6 +12,7 @@ import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
@@ -53,6 +54,9 @@ public final class Rulebook {
    */
   private static final long TICKET_EPOCHS = 100_000;
 
+  /** Starts a recap that names its level. One of level 5 starts with no number as low as this. */
+  private static final int HAS_LEVEL = Integer.MIN_VALUE;
+
   private final Listener listener;
 
   private final Interests interests = new Interests();
@@ -93,6 +97,9 @@ public final class Rulebook {
   /** All that the lasting notices so far have come to. */
   Bytes recap() {
     WireWriter out = new WireWriter();
+    if (catalog.level() != Level.V5) {
+      catalog.level().write(out.writeInt(HAS_LEVEL));
+    }
     planner.write(out);
     viewChanges.write(out);
     catalog.write(out);
@@ -104,10 +111,15 @@ public final class Rulebook {
   /** Goes on from the {@link #recap} of rules that govern from {@code version}. */
   void resume(Bytes recap, long version) {
     WireReader in = new WireReader(recap.array());
+    Level level = Level.V5;
+    if (in.fork().readInt() == HAS_LEVEL) {
+      var _ = in.readInt();
+      level = Level.read(in);
+    }
     planner = SharedPlanner.read(in);
     viewChanges = new ViewChanges(planner, listener);
     viewChanges.read(in);
-    catalog = CatalogVersion.read(in);
+    catalog = CatalogVersion.read(in, level);
     ticketsSeen.clear();
     ticketsSeen.putAll(in.readMap(WireReader::readLong, WireReader::readLong));
     recapped = version;
@@ -146,8 +158,17 @@ public final class Rulebook {
         catalog = catalog.trimmed();
         recapped = version;
       }
+      case Command.Upgrade(Level level) -> upgrade(level, version);
       case Command.Watch watch ->
           interests.set(watch.relation(), watch.node(), watch.interest(), version);
+    }
+  }
+
+  /** It is a recap too, so that no start after the next cut runs the older level's notices. */
+  private void upgrade(Level level, long version) {
+    if (!catalog.level().isAtLeast(level)) {
+      catalog = catalog.with(level);
+      recapped = version;
     }
   }
 

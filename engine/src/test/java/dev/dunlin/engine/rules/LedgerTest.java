@@ -12,6 +12,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -59,11 +60,29 @@ class LedgerTest {
           Rules expected = ledger.rulesAt(epoch).orElseThrow();
           Rules rules = follower.rulesAt(epoch).orElseThrow();
           assertThat(rules.recapped()).isEqualTo(expected.recapped());
+          assertThat(rules.catalog().level()).isEqualTo(expected.catalog().level());
           assertThat(rules.watches()).isEqualTo(expected.watches());
           assertThat(rules.catalog().relations()).isEqualTo(expected.catalog().relations());
         }
       }
     }
+  }
+
+  @Test
+  void aLevelGovernsFromTheEpochAfterItsNoticeAndOutlastsItInTheRecap() {
+    runToCut(true);
+    long logged = ledger.current();
+    List<Bytes> upgrade = List.of(new Bytes(new Command.Upgrade(Level.V6).encode()));
+    ledger.close(upgrade);
+    ledger.close(upgrade);
+    assertThat(ledger.rulesAt(logged).orElseThrow().catalog().level()).isEqualTo(Level.V5);
+    assertThat(ledger.rulesAt(logged + 1).orElseThrow().catalog().level()).isEqualTo(Level.V6);
+    assertThat(ledger.rules().recapped()).isEqualTo(logged + 1);
+
+    runToCut(true);
+    Ledger follower = newLedger();
+    follower.catchUp(saved, cut);
+    assertThat(follower.rules().catalog().level()).isEqualTo(Level.V6);
   }
 
   @Test
@@ -175,6 +194,9 @@ class LedgerTest {
           random.nextInt(4) == 0
               ? new Definition.Drop(List.of(name), Relation.Kind.TABLE, true, false)
               : new Definition.Create(table, true));
+    }
+    if (recaps && random.nextInt(300) == 0) {
+      return new Command.Upgrade(Level.NEWEST);
     }
     if (recaps && random.nextInt(30) == 0) {
       return new Command.Recap();

@@ -24,6 +24,7 @@ import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -56,6 +57,7 @@ final class Script {
     ring = new Ring(Founding.roster(members, 1, 4, false));
     openEpoch();
     openEpoch();
+    notice(new Command.Upgrade(Level.NEWEST));
   }
 
   /** Tables that are revised, and views, watches and one more table that come and go. */

@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  */
 public final class DataFolder implements Closeable {
   /** Covers the layout of the folder and of the identity file. The logs carry their own. */
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   /** Its identity is the same, and its other files are converted as they are used. */
   private static final int OLDEST_FORMAT_VERSION = 4;

@@ -16,6 +16,11 @@ public interface Catalog {
   /** In the order of their creation. */
   List<Relation> relations();
 
+  /** The rules by which definitions and writes are applied at this position. */
+  default Level level() {
+    return Level.NEWEST;
+  }
+
   /** The users and their grants. */
   default Access access() {
     return Access.NONE;
