@@ -73,10 +73,12 @@ final class Desk {
     servingMillis = view.self.now();
   }
 
-  /** The members that an operator has asked to remove. */
-  Set<NodeId> removals() {
+  /** The members that an operator is removing by force. */
+  Set<NodeId> givenUp() {
     return filed.values().stream()
         .flatMap(entry -> entry.petition().remove().stream())
+        .filter(Petition.Removal::force)
+        .map(Petition.Removal::node)
         .collect(Collectors.toSet());
   }
 

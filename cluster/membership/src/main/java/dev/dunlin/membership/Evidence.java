@@ -35,7 +35,7 @@ final class Evidence {
   private final Set<NodeId> unhealthy = new TreeSet<>();
   private final Set<NodeId> drain = new TreeSet<>();
   private final Set<NodeId> stop = new TreeSet<>();
-  private final Set<NodeId> remove = new TreeSet<>();
+  private final Map<NodeId, Boolean> remove = new TreeMap<>();
   private final Map<NodeId, Boolean> slow = new TreeMap<>();
   private final List<Terms.Loss> losses = new ArrayList<>();
   private boolean renew;
@@ -73,7 +73,9 @@ final class Evidence {
         unhealthy.add(member.get().id());
       }
       petition.drain().stream().filter(node -> view.member(node).isPresent()).forEach(drain::add);
-      petition.remove().stream().filter(node -> view.member(node).isPresent()).forEach(remove::add);
+      petition.remove().stream()
+          .filter(removal -> view.member(removal.node()).isPresent())
+          .forEach(removal -> remove.merge(removal.node(), removal.force(), Boolean::logicalOr));
     }
   }
 

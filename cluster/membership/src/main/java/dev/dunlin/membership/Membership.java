@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * is an {@link Acceptor}. This class learns the rosters, and passes them on to anyone behind.
  */
 public final class Membership {
+  /**
+   * How long a request to remove a member stands, in real time. An operator judges by how things
+   * are when they ask, so nothing may come of it much later.
+   */
+  public static final long REMOVAL_MILLIS = 5_000;
+
   private static final long TICK_MILLIS = 50;
   private static final long ASK_MILLIS = 100;
   private static final long SEEDS_MILLIS = 500;
@@ -107,9 +113,10 @@ public final class Membership {
    * Rewrites a stopped node's roster, for when all other members than these are gone for good. The
    * other survivors learn the new roster from this one. It is durable once the disk next syncs.
    *
+   * @param force as in {@link Placement#salvage}
    * @throws IllegalArgumentException if the disk has no roster, or the addresses do not fit it
    */
-  public static Roster salvage(Disk disk, List<String> survivorAddresses) {
+  public static Roster salvage(Disk disk, List<String> survivorAddresses, boolean force) {
     RosterFile file = new RosterFile(disk, _ -> {});
     RosterFile.Contents stored =
         file.contents()
@@ -126,7 +133,7 @@ public final class Membership {
     if (stored.member().filter(survivors::contains).isEmpty()) {
       throw new IllegalArgumentException("this node must be a member, and one of the survivors");
     }
-    Roster salvaged = Placement.salvage(stored.roster(), survivors.toArray(NodeId[]::new));
+    Roster salvaged = Placement.salvage(stored.roster(), force, survivors.toArray(NodeId[]::new));
     file.replace(new RosterFile.Contents(salvaged, false, stored.member(), Pledge.NONE));
     return salvaged;
   }
@@ -241,10 +248,15 @@ public final class Membership {
     petitioner.drain(node);
   }
 
-  /** Keeps asking until a roster shows it. */
-  public void remove(NodeId node) {
+  /**
+   * Asks for {@link #REMOVAL_MILLIS}, or until a roster shows it.
+   *
+   * @param force even if the member may have the only copy of saved inputs, or of a roster
+   */
+  public void remove(NodeId node, boolean force) {
     if (sitting != null) {
-      sitting.view.member(node).ifPresent(petitioner::remove);
+      long untilMillis = self.now() + REMOVAL_MILLIS / tempo.toRealMillis(1);
+      sitting.view.member(node).ifPresent(member -> petitioner.remove(member, force, untilMillis));
     }
   }
 

@@ -33,9 +33,11 @@ record Petition(
     List<ShardId> warm,
     OptionalLong commonEpoch,
     List<NodeId> drain,
-    List<NodeId> remove) {
+    List<Removal> remove) {
 
   record Seat(String machine, String zone) {}
+
+  record Removal(NodeId node, boolean force) {}
 
   record Complaint(NodeId about, Trouble trouble) {}
 
@@ -106,7 +108,8 @@ record Petition(
         .writeList(warm, (shard, list) -> list.writeInt(shard.number()))
         .writeList(commonEpoch.stream().boxed().toList(), (epoch, list) -> list.writeLong(epoch))
         .writeList(drain, (node, list) -> list.writeInt(node.number()))
-        .writeList(remove, (node, list) -> list.writeInt(node.number()));
+        .writeList(
+            remove, (it, list) -> list.writeInt(it.node().number()).writeBoolean(it.force()));
   }
 
   static Petition read(WireReader in) {
@@ -125,6 +128,6 @@ record Petition(
         in.readList(list -> new ShardId(list.readInt())),
         in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst(),
         in.readList(list -> new NodeId(list.readInt())),
-        in.readList(list -> new NodeId(list.readInt())));
+        in.readList(list -> new Removal(new NodeId(list.readInt()), list.readBoolean())));
   }
 }

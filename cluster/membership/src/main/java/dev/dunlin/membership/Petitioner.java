@@ -22,13 +22,19 @@ final class Petitioner {
   private static final long UNHEARD_MILLIS = 600;
   private static final long NEXT_CANDIDATES_MILLIS = 1_500;
 
+  /**
+   * An operator's request.
+   *
+   * @param process the member's when that was asked. A later one is safe from the request
+   */
+  private record Removal(long process, boolean force, long untilMillis) {}
+
   private final Self self;
   private final Watch watch;
   private final Comeback comeback = new Comeback();
   private final Set<NodeId> drain = new TreeSet<>();
 
-  /** Whom to remove, and its process when that was asked. A later one is safe from the request. */
-  private final Map<NodeId, Long> remove = new TreeMap<>();
+  private final Map<NodeId, Removal> remove = new TreeMap<>();
 
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
@@ -78,8 +84,8 @@ final class Petitioner {
     drain.add(node);
   }
 
-  void remove(Member member) {
-    remove.put(member.id(), member.process());
+  void remove(Member member, boolean force, long untilMillis) {
+    remove.put(member.id(), new Removal(member.process(), force, untilMillis));
   }
 
   void noted() {
@@ -131,8 +137,9 @@ final class Petitioner {
         .entrySet()
         .removeIf(asked ->
             view.member(asked.getKey())
-                .map(now -> now.isUp() && now.process() != asked.getValue())
+                .map(now -> now.isUp() && now.process() != asked.getValue().process())
                 .orElse(true));
+    remove.values().removeIf(asked -> self.now() >= asked.untilMillis());
     boolean isNeeded = !view.isActive || view.up.size() <= view.majority();
     boolean wantsSeat =
         view.seat.isEmpty()
@@ -156,6 +163,8 @@ final class Petitioner {
         warm,
         commonEpoch,
         List.copyOf(drain),
-        List.copyOf(remove.keySet()));
+        remove.entrySet().stream()
+            .map(asked -> new Petition.Removal(asked.getKey(), asked.getValue().force()))
+            .toList());
   }
 }

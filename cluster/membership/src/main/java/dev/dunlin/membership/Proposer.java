@@ -126,7 +126,7 @@ final class Proposer {
 
   private void proposeIfReady(Preparing preparing) {
     Quorum promises = preparing.promises;
-    if (!promises.isEnough(desk.removals())) {
+    if (!promises.isEnough(desk.givenUp())) {
       return;
     }
     long now = view.self.now();
@@ -147,7 +147,7 @@ final class Proposer {
           new Accepting(
               new Pledge.Vote(preparing.ballot, amendment.get()),
               new Quorum(view),
-              desk.removals(),
+              desk.givenUp(),
               desk.grounds(amendment.get())));
     } else {
       phase = new Idle();
@@ -177,7 +177,7 @@ final class Proposer {
   }
 
   private Message.Prepare prepareOf(Preparing preparing) {
-    boolean hasQuorum = preparing.promises.isEnough(desk.removals());
+    boolean hasQuorum = preparing.promises.isEnough(desk.givenUp());
     boolean isHeldUp = !hasQuorum && view.self.now() >= preparing.lastNewMillis + STRAGGLER_MILLIS;
     return new Message.Prepare(
         preparing.ballot, hasQuorum, isHeldUp ? preparing.promises.awaited() : List.of());

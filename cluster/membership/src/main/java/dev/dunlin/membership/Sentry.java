@@ -133,8 +133,8 @@ public final class Sentry {
     loop.execute(() -> membership.drain(node));
   }
 
-  public void remove(NodeId node) {
-    loop.execute(() -> membership.remove(node));
+  public void remove(NodeId node, boolean force) {
+    loop.execute(() -> membership.remove(node, force));
   }
 
   /** {@code done} runs on the sentry's loop. */

@@ -121,7 +121,7 @@ class FaultsTest {
       } else if (world.hosts.indexOf(leaver) >= 3 && leaver.isSeated()) {
         NodeId id = leaver.roster().memberAt(leaver.address).orElseThrow().id();
         if (world.random.nextBoolean()) {
-          host.membership().remove(id);
+          host.membership().remove(id, true);
         } else {
           host.membership().drain(id);
         }

@@ -42,7 +42,7 @@ class RestartTest {
       world.await(
           10_000,
           () -> {
-            gone.forEach(back.getFirst().membership()::remove);
+            gone.forEach(node -> back.getFirst().membership().remove(node, true));
             return world.newest().members().size() == back.size();
           });
       world.await(2_000, () -> back.stream().allMatch(Host::isSeated));
@@ -158,7 +158,7 @@ class RestartTest {
       world.await(
           10_000,
           () -> {
-            back.getFirst().membership().remove(witnessId);
+            back.getFirst().membership().remove(witnessId, true);
             return world.newest().member(witnessId).isEmpty();
           });
       world.await(2_000, () -> back.stream().allMatch(Host::isSeated));
@@ -254,7 +254,7 @@ class RestartTest {
     World world = World.running(1, 4);
     Host gone = world.hosts.getLast();
     gone.kill();
-    world.hosts.getFirst().membership().remove(world.id(gone));
+    world.hosts.getFirst().membership().remove(world.id(gone), false);
     world.await(2_000, () -> world.newest().members().size() == 3);
     gone.start();
     world.assertStill(5_000);
@@ -285,9 +285,9 @@ class RestartTest {
     survivor.start();
     world.assertStill(20_000);
     survivor.kill();
-    assertThatThrownBy(() -> Membership.salvage(survivor.disk, List.of("n:9")))
+    assertThatThrownBy(() -> Membership.salvage(survivor.disk, List.of("n:9"), false))
         .hasMessageContaining("not a member");
-    Membership.salvage(survivor.disk, List.of(survivor.address));
+    Membership.salvage(survivor.disk, List.of(survivor.address), true);
     survivor.disk.kill();
     List<Host> members = List.of(survivor, world.addJoiner(survivor), world.addJoiner(survivor));
     members.forEach(Host::start);

@@ -20,7 +20,7 @@ final class SimplePlacement {
     Map<NodeId, Member> members = new TreeMap<>();
     for (Member member : roster.members()) {
       NodeId id = member.id();
-      if ((member.isUp() || !facts.remove().contains(id)) && !member.draining()) {
+      if ((member.isUp() || !facts.remove().containsKey(id)) && !member.draining()) {
         long process = facts.down().contains(id) ? Member.DOWN : member.process();
         members.put(
             id,

@@ -14,6 +14,7 @@ import java.util.Set;
  *     a new node
  * @param down members that are up in the roster, and have failed
  * @param stop members whose process has been told to end
+ * @param remove members that an operator gives up, each with whether that is by force
  * @param slow for members that ask for a change of that mark, whether they are {@link Member#slow}
  * @param complete replicas that report holding all of a shard
  * @param warm successors that report having a shard's state in memory, and owners that have that of
@@ -27,7 +28,7 @@ public record Facts(
     Set<NodeId> down,
     Set<NodeId> drain,
     Set<NodeId> stop,
-    Set<NodeId> remove,
+    Map<NodeId, Boolean> remove,
     Map<NodeId, Boolean> slow,
     Set<Replica> complete,
     Set<Replica> warm,

@@ -55,9 +55,10 @@ public final class Placement {
   /**
    * The operator's way back, when all members but the survivors are gone for good.
    *
-   * @throws IllegalArgumentException if no survivor holds some shard
+   * @param force go on with replicas that are not known to have all of their shard
+   * @throws IllegalArgumentException if no survivor holds some shard, or all of it
    */
-  public static Roster salvage(Roster roster, NodeId... survivors) {
+  public static Roster salvage(Roster roster, boolean force, NodeId... survivors) {
     Draft draft = new Draft(roster);
     draft.members.keySet().retainAll(List.of(survivors));
     draft.members.replaceAll(
@@ -67,6 +68,15 @@ public final class Placement {
       if (group.nodes.stream().noneMatch(draft.members::containsKey)) {
         throw new IllegalArgumentException(
             "no survivor is a replica of shard " + group.id().number());
+      }
+      boolean isWhole =
+          group.complete.stream().anyMatch(draft.members::containsKey)
+              || (draft.members.keySet().containsAll(group.nodes)
+                  && draft.members.keySet().containsAll(group.formers));
+      if (!isWhole && !force) {
+        throw new IllegalArgumentException(
+            "no survivor has a complete copy of shard %d: its replicas among them were still copying, or had just restarted. Recover the folder of another replica, or use --force to give up whatever they lack"
+                .formatted(group.id().number()));
       }
       group.nodes.retainAll(draft.members.keySet());
       group.formers.retainAll(draft.members.keySet());
@@ -113,16 +123,21 @@ public final class Placement {
               known.map(Member::draining).orElse(false),
               false));
     }
-    for (NodeId id : new TreeSet<>(facts.remove())) {
+    for (NodeId id : new TreeSet<>(facts.remove().keySet())) {
       boolean isLastReplica =
           draft.groups.stream().anyMatch(group -> group.nodes.equals(List.of(id)));
-      if (draft.members.containsKey(id) && !draft.isUp(id) && !isLastReplica) {
+      // Judged here, since replicas may have failed after the operator asked.
+      boolean isAwaited =
+          draft.groups.stream()
+              .anyMatch(group -> group.isHeldBy(id) && interrupted.containsAll(group.complete));
+      boolean mayGo = !isLastReplica && (!isAwaited || facts.remove().getOrDefault(id, false));
+      if (draft.members.containsKey(id) && !draft.isUp(id) && mayGo) {
         draft.members.remove(id);
         interrupted.add(id);
+        if (isAwaited) {
+          draft.beginHistory();
+        }
         draft.groups.forEach(group -> {
-          if (group.isHeldBy(id) && interrupted.containsAll(group.complete)) {
-            draft.beginHistory();
-          }
           group.nodes.remove(id);
           group.formers.remove(id);
           if (group.owner().equals(group.successor)) {

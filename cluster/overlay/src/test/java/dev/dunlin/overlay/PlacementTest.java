@@ -1,6 +1,7 @@
 package dev.dunlin.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.NodeId;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ class PlacementTest {
   void anOwnerThatFailsAndIsRemovedAtOnceLeavesNoShardAsItsOwnSuccessor() {
     Roster before = founded(5, 4, 5, true);
     for (Member member : before.members()) {
-      assertThat(remove(before, member.id()).shards())
+      assertThat(remove(before, member.id(), false).shards())
           .noneMatch(shard -> shard.successor().equals(Optional.of(shard.owner())));
     }
   }
@@ -69,11 +70,34 @@ class PlacementTest {
     assertThat(returned.awaited()).isEmpty();
     assertThat(returned.histories()).isEqualTo(Histories.FIRST);
 
-    Roster without = remove(roster, group.get(0));
+    Roster without = remove(roster, group.get(0), true);
     assertThat(without.histories().pendingSince()).hasValue(without.number());
     Shard shard = without.shards().getFirst();
     assertThat(shard.active()).isTrue();
     assertThat(shard.group()).contains(group.get(1), group.get(2));
+  }
+
+  @Test
+  void onlyForceRemovesAHolderOfAShardWithNoCompleteReplica() {
+    Roster whole = founded(5, 2, 5, false);
+    List<NodeId> group = whole.shards().getFirst().group();
+    NodeId former = group.getFirst();
+    Roster copying = next(whole, Set.of(former), List.of());
+    Roster waiting =
+        next(copying, Set.of(), group.stream().skip(1).map(id -> start(id.number(), 5)).toList());
+    assertThat(remove(copying, former, false).member(former)).isEmpty();
+    assertThat(remove(waiting, former, false).awaited()).map(Member::id).containsExactly(former);
+    assertThat(remove(waiting, former, true).histories().isPending()).isTrue();
+  }
+
+  @Test
+  void aSurvivorThatWasStillCopyingIsSalvagedOnlyByForce() {
+    NodeId survivor = new NodeId(2);
+    Roster copying = next(founded(3, 2, 3, false), Set.of(), List.of(start(2, 3)));
+    assertThatThrownBy(() -> Placement.salvage(copying, false, survivor))
+        .hasMessageContaining("no survivor has a complete copy");
+    assertThat(Placement.salvage(copying, true, survivor).members()).hasSize(1);
+    assertThat(Placement.salvage(settle(copying), false, survivor).members()).hasSize(1);
   }
 
   @Test
@@ -82,7 +106,7 @@ class PlacementTest {
     assertThat(roster.shards()).noneMatch(Shard::active);
     Roster salvaged =
         next(
-            Placement.salvage(roster, new NodeId(1)),
+            Placement.salvage(roster, false, new NodeId(1)),
             Set.of(),
             List.of(start(1, 3), start(7, 9), start(8, 9)));
     assertThat(salvaged.isActive()).isTrue();
@@ -285,7 +309,7 @@ class PlacementTest {
             Set.of(),
             Set.of(),
             Set.of(),
-            Set.of(),
+            Map.of(),
             Map.of(),
             all.complete(),
             all.warm().stream().skip(1).collect(Collectors.toSet()),
@@ -315,7 +339,7 @@ class PlacementTest {
         Set.of(),
         Set.of(),
         Set.of(),
-        Set.of(),
+        Map.of(),
         Map.of(node, slow),
         Set.of(),
         Set.of(),
@@ -386,7 +410,7 @@ class PlacementTest {
                 down,
                 Set.of(),
                 Set.of(),
-                Set.of(),
+                Map.of(),
                 Map.of(),
                 Set.of(),
                 Set.of(),
@@ -402,7 +426,7 @@ class PlacementTest {
             Set.of(),
             leaving,
             Set.of(),
-            Set.of(),
+            Map.of(),
             Map.of(),
             Set.of(),
             Set.of(),
@@ -411,7 +435,7 @@ class PlacementTest {
     return settle(Placement.next(roster, facts).orElseThrow());
   }
 
-  private static Roster remove(Roster roster, NodeId node) {
+  private static Roster remove(Roster roster, NodeId node, boolean force) {
     Set<NodeId> gone = Set.of(node);
     return Placement.next(
             roster,
@@ -420,12 +444,12 @@ class PlacementTest {
                 gone,
                 Set.of(),
                 Set.of(),
-                gone,
+                Map.of(node, force),
                 Map.of(),
                 Set.of(),
                 Set.of(),
                 OptionalLong.empty(),
-                false))
+                true))
         .orElseThrow();
   }
 
@@ -457,7 +481,7 @@ class PlacementTest {
         Set.of(),
         Set.of(),
         Set.of(),
-        Set.of(),
+        Map.of(),
         Map.of(),
         complete,
         warm,

@@ -155,8 +155,12 @@ public interface Database {
    */
   void drain(NodeId node);
 
-  /** Asks that a member which is down be given up for good. */
-  void remove(NodeId node);
+  /**
+   * Asks that a member which is down be given up for good. The request lapses after a few seconds.
+   *
+   * @param force even if it may have the only copy of saved inputs
+   */
+  void remove(NodeId node, boolean force);
 
   /** {@code changed} is false if IF EXISTS or IF NOT EXISTS made it do nothing. */
   record Defined(long version, boolean changed) {}

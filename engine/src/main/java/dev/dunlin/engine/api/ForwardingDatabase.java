@@ -130,8 +130,8 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
-  public void remove(NodeId node) {
-    inner.remove(node);
+  public void remove(NodeId node, boolean force) {
+    inner.remove(node, force);
   }
 
   @Override

@@ -315,8 +315,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public void remove(NodeId node) {
-    membership.remove(node);
+  public void remove(NodeId node, boolean force) {
+    membership.remove(node, force);
   }
 
   @Override

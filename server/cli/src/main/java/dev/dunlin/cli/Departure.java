@@ -6,6 +6,7 @@ import dev.dunlin.client.NodeInfo;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.membership.Membership;
 import dev.dunlin.node.Address;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -27,6 +28,9 @@ final class Departure {
 
   /** How long a request may go unheeded before the command gives up. */
   private static final Duration HEED_WAIT = Duration.ofSeconds(30);
+
+  /** The command's last request has run out this long after it was sent, with time for a vote. */
+  private static final Duration LAPSE = Duration.ofMillis(Membership.REMOVAL_MILLIS).plus(TIMEOUT);
 
   @Parameters(paramLabel = "NODE", description = "A node_id of dunlin.nodes, or an address.")
   private String name = "";
@@ -71,9 +75,9 @@ final class Departure {
         }
       } else if (System.nanoTime() - heededNanos > HEED_WAIT.toNanos()) {
         throw new CommandFailure(
-            "%s has not left after %d s. The request stands, but takes a majority of the members: see `dunlin salvage` if that is gone for good"
+            "%s has not left after %d s. That takes a majority of the members: see `dunlin salvage` if that is gone for good"
                 .formatted(title, HEED_WAIT.toSeconds()));
-      } else {
+      } else if (System.nanoTime() - heededNanos < HEED_WAIT.minus(LAPSE).toNanos()) {
         send(plea, witness.address(), leaver.node());
       }
       Thread.sleep(POLL);

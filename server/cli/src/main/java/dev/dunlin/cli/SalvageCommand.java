@@ -44,9 +44,15 @@ final class SalvageCommand implements Callable<Integer> {
       description = "Every member whose folder is intact, this one among them.")
   private List<Address> survivors = new ArrayList<>();
 
+  @Option(
+      names = "--force",
+      description =
+          "Even if a shard's surviving replicas were still copying. Whatever they lack is lost, which may be all.")
+  private boolean force;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Roster roster = Salvage.run(requireNonNull(directory), survivors);
+    Roster roster = Salvage.run(requireNonNull(directory), survivors, force);
     int missing = Founding.GROUP_SIZE - roster.members().size();
     requireNonNull(spec)
         .commandLine()

@@ -17,7 +17,7 @@ public final class Salvage {
   private Salvage() {}
 
   /** Rewrites the folder's roster, so that it has only the survivors as members. */
-  public static Roster run(Path directory, List<Address> survivors)
+  public static Roster run(Path directory, List<Address> survivors, boolean force)
       throws IOException, InterruptedException {
     if (!DataFolder.isFounded(directory)) {
       throw new NodeException(directory + " is not a node's folder");
@@ -31,7 +31,7 @@ public final class Salvage {
       Roster salvaged =
           CompletableFuture.supplyAsync(
                   () -> {
-                    Roster roster = Membership.salvage(disk, addresses);
+                    Roster roster = Membership.salvage(disk, addresses, force);
                     disk.sync(() -> synced.complete(true));
                     return roster;
                   },

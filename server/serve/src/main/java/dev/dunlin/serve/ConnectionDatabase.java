@@ -50,9 +50,9 @@ final class ConnectionDatabase extends ForwardingDatabase {
   }
 
   @Override
-  public void remove(NodeId node) {
+  public void remove(NodeId node, boolean force) {
     checkCurrent();
-    super.remove(node);
+    super.remove(node, force);
   }
 
   private void checkCurrent() {

@@ -233,7 +233,7 @@ class FaultCasesTest {
               .subList(0, 2)
               .forEach(machine -> stage.cluster.retire(machine, Cluster.Ending.POWER_OFF));
           stage.cluster.stop(survivor, Cluster.Ending.KILL);
-          Membership.salvage(survivor.roster(), List.of(survivor.address()));
+          Membership.salvage(survivor.roster(), List.of(survivor.address()), false);
           // The command is a process of its own, which now ends.
           stage.cluster.stop(survivor, Cluster.Ending.KILL);
           stage.cluster.start(survivor);
@@ -307,7 +307,7 @@ class FaultCasesTest {
   }
 
   private static void remove(Stage stage, NodeId node) {
-    stage.cluster.processes().forEach(process -> process.database().remove(node));
+    stage.cluster.processes().forEach(process -> process.database().remove(node, true));
   }
 
   /** What it has sent is lost with it, and a node that has left is switched off. */

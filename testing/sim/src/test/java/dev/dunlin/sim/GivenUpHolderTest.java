@@ -70,7 +70,7 @@ class GivenUpHolderTest {
             .forEach(i -> stale.get(i).restore(copies.get(i), stale.get(i).drives())));
     console.scheduler.runFor(30 * SECOND);
     assertThat(cluster.isServing()).isFalse();
-    cluster.processes().forEach(process -> process.database().remove(group.getLast()));
+    cluster.processes().forEach(process -> process.database().remove(group.getLast(), true));
     // Before any log is trimmed, a replica returns that knows the lost write to be committed.
     assertThat(
             console.scheduler.runUntil(

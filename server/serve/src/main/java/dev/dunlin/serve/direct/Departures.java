@@ -50,14 +50,13 @@ final class Departures {
           "node %d is the last replica of a shard, and the cluster cannot go on without it"
               .formatted(node.number()));
     }
-    Holdings held = requireNonNull(Holdings.of(roster).get(node));
-    int unsecured = isSilent ? Math.max(held.kept(), held.unsecured()) : held.unsecured();
-    if (unsecured > 0 && !force) {
+    // The last roster says nothing of what a silent member holds: it may know of a later one.
+    if (!force && (isSilent || requireNonNull(Holdings.of(roster).get(node)).unsecured() > 0)) {
       throw refusal(
-          "node %d holds %d shards that have no complete replica, so removing it could give up saved inputs: any that the other replicas lack, as they would if their folders were emptied, damaged or restored from a copy. Start it again if you can, or else use --force"
-              .formatted(node.number(), unsecured));
+          "the cluster waits for node %d, so removing it could give up saved inputs: any that the other replicas lack, as they would if their folders were emptied, damaged or restored from a copy. Start it again if you can, or else use --force"
+              .formatted(node.number()));
     }
-    database.remove(node);
+    database.remove(node, force);
   }
 
   /** Empty if it has left already, so that a request may be repeated. */

@@ -279,7 +279,7 @@ class TroubledClusterTest {
     }
 
     @Override
-    public void remove(NodeId node) {
+    public void remove(NodeId node, boolean force) {
       throw new UnsupportedOperationException();
     }
 

@@ -44,7 +44,9 @@ final class Operator {
 
   void removeAfter(long micros, NodeId node) {
     leaving.add(node);
-    cluster.scheduler().after(micros, () -> keepAsking(node, database -> database.remove(node)));
+    cluster
+        .scheduler()
+        .after(micros, () -> keepAsking(node, database -> database.remove(node, true)));
   }
 
   private void keepAsking(NodeId node, Consumer<Database> request) {

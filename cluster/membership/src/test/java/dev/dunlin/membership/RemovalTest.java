@@ -1,0 +1,40 @@
+package dev.dunlin.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.NodeId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RemovalTest {
+  @Test
+  void aColdStartDoesNotGoOnWithoutAMemberWhoseRemovalIsNotForced() {
+    World world = World.running(1, 5);
+    NodeId late = world.id(world.hosts.getLast());
+    List<Host> back = world.hosts.subList(0, 4);
+    world.hosts.forEach(Host::cutPower);
+    back.forEach(Host::start);
+    for (int time = 0; time < 20; time++) {
+      back.getFirst().membership().remove(late, false);
+      world.assertStill(1_000);
+    }
+    assertThat(back).noneMatch(Host::isSeated);
+  }
+
+  @Test
+  void aRemovalThatCameToNothingDoesNotActWhenItsMemberNextGoesDown() {
+    World world = World.running(1, 3);
+    Host paused = world.hosts.getLast();
+    paused.pause(20_000);
+    world.hosts.get(1).kill();
+    world.hosts.get(1).start();
+    world.hosts.getFirst().membership().remove(world.id(paused), true);
+    world.assertStill(19_000);
+    world.await(10_000, world::isWhole);
+
+    paused.kill();
+    world.await(5_000, () -> !world.isUp(paused));
+    world.run(5_000);
+    assertThat(world.newest().members()).hasSize(3);
+  }
+}
