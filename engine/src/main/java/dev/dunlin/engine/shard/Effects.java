@@ -9,6 +9,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
+import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -30,8 +31,7 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
         switch (mutation) {
           case Mutation.Put put ->
               put.isPartial() ? PartialRows.complete(put, table, stored) : rows;
-          case Mutation.Sourced _ ->
-              throw new IllegalArgumentException("a source's rows must be sifted first");
+          case Mutation.Sourced sifted -> AddedColumns.first(rows, sifted.width());
           case Mutation.CompareAndSet change -> {
             Conflicts.check(change, table, stored);
             yield change.puts();

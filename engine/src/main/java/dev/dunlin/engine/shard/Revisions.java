@@ -58,7 +58,8 @@ final class Revisions {
           }
           default -> Effects.of(mutation, table, stored).puts();
         };
-    return new Contest(puts, table, stored).effects();
+    boolean winsTies = mutation instanceof Mutation.Sourced sourced && sourced.winsTies();
+    return new Contest(puts, table, stored, winsTies).effects();
   }
 
   /** An INSERT may not give a stored revision other values. */
@@ -84,6 +85,7 @@ final class Revisions {
     private static final int TOMBSTONE = -2;
 
     private final Batch puts;
+    private final boolean winsTies;
     private final List<Column> keys;
     private final int[] first;
 
@@ -102,8 +104,9 @@ final class Revisions {
     private final long[] leadingRevision;
     private final long[] latestTime;
 
-    Contest(Batch puts, Relation.Table table, KnownRows stored) {
+    Contest(Batch puts, Relation.Table table, KnownRows stored, boolean winsTies) {
       this.puts = puts;
+      this.winsTies = winsTies;
       keys = puts.columns(table.primaryKey());
       first = Grouping.firstRows(keys, puts.size());
       KnownRows.Found found = stored.lookup(puts);
@@ -175,7 +178,7 @@ final class Revisions {
       if (puts.weights()[row] > 0) {
         if (isFirst
             || revision > leadingRevision[key]
-            || (revision == leadingRevision[key] && leader[key] != TOMBSTONE)) {
+            || (revision == leadingRevision[key] && (winsTies || leader[key] != TOMBSTONE))) {
           lead(key, row, revision, eventTimes[row]);
         } else {
           lead(key, leader[key], leadingRevision[key], eventTimes[row]);

@@ -1,11 +1,9 @@
 package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Arc;
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
-import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.segment.RowSet;
@@ -44,7 +42,7 @@ final class SourcePlaces {
   }
 
   /** Takes a piece, and gives those of its rows that are new. */
-  Mutation.Put sift(Mutation.Sourced piece) {
+  Mutation sift(Mutation.Sourced piece) {
     Map<Long, Long> next = placesOf(piece.source());
     long[] partitions = piece.partitions();
     long[] places = piece.places();
@@ -67,8 +65,7 @@ final class SourcePlaces {
             .add(after - first, partition);
       }
     }
-    Batch rows = AddedColumns.first(piece.rows(), piece.width());
-    return new Mutation.Put(count == places.length ? rows : rows.gather(fresh, 0, count));
+    return count == places.length ? piece : piece.withRows(piece.rows().gather(fresh, 0, count));
   }
 
   void close(long epoch) {

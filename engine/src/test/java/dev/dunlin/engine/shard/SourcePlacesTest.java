@@ -51,7 +51,7 @@ class SourcePlacesTest {
     BatchBuilder rows = new BatchBuilder(Collections.nCopies(3, Type.BIGINT), 0);
     Arrays.stream(given).forEach(place -> rows.add(1, place, partition, place));
     return ((LongColumn)
-            places.sift(new Mutation.Sourced(rows.build(), source, passes)).rows().column(0))
+            places.sift(new Mutation.Sourced(rows.build(), source, passes, false)).rows().column(0))
         .values();
   }
 }

@@ -135,8 +135,10 @@ public sealed interface Mutation {
    *
    * @param passes whether the shards have then passed these places. If not, more rows may follow
    *     with the same place
+   * @param winsTies whether a row beats a tombstone of its own revision, because the revisions are
+   *     timestamps too coarse to tell which came first
    */
-  record Sourced(Batch rows, int source, boolean passes) implements Mutation {
+  record Sourced(Batch rows, int source, boolean passes, boolean winsTies) implements Mutation {
     public long[] partitions() {
       return ((LongColumn) rows.column(width())).values();
     }
@@ -184,7 +186,8 @@ public sealed interface Mutation {
     return switch (this) {
       case Put put -> new Put(others, put.omissions());
       case CompareAndSet _ -> new CompareAndSet(others);
-      case Sourced sourced -> new Sourced(others, sourced.source(), sourced.passes());
+      case Sourced sourced ->
+          new Sourced(others, sourced.source(), sourced.passes(), sourced.winsTies());
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());

@@ -17,6 +17,7 @@ public final class MutationCodec {
   private static final byte SOURCED = 6;
   private static final byte CHECKED_PUT = 7;
   private static final byte MERGED_PUT = 8;
+  private static final byte SOURCED_WINS_TIES = 9;
   private static final byte COMPARE_AND_SET = 16;
 
   private MutationCodec() {}
@@ -33,7 +34,9 @@ public final class MutationCodec {
               });
       case Mutation.CompareAndSet _ -> out.writeByte(COMPARE_AND_SET);
       case Mutation.Sourced sourced ->
-          out.writeByte(SOURCED).writeInt(sourced.source()).writeBoolean(sourced.passes());
+          out.writeByte(sourced.winsTies() ? SOURCED_WINS_TIES : SOURCED)
+              .writeInt(sourced.source())
+              .writeBoolean(sourced.passes());
       case Mutation.Insert insert -> out.writeByte(INSERT).writeBoolean(insert.skipConflicts());
       case Mutation.Upsert upsert -> {
         ExprCodec.write(upsert.condition(), out.writeByte(UPSERT));
@@ -55,7 +58,8 @@ public final class MutationCodec {
       case CHECKED_PUT -> new Mutation.Put(rows, Mutation.Put.Omissions.CHECKED);
       case MERGED_PUT -> new Mutation.Put(rows, Mutation.Put.Omissions.MERGED);
       case COMPARE_AND_SET -> new Mutation.CompareAndSet(rows);
-      case SOURCED -> new Mutation.Sourced(rows, in.readInt(), in.readBoolean());
+      case SOURCED, SOURCED_WINS_TIES ->
+          new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), tag == SOURCED_WINS_TIES);
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case UPDATE -> new Mutation.Update(rows, ExprCodec.read(in), RelCodec.readExpressions(in));

@@ -1,8 +1,10 @@
 package dev.dunlin.brokers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -64,17 +66,64 @@ class DebeziumTest {
     feed.event(2, "c", null, "{'id':2,'amount':'1234'}");
     feed.event(3, "c", null, "{'id':3,'made':1529507596945}");
     feed.event(4, "u", null, "{'id':4,'note':'__debezium_unavailable_value'}");
-    feed.event(null, "t", null, null);
     rig.awaitRead("vague");
     assertThat(rig.sql("SELECT id, amount FROM vague")).containsExactly("1|19.99");
     assertThat(rig.sql("SELECT reason FROM vague_rejects ORDER BY kafka_offset"))
         .zipSatisfy(
-            List.of(
-                "option decimals",
-                "option timestamps",
-                "REPLICA IDENTITY FULL",
-                "several partitions"),
+            List.of("option decimals", "option timestamps", "REPLICA IDENTITY FULL"),
             (reason, advice) -> assertThat(reason).contains(advice));
+  }
+
+  @Test
+  void aTruncateThatCannotBePlacedStallsTheSourceAndDeletesNothing(Rig rig) throws Exception {
+    Feed spread = new Feed(rig, "spread", false, 2, 2, "");
+    Feed shared = new Feed(rig, "shared", false, 1, 2, "");
+    rig.createTopic("sharer", 1);
+    rig.sql("CREATE SOURCE sharer INTO shared WITH (%s)".formatted(rig.options("sharer")));
+    for (Feed feed : List.of(spread, shared)) {
+      feed.event(1, "c", null, "{'id':1}");
+      feed.event(null, "t", null, null);
+      feed.event(2, "c", null, "{'id':2}");
+      String skip = "ALTER SOURCE %s SET (start_offsets = '0:2')".formatted(feed.name());
+      Rig.await(
+          () ->
+              rig
+                  .sql(
+                      "SELECT state, last_error FROM dunlin.sources WHERE kafka_partition = 0 AND name = '%s'"
+                          .formatted(feed.name()))
+                  .stream()
+                  .anyMatch(row -> row.startsWith("stalled|") && row.endsWith(skip)),
+          true);
+      assertThat(rig.sql("SELECT id FROM " + feed.name())).containsExactly("1");
+      rig.sql(skip);
+      rig.awaitRows("SELECT id FROM " + feed.name() + " ORDER BY id", "1", "2");
+    }
+  }
+
+  @Test
+  void aChangeOfKeyKeepsItsValuesThroughANewReaderAndAResend(Rig rig) throws Exception {
+    Feed feed = new Feed(rig, "moved", false, 1, 2, "");
+    feed.event(1, "c", null, "{'id':1,'note':'ann'}");
+    for (String decimals : List.of("text", "base64")) {
+      ProducerRecord<String, String> delete =
+          new ProducerRecord<>(
+              "moved", Rig.json(feed.key(1)), Rig.json("{'op':'d','before':{'id':1}}"));
+      delete.headers().add("__debezium.newkey", Rig.json(feed.key(2)).getBytes(UTF_8));
+      rig.producer.send(delete).get();
+      rig.awaitRead("moved");
+      rig.sql("ALTER SOURCE moved SET (decimals = '" + decimals + "')");
+      ProducerRecord<String, String> create =
+          new ProducerRecord<>(
+              "moved",
+              Rig.json(feed.key(2)),
+              Rig.json("{'op':'c','after':{'id':2,'note':'__debezium_unavailable_value'}}"));
+      create.headers().add("__debezium.oldkey", Rig.json(feed.key(1)).getBytes(UTF_8));
+      rig.producer.send(create).get();
+      feed.event(1, "c", null, "{'id':1,'note':'bob'}");
+      rig.awaitRead("moved");
+      assertThat(rig.sql("SELECT id, note FROM moved ORDER BY id"))
+          .containsExactly("1|bob", "2|ann");
+    }
   }
 
   @Test
@@ -109,7 +158,7 @@ class DebeziumTest {
               + name
               + "(id INT PRIMARY KEY, amount NUMERIC(12, %d), rate NUMERIC, day DATE, made TIMESTAMP, seen TIMESTAMP, paid TIMESTAMPTZ, took INTERVAL, extra JSONB, note TEXT)"
                   .formatted(scale));
-      rig.createSource(name, ", format = 'debezium'" + options);
+      rig.createSource(name, ", format = 'debezium', partial = 'replace'" + options);
     }
 
     void checkEachKindOfEvent() throws Exception {

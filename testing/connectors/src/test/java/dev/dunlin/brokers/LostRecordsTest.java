@@ -68,8 +68,43 @@ class LostRecordsTest {
       }
       awaitStall(rig, "before offset 140");
       assertThat(rig.sql("SELECT count(*) FROM cut")).containsExactly("150");
+      // A skip would leave the shards with the places of the lost records.
+      String stalledAt = rig.sql("SELECT now()").getFirst();
+      rig.sql("ALTER SOURCE cut SET (start_offsets = '0:150')");
+      rig.awaitRows(
+          "SELECT state FROM dunlin.sources WHERE last_error_at > TIMESTAMPTZ '%s' + INTERVAL '1 second'"
+              .formatted(stalledAt),
+          "stalled");
       rig.sql("ALTER SOURCE cut SET (rewind = '0:130:2')");
       rig.awaitRows("SELECT count(*), count(DISTINCT n) FROM cut", "180|180");
+    }
+  }
+
+  @Test
+  void aSinkWritesAgainWhatItsPartitionHasLost() throws Exception {
+    try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
+      rig.createTopic("out", 1);
+      rig.sql("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0), (2, 0)");
+      rig.sql("CREATE SINK t FROM t WITH (" + rig.options("out") + ")");
+      awaitTopic(rig, "1|0", "2|0");
+      Path partition = folder.resolve("kafka-0").resolve("out-0");
+      rig.brokers.close();
+      copy(partition, folder.resolve("partition"));
+      rig.brokers.start();
+      rig.sql("UPDATE t SET n = 1 WHERE id = 1; DELETE FROM t WHERE id = 2");
+      awaitTopic(rig, "1|1");
+      // The bookmark is in another topic, and stays.
+      rig.brokers.close();
+      copy(folder.resolve("partition"), partition);
+      rig.brokers.start();
+      rig.sql("INSERT INTO t VALUES (3, 0)");
+      awaitTopic(rig, "1|1", "3|0");
+    }
+  }
+
+  private static void awaitTopic(Rig rig, String... rows) throws Exception {
+    try (SinkReader reader = new SinkReader(rig, "out", "read_committed")) {
+      Rig.await(reader::rows, List.of(rows));
     }
   }
 

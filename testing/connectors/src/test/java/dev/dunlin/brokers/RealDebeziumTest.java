@@ -32,6 +32,7 @@ class RealDebeziumTest {
           "unfit",
           "nulls",
           "toasted",
+          "wide_arrays",
           "reborn",
           "emptied",
           "by_index",
@@ -86,22 +87,30 @@ class RealDebeziumTest {
       for (String transaction : script("changes.sql").lines().skip(1).toList()) {
         Rig.rows(postgres, transaction);
       }
-      long first = sendChanges(rig, postgres, login, 100);
+      long first = sendChanges(rig, postgres, login, withPlaceholders(), 100);
       // A change that comes again may find its row gone, and is then listed.
       for (String table : Lists.concat(List.copyOf(COMPARED.keySet()), List.of("toasted"))) {
         assertThat(rig.sql("SELECT reason FROM " + table + "_rejects")).as(table).isEmpty();
       }
-      long second = sendChanges(rig, postgres, login, 101);
+      long second = sendChanges(rig, postgres, login, EXAMPLE, 101);
       assertThat(second - first).as("records that were sent again").isGreaterThanOrEqualTo(300);
     }
   }
 
+  /** The example, but Dunlin has to fill in the values that have a placeholder. */
+  private Path withPlaceholders() throws IOException {
+    return Files.writeString(
+        folder.resolve("placeholders.properties"),
+        Files.readString(EXAMPLE) + "reselect.reselect.unavailable.values=false\n");
+  }
+
   /** Runs a worker that saves no offset, and kills it. Gives the end of one topic. */
-  private long sendChanges(Rig rig, Connection postgres, Map<String, String> login, int lastId)
+  private long sendChanges(
+      Rig rig, Connection postgres, Map<String, String> login, Path connector, int lastId)
       throws Exception {
-    try (Jvm connect = KafkaConnect.start(folder, rig, EXAMPLE, NEVER_MILLIS, login)) {
+    try (Jvm connect = KafkaConnect.start(folder, rig, connector, NEVER_MILLIS, login)) {
       // Topics are not in order with each other, so each gets a last row of its own.
-      for (String table : List.of("unfit", "nulls", "kinds", "toasted", "emptied")) {
+      for (String table : List.of("unfit", "nulls", "kinds", "toasted", "wide_arrays", "emptied")) {
         Rig.rows(postgres, "INSERT INTO %s (id) VALUES (%d)".formatted(table, lastId));
       }
       for (String table : List.of("reborn", "by_index", "by_row")) {
@@ -134,6 +143,9 @@ class RealDebeziumTest {
                   to_jsonb(ints), to_jsonb(longs), to_jsonb(tags) FROM toasted ORDER BY id\
                 """));
 
+    // Debezium has no placeholder for these, and would send a NULL.
+    assertThat(rig.sql("SELECT n, jsonb_array_length(floats) FROM wide_arrays WHERE id = 1"))
+        .containsExactly("1|2000");
     // No column of Dunlin's holds a NaN decimal or an infinite time.
     assertThat(rig.sql("SELECT * FROM unfit WHERE id < 100")).isEmpty();
     assertThat(rig.sql("SELECT count(DISTINCT key) FROM unfit_rejects")).containsExactly("12");

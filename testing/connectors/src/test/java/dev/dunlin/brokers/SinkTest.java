@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,75 @@ class SinkTest {
           .filteredOn(change -> change.value() == null)
           .extracting("op", "key")
           .containsExactly(tuple("reset", "\"reset\""), tuple("delete", "{\"id\":2}"));
+    }
+  }
+
+  @Test
+  void anAddedColumnReachesTheTopic(Rig rig) throws Exception {
+    rig.createTopic("widened", 1);
+    rig.sql("CREATE TABLE widened (id INT PRIMARY KEY); INSERT INTO widened VALUES (1), (2)");
+    rig.sql("CREATE SINK widened FROM widened WITH (" + rig.options("widened") + ")");
+    try (SinkReader reader = new SinkReader(rig, "widened", "read_committed")) {
+      Rig.await(reader::rows, List.of("1", "2"));
+      rig.sql("ALTER TABLE widened ADD COLUMN state TEXT DEFAULT 'ok'");
+      rig.sql("UPDATE widened SET state = 'stolen' WHERE id = 1");
+      Rig.await(reader::rows, List.of("1|stolen", "2|ok"));
+    }
+  }
+
+  @Test
+  void aSinkThatIsCreatedAgainLeavesKeysInTheirPartitions(Rig rig) throws Exception {
+    rig.createTopic("regrown", 2);
+    rig.sql("CREATE TABLE regrown (id INT PRIMARY KEY, n INT)");
+    rig.sql("INSERT INTO regrown SELECT g, 0 FROM generate_series(10, 29) g");
+    String create = "CREATE SINK regrown FROM regrown WITH (" + rig.options("regrown") + ")";
+    rig.sql(create);
+    try (SinkReader reader = new SinkReader(rig, "regrown", "read_committed")) {
+      Rig.await(reader::rows, rig.sql("SELECT * FROM regrown ORDER BY id"));
+      rig.sql("DROP SINK regrown");
+      rig.admin.createPartitions(Map.of("regrown", NewPartitions.increaseTo(6))).all().get();
+      Rig.await(
+          () ->
+              rig.admin
+                  .describeTopics(List.of("regrown"))
+                  .allTopicNames()
+                  .get()
+                  .get("regrown")
+                  .partitions()
+                  .size(),
+          6);
+      rig.sql(create);
+      rig.sql("UPDATE regrown SET n = 1");
+      // This reader has only the first two partitions.
+      Rig.await(reader::rows, rig.sql("SELECT * FROM regrown ORDER BY id"));
+    }
+  }
+
+  @Test
+  void rowsThatAreWrittenAlikeDoNotRemoveEachOther(Rig rig) throws Exception {
+    rig.createTopic("countries", 1);
+    rig.createTopic("ratios", 1);
+    rig.sql("CREATE TABLE alike (id INT PRIMARY KEY, meta JSONB, a INT, b INT)");
+    rig.sql(
+        "CREATE MATERIALIZED VIEW countries AS SELECT meta -> 'c' AS c, count(*) FROM alike GROUP BY 1");
+    rig.sql(
+        "CREATE MATERIALIZED VIEW ratios AS SELECT a * a / b AS k, count(*) FROM alike GROUP BY 1");
+    rig.sql(
+        "INSERT INTO alike VALUES (1, '{\"c\": null}', 1, 0), (2, '{}', 100000, 1), (3, '{}', 2, 1)");
+    for (String view : List.of("countries", "ratios")) {
+      rig.sql("CREATE SINK %s FROM %s WITH (%s)".formatted(view, view, rig.options(view)));
+    }
+    try (SinkReader countries = new SinkReader(rig, "countries", "read_committed");
+        SinkReader ratios = new SinkReader(rig, "ratios", "read_committed")) {
+      Rig.await(countries::rows, List.of("null|1", "null|2"));
+      Rig.await(ratios::rows, List.of("4|1", "null|null"));
+      // The next writer must know that two errors stand.
+      rig.sql("ALTER SINK ratios SET (security_protocol = 'plaintext')");
+      rig.sql("UPDATE alike SET meta = '{\"c\": 7}', b = 1 WHERE id = 1");
+      Rig.await(countries::rows, List.of("7|1", "null|2"));
+      Rig.await(ratios::rows, List.of("1|1", "4|1", "null|null"));
+      rig.sql("DELETE FROM alike WHERE id = 2");
+      Rig.await(ratios::rows, List.of("1|1", "4|1"));
     }
   }
 

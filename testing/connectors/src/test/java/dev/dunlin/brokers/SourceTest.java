@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -29,7 +30,7 @@ class SourceTest {
         CREATE TABLE pay (id BIGINT PRIMARY KEY, amount NUMERIC(20, 2) NOT NULL CHECK (amount > 0), note TEXT DEFAULT 'none',
           extra JSONB, at TIMESTAMPTZ DEFAULT now(), tag UUID DEFAULT gen_random_uuid()) WITH (event_time = 'at', retention = '1 day')\
         """);
-    rig.createSource("pay", "");
+    rig.createSource("pay", ", partial = 'replace'");
     for (String value :
         Arrays.asList(
             "{'id': 1, 'amount': 123456789012345678.91, 'extra': {'a': [1.10]}, 'unknown': {}}",
@@ -207,6 +208,76 @@ class SourceTest {
       rig.awaitRead("timed");
       assertThat(rig.sql("SELECT n FROM timed WHERE id = 3")).hasSize(value == null ? 0 : 1);
     }
+  }
+
+  @Test
+  void aRowBeatsItsTombstoneHoweverManyRecordsShareTheMillisecond(Rig rig) throws Exception {
+    rig.createTopic("tied", 1);
+    rig.sql("CREATE TABLE tied (id INT PRIMARY KEY, n INT, at TIMESTAMP) WITH (revision = 'at')");
+    long now = System.currentTimeMillis();
+    for (String value : Arrays.asList(null, "{\"n\": 1}")) {
+      for (int id = 0; id < 1500; id++) {
+        var _ = rig.producer.send(new ProducerRecord<>("tied", 0, now, "" + id, value));
+      }
+      rig.producer.send(new ProducerRecord<>("tied", 0, now + 1, "-1", "{\"n\": 0}")).get();
+    }
+    rig.createSource("tied", ", format = 'upsert', timestamp_column = 'at'");
+    rig.awaitRead("tied");
+    assertThat(rig.sql("SELECT sum(n) FROM tied")).containsExactly("1500");
+  }
+
+  @Test
+  void theLatestStartIsBeforeAnOpenTransaction(Rig rig) throws Exception {
+    rig.createTopic("halves", 1);
+    rig.sql("CREATE TABLE halves (n INT)");
+    rig.send("halves", 0, null, "{'n': 100}");
+    try (KafkaProducer<String, String> producer =
+        rig.producer(Map.of("transactional.id", "halves"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("halves", "{\"n\": -5}")).get();
+      rig.createSource("halves", ", start = 'latest'");
+      producer.send(new ProducerRecord<>("halves", "{\"n\": 5}")).get();
+      producer.commitTransaction();
+    }
+    rig.awaitRead("halves");
+    assertThat(rig.sql("SELECT n FROM halves ORDER BY n")).containsExactly("-5", "5");
+  }
+
+  @Test
+  void aRecordThatLeavesAColumnOutWipesNothingUnasked(Rig rig) throws Exception {
+    rig.createTopic("partial", 1);
+    for (String value :
+        List.of(
+            "{'id': 1, 'n': 1, 'note': 'kept'}",
+            "{'id': 1, 'n': -1, 'note': 'bad'}",
+            "{'id': 1, 'n': 2}",
+            "{'id': 2, 'n': 1}",
+            "{'id': 2, 'n': 2}")) {
+      rig.send("partial", 0, null, value);
+    }
+    Map<String, String> firstRows =
+        Map.of("unsaid", "1|1|kept", "merge", "1|2|kept", "replace", "1|2|none");
+    for (Map.Entry<String, String> mode : new TreeMap<>(firstRows).reversed().entrySet()) {
+      String name = "partial_" + mode.getKey();
+      rig.sql(
+          "CREATE TABLE %s (id INT PRIMARY KEY, n INT CHECK (n > 0), note TEXT DEFAULT 'none')"
+              .formatted(name));
+      rig.sql(
+          "CREATE SOURCE %s INTO %s WITH (%s%s)"
+              .formatted(
+                  name,
+                  name,
+                  rig.options("partial"),
+                  mode.getKey().equals("unsaid") ? "" : ", partial = '" + mode.getKey() + "'"));
+      rig.awaitRows("SELECT next_offset FROM dunlin.sources WHERE name = '" + name + "'", "5");
+      assertThat(rig.sql("SELECT * FROM " + name + " ORDER BY id"))
+          .containsExactly(mode.getValue(), "2|2|none");
+    }
+    assertThat(rig.sql("SELECT reason FROM partial_unsaid_rejects WHERE kafka_offset = 2"))
+        .singleElement()
+        .asString()
+        .contains("column note", "option partial");
   }
 
   @Test

@@ -28,6 +28,7 @@ public final class ConnectorHost implements AutoCloseable {
   private final Database database;
   private final Map<Duty, Shift> shifts = new HashMap<>();
   private final SourceBudget budget = new SourceBudget();
+  private final SinkBudget sinkBudget = new SinkBudget();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private Connectors placed = Connectors.NONE;
   private long placedRoster;
@@ -89,7 +90,7 @@ public final class ConnectorHost implements AutoCloseable {
     }
     duties.forEach(duty ->
         shifts.computeIfAbsent(
-            duty, _ -> Shift.start(database, duty.connector(), duty.parts(), budget)));
+            duty, _ -> Shift.start(database, duty.connector(), duty.parts(), budget, sinkBudget)));
     placed = connectors;
     placedRoster = status.roster().number();
   }

@@ -2,20 +2,14 @@ package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * uses its epochs again too, so the last record is also read again and compared.
  */
 final class Continuity {
-  private static final Duration POLL = Duration.ofMillis(100);
 
   /** All of a partition before {@code offset} is taken. */
   record Position(long offset, @Nullable LastRecord last) {}
@@ -37,8 +30,7 @@ final class Continuity {
   private final Topic topic;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final SourceBudget.Account account;
-  private final Metric connectionsMade;
-  private Object connectionsAtCheck = -1;
+  private final Reconnections reconnections;
 
   Continuity(
       Shift shift,
@@ -49,21 +41,17 @@ final class Continuity {
     this.topic = topic;
     this.consumer = consumer;
     this.account = account;
-    connectionsMade =
-        consumer.metrics().values().stream()
-            .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
-            .findFirst()
-            .orElseThrow();
+    reconnections = new Reconnections(consumer.metrics());
   }
 
   /** A broker may have restarted since the last check, which the consumer would not tell. */
   boolean isInDoubt() {
-    return !connectionsMade.metricValue().equals(connectionsAtCheck);
+    return reconnections.hasNew();
   }
 
   /** Gives the positions to read on from, or throws. It leaves the consumer at any offsets. */
   Map<Integer, Position> check(Map<Integer, Position> positions) {
-    connectionsAtCheck = connectionsMade.metricValue();
+    reconnections.markSeen();
     Map<Integer, Long> starts = offsets(OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
     Map<Integer, Long> ends = offsets(OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     Map<Integer, Long> readable = offsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
@@ -74,23 +62,35 @@ final class Continuity {
         wanted.put(part, offset);
       }
     });
-    Map<Integer, ConsumerRecord<byte[], byte[]>> found = read(wanted);
+    Map<Integer, LastRecord> found =
+        topic.readAt(
+            consumer,
+            wanted,
+            wait -> {
+              account.awaitRoom(shift);
+              var records = account.poll(consumer, wait);
+              account.releaseAll();
+              return records;
+            },
+            record -> LastRecord.of(record, 0));
+    Map<Integer, Long> skippedTo = Offsets.startsOf(shift.connector);
     Map<Integer, Position> checked = new TreeMap<>();
     positions.forEach((part, at) -> {
       long end = ends.getOrDefault(part, 0L);
-      ConsumerRecord<byte[], byte[]> record = found.get(part);
+      LastRecord record = found.get(part);
       LastRecord last = at.last();
       if (last == null) {
-        if (at.offset() > end) {
-          throw diverged(part, at.offset(), Optional.empty());
-        }
-        last = record == null ? null : LastRecord.of(record, 0);
+        last = record;
       } else if (record == null || !last.isOf(record)) {
         checkEpoch(part, last, record != null || last.offset() >= end);
       }
       // What was passed after the last record, such as a transaction's end, may be lost as well.
       long unchecked = last == null ? at.offset() : last.offset() + 1;
-      long offset = Math.min(at.offset(), Math.max(unchecked, starts.getOrDefault(part, 0L)));
+      long first = Math.max(starts.getOrDefault(part, 0L), skippedTo.getOrDefault(part, 0L));
+      long offset = Math.min(at.offset(), Math.max(unchecked, first));
+      if (offset > end) {
+        throw diverged(part, offset, Optional.empty());
+      }
       checked.put(part, new Position(offset, last));
     });
     return checked;
@@ -120,41 +120,6 @@ final class Continuity {
     if (isKnownLost) {
       throw diverged(part, next, Optional.empty());
     }
-  }
-
-  /** The record at one offset of each of some partitions, if there is one. */
-  private Map<Integer, ConsumerRecord<byte[], byte[]>> read(Map<Integer, Long> offsets) {
-    Set<TopicPartition> paused = consumer.paused();
-    consumer.pause(consumer.assignment());
-    offsets.forEach((part, offset) -> {
-      consumer.seek(topic.partition(part), offset);
-      consumer.resume(List.of(topic.partition(part)));
-    });
-    Map<Integer, ConsumerRecord<byte[], byte[]>> found = new HashMap<>();
-    Map<Integer, Long> left = new TreeMap<>(offsets);
-    while (!left.isEmpty()) {
-      account.awaitRoom(shift);
-      var records = account.poll(consumer, POLL);
-      for (ConsumerRecord<byte[], byte[]> record : records) {
-        if (record.offset() == left.getOrDefault(record.partition(), -1L)) {
-          found.put(record.partition(), record);
-        }
-      }
-      account.releaseAll();
-      if (records.isEmpty()) {
-        // Throws if the brokers are down.
-        var _ = topic.shape();
-      }
-      for (int part : List.copyOf(left.keySet())) {
-        if (consumer.position(topic.partition(part)) > left.getOrDefault(part, 0L)) {
-          consumer.pause(List.of(topic.partition(part)));
-          left.remove(part);
-        }
-      }
-    }
-    consumer.resume(consumer.assignment());
-    consumer.pause(paused);
-    return found;
   }
 
   private Map<Integer, Long> offsets(OffsetSpec which, IsolationLevel isolation) {

@@ -24,8 +24,6 @@ final class DebeziumDecoder {
   /** A change of key is a delete and a create, each with the other's key in a header. */
   private static final String NEW_KEY = "__debezium.newkey";
 
-  private static final String OLD_KEY = "__debezium.oldkey";
-
   private final Relation.Table table;
   private final RowMaker rows;
   private final JsonRow key;
@@ -85,20 +83,11 @@ final class DebeziumDecoder {
         old != null
             && table.primaryKey().stream()
                 .anyMatch(c -> old[c] != null && !Objects.equals(old[c], row[c]));
-    Header oldKey = unsent.isEmpty() ? null : record.headers().lastHeader(OLD_KEY);
     return new Effect(
         hasMoved ? old : null,
         row,
-        unsent.isEmpty()
-            ? Needs.NONE
-            : new Needs(unsent, oldKey == null ? null : oldKey(oldKey, record), false, null));
-  }
-
-  /** A header has no schema, unless Connect is told so. Its values are then as the key's are. */
-  private @Nullable Object[] oldKey(Header header, ConsumerRecord<byte[], byte[]> record) {
-    JsonRow.Spelling spelling = openKey(record);
-    var _ = keyEnvelope.open(header.value(), key::read);
-    return rows.key(key, spelling, record);
+        new Needs(
+            unsent, rows.omitted(event.after), hasMoved && !unsent.isEmpty() ? row : null, null));
   }
 
   private Effect delete(JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
@@ -107,9 +96,25 @@ final class DebeziumDecoder {
         null,
         new Needs(
             List.of(),
-            null,
-            record.headers().lastHeader(NEW_KEY) != null,
+            List.of(),
+            newKey(record),
             isKeyInDoubt(record) ? wholeOldRow(spelling) : null));
+  }
+
+  /** A header has no schema, unless Connect is told so. Its values are then as the key's are. */
+  private @Nullable Object @Nullable [] newKey(ConsumerRecord<byte[], byte[]> record) {
+    Header header = record.headers().lastHeader(NEW_KEY);
+    if (header == null || header.value() == null) {
+      return null;
+    }
+    try {
+      JsonRow.Spelling spelling = openKey(record);
+      var _ = keyEnvelope.open(header.value(), key::read);
+      return rows.key(key, spelling, record);
+    } catch (SqlException _) {
+      // The delete holds even so. The create is rejected if it needs a value of the old row.
+      return null;
+    }
   }
 
   /**

@@ -28,7 +28,10 @@ final class Decoder {
     }
 
     boolean needsStoredRow() {
-      return !needs.unsent().isEmpty() || needs.movesOn() || needs.expected() != null;
+      return !needs.unsent().isEmpty()
+          || !needs.omitted().isEmpty()
+          || needs.movesTo() != null
+          || needs.expected() != null;
     }
   }
 
@@ -36,17 +39,17 @@ final class Decoder {
    * What an effect asks of {@link StoredRows}.
    *
    * @param unsent the columns that keep their stored values
-   * @param movedFrom the key that has those values, if an earlier record has deleted it
-   * @param movesOn whether a later record stores the deleted row under another key
+   * @param omitted the columns that have their defaults only because the record leaves them out
+   * @param movesTo the key that the deleted row is about to get
    * @param expected cells that the deleted row must have, by column
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Needs(
       List<Integer> unsent,
-      @Nullable Object @Nullable [] movedFrom,
-      boolean movesOn,
+      List<Integer> omitted,
+      @Nullable Object @Nullable [] movesTo,
       @Nullable Map<Integer, @Nullable Object> expected) {
-    static final Needs NONE = new Needs(List.of(), null, false, null);
+    static final Needs NONE = new Needs(List.of(), List.of(), null, null);
   }
 
   final RowMaker rows;
@@ -78,7 +81,7 @@ final class Decoder {
 
   Effect decode(ConsumerRecord<byte[], byte[]> record) {
     Effect effect = format.equals("debezium") ? events.decode(record) : decodeRow(record);
-    rows.pass(record, effect.deleted() != null);
+    rows.pass(record);
     return effect;
   }
 
@@ -96,7 +99,7 @@ final class Decoder {
     if (format.equals("upsert") && record.key() != null) {
       takeKey(keyOf(record), row);
     }
-    return new Effect(null, row, Needs.NONE);
+    return new Effect(null, row, new Needs(List.of(), rows.omitted(value), null, null));
   }
 
   /** A key is an object, or for one column a JSON string or the bare text. */

@@ -28,8 +28,10 @@ record LastRecord(
         0);
   }
 
-  boolean isOf(ConsumerRecord<byte[], byte[]> record) {
-    return equals(of(record, nextStampMicros).safeUntil(safeUntilMillis));
+  boolean isOf(LastRecord record) {
+    return offset == record.offset
+        && leaderEpoch == record.leaderEpoch
+        && checksum == record.checksum;
   }
 
   LastRecord safeUntil(long millis) {

@@ -47,6 +47,9 @@ public final class Preflight {
       }
       if (connector.kind() == Connector.Kind.SOURCE) {
         learned.put(Option.TOPIC_ID, shape.id());
+        if (before.isEmpty() && connector.option(Option.PARTIAL).isEmpty()) {
+          learned.put(Option.PARTIAL, "reject");
+        }
         learned.put(
             Option.START_OFFSETS,
             Offsets.text(starts(connector, before, topic, shape.partitions())));
@@ -70,7 +73,7 @@ public final class Preflight {
             .map(Offsets::startsOf)
             .orElseGet(() ->
                 source.option(Option.START).equals(Optional.of("latest"))
-                    ? new TreeMap<>(ends)
+                    ? topic.readableEnds(count)
                     : topic.starts(count));
     Offsets.startsOf(source)
         .forEach((partition, offset) -> {

@@ -1,13 +1,13 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.plan.Mutation;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
- * Makes revisions of records' timestamps. Kafka counts milliseconds, and a delete beats a row of
- * its own revision. So what follows a delete in its partition and millisecond gets a microsecond
- * more.
+ * Makes revisions of records' timestamps. Kafka counts milliseconds, so many records share one.
+ * Among those the later wins: see {@link Mutation.Sourced#winsTies}.
  */
 final class RecordStamps {
   private static final long MILLISECOND = 1000;
@@ -33,10 +33,11 @@ final class RecordStamps {
   long of(ConsumerRecord<byte[], byte[]> record) {
     long own = ConnectValues.micros(record.timestamp(), "millis");
     long next = next(record.partition());
+    // Rows that were saved in format 5 may be some microseconds ahead of their records.
     return neverFall || next - own < MILLISECOND ? Math.max(own, next) : own;
   }
 
-  void pass(ConsumerRecord<byte[], byte[]> record, boolean deletes) {
-    setNext(record.partition(), of(record) + (deletes ? 1 : 0));
+  void pass(ConsumerRecord<byte[], byte[]> record) {
+    setNext(record.partition(), of(record));
   }
 }

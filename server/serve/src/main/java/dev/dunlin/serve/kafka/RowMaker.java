@@ -8,6 +8,7 @@ import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.session.RowDefaults;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Makes a table's rows of a record's fields, the columns' defaults and the record's timestamp. */
 final class RowMaker {
   final RecordStamps stamps;
+  final boolean stampsAreRevisions;
 
   private final Relation.Table table;
   private final OptionalInt timestampColumn;
-  private final boolean stampsAreRevisions;
+  private final boolean replacesWholeRows;
   private List<@Nullable Object> defaults = List.of();
 
   RowMaker(Connector source, Relation.Table table) {
@@ -27,6 +29,7 @@ final class RowMaker {
     timestampColumn = ConnectorTables.timestampColumn(source, table);
     stampsAreRevisions =
         timestampColumn.isPresent() && timestampColumn.equals(table.options().revision());
+    replacesWholeRows = table.key().isEmpty() || Omissions.of(source) == Omissions.REPLACE;
     stamps = new RecordStamps(source.format().equals("debezium"));
   }
 
@@ -58,6 +61,20 @@ final class RowMaker {
     return stamped(cells, record);
   }
 
+  /** The columns that a record leaves out, if their stored values matter. */
+  List<Integer> omitted(JsonRow given) {
+    if (replacesWholeRows) {
+      return List.of();
+    }
+    List<Integer> omitted = new ArrayList<>(0);
+    for (int c = 0; c < defaults.size(); c++) {
+      if (!given.has(c) && !isStamped(c) && !table.primaryKey().contains(c)) {
+        omitted.add(c);
+      }
+    }
+    return omitted;
+  }
+
   /** A row with only its key and its timestamp. */
   @Nullable Object[] key(
       JsonRow given, JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
@@ -67,9 +84,9 @@ final class RowMaker {
   }
 
   /** All of a record's rows are made. */
-  void pass(ConsumerRecord<byte[], byte[]> record, boolean deletes) {
+  void pass(ConsumerRecord<byte[], byte[]> record) {
     if (stampsAreRevisions && record.timestamp() >= 0) {
-      stamps.pass(record, deletes);
+      stamps.pass(record);
     }
   }
 

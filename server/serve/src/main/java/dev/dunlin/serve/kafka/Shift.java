@@ -2,7 +2,9 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.connect.Connector;
 import java.lang.System.Logger.Level;
 import java.util.List;
@@ -33,6 +35,7 @@ final class Shift {
   final Connector connector;
   final List<Integer> parts;
   final SourceBudget budget;
+  final SinkBudget sinkBudget;
 
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();
@@ -42,16 +45,26 @@ final class Shift {
   private long pauseMillis;
   private String trouble = "";
 
-  private Shift(Database database, Connector connector, List<Integer> parts, SourceBudget budget) {
+  private Shift(
+      Database database,
+      Connector connector,
+      List<Integer> parts,
+      SourceBudget budget,
+      SinkBudget sinkBudget) {
     this.database = database;
     this.connector = connector;
     this.parts = parts;
     this.budget = budget;
+    this.sinkBudget = sinkBudget;
   }
 
   static Shift start(
-      Database database, Connector connector, List<Integer> parts, SourceBudget budget) {
-    Shift shift = new Shift(database, connector, parts, budget);
+      Database database,
+      Connector connector,
+      List<Integer> parts,
+      SourceBudget budget,
+      SinkBudget sinkBudget) {
+    Shift shift = new Shift(database, connector, parts, budget, sinkBudget);
     Thread.ofPlatform()
         .daemon()
         .name(connector.kind().word() + "-" + connector.id())
@@ -85,6 +98,17 @@ final class Shift {
       checkRunning();
     }
     return Outcomes.of(future);
+  }
+
+  /** The rows of a query, with every write that has been saved. */
+  Batch read(Query query) {
+    while (true) {
+      checkRunning();
+      Database.Answer answer = await(database.read(query, 0, false));
+      if (!answer.stale()) {
+        return answer.rows();
+      }
+    }
   }
 
   /** What is saved for each of the connector's parts, whoever runs it. */

@@ -7,6 +7,7 @@ import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Marks;
+import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonCells;
@@ -15,15 +16,19 @@ import java.io.ByteArrayOutputStream;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -33,7 +38,7 @@ import tools.jackson.core.ObjectWriteContext;
 
 /** The records that a sink writes. */
 final class SinkRecords {
-  static final String SINK = "_sink";
+  private static final String SINK = "_sink";
 
   private static final int SLICE_ROWS = 1024;
 
@@ -49,9 +54,13 @@ final class SinkRecords {
   private final List<Field> fields;
   private final List<Integer> key;
   private final List<Integer> all;
-  private final int partitionCount;
+  final int partitionCount;
+  final StandingErrors errors;
 
-  SinkRecords(Connector sink, Relation relation, int partitionCount) {
+  private record Made(ProducerRecord<byte[], byte[]> record, boolean standsAlone) {}
+
+  SinkRecords(Connector sink, Relation relation, int partitionCount, StandingErrors errors) {
+    this.errors = errors;
     this.sink = sink;
     this.partitionCount = partitionCount;
     topic = sink.topic();
@@ -60,24 +69,67 @@ final class SinkRecords {
     all = IntStream.range(0, fields.size()).boxed().toList();
   }
 
+  /** A name for all that decides the form of a relation's records. */
+  static String layout(Relation relation) {
+    List<String> columns =
+        relation.fields().stream().map(field -> field.name() + "\0" + field.type().kind()).toList();
+    return Long.toHexString(
+        digest((columns + "\0" + relation.key().orElseThrow()).getBytes(UTF_8)));
+  }
+
+  static long digest(byte[] bytes) {
+    return UUID.nameUUIDFromBytes(bytes).getLeastSignificantBits();
+  }
+
+  static int partitionHash(byte[] keyBytes) {
+    return Utils.toPositive(Utils.murmur2(keyBytes));
+  }
+
+  /** Empty unless the sink has written the record. */
+  static OptionalLong versionOf(ConsumerRecord<byte[], byte[]> record, Connector sink) {
+    Header version = record.headers().lastHeader(VERSION);
+    return isOf(record, sink) && version != null
+        ? OptionalLong.of(Long.parseLong(new String(version.value(), UTF_8)))
+        : OptionalLong.empty();
+  }
+
+  static boolean isOfRow(ConsumerRecord<byte[], byte[]> record, Connector sink) {
+    return isOf(record, sink) && record.key() != null && !Arrays.equals(record.key(), RESET_KEY);
+  }
+
+  private static boolean isOf(ConsumerRecord<byte[], byte[]> record, Connector sink) {
+    return header(SINK, sink.name()).equals(record.headers().lastHeader(SINK));
+  }
+
   /**
    * Gives them in order. Encoding costs as much as sending, so later slices are encoded meanwhile.
    */
   void of(Changes changes, Consumer<ProducerRecord<byte[], byte[]>> out) {
-    Queue<Future<List<ProducerRecord<byte[], byte[]>>>> later = new ArrayDeque<>();
+    Consumer<Made> route =
+        made -> {
+          if (made.standsAlone) {
+            errors.add(made.record);
+          } else {
+            out.accept(made.record);
+          }
+        };
+    Queue<Future<List<Made>>> later = new ArrayDeque<>();
     for (int from = SLICE_ROWS; from < changes.rows().size(); from += SLICE_ROWS) {
       int first = from;
       later.add(
           CompletableFuture.supplyAsync(() -> slice(changes, first), Thread::startVirtualThread));
     }
-    slice(changes, 0).forEach(out);
+    slice(changes, 0).forEach(route);
     while (!later.isEmpty()) {
-      Outcomes.of(later.remove()).forEach(out);
+      Outcomes.of(later.remove()).forEach(route);
+    }
+    if (changes.complete()) {
+      errors.endVersion(out);
     }
   }
 
-  private List<ProducerRecord<byte[], byte[]>> slice(Changes changes, int from) {
-    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+  private List<Made> slice(Changes changes, int from) {
+    List<Made> records = new ArrayList<>();
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     Map<String, List<Header>> headersByOp = new HashMap<>();
     Batch rows = changes.rows();
@@ -86,13 +138,16 @@ final class SinkRecords {
         ChangeOp op = changes.ops().get(row);
         String word = op.name().toLowerCase(Locale.ROOT);
         json.writeStartObject();
-        if (op == ChangeOp.CLEAR || (op == ChangeOp.ERROR && hasNullKey(rows, row))) {
+        boolean standsAlone =
+            op == ChangeOp.CLEAR || (op == ChangeOp.ERROR && hasNullKey(rows, row));
+        if (standsAlone) {
           // Such an error replaces no row, so it must not have the key of one.
           json.writeObjectPropertyStart("_error");
           writeCells(rows, row, all, json);
           json.writeEndObject();
         } else {
           writeCells(rows, row, key, json);
+          nameJsonNulls(rows, row, json);
         }
         byte[] keyBytes = end(json, buffer);
         byte[] value = null;
@@ -104,14 +159,16 @@ final class SinkRecords {
           writeCells(rows, row, all, json);
           value = end(json, buffer);
         }
-        int partition = Utils.toPositive(Utils.murmur2(keyBytes)) % partitionCount;
+        int partition = partitionHash(keyBytes) % partitionCount;
         records.add(
-            new ProducerRecord<>(
-                topic,
-                partition,
-                keyBytes,
-                value,
-                headersByOp.computeIfAbsent(word, _ -> headers(word, changes))));
+            new Made(
+                new ProducerRecord<>(
+                    topic,
+                    partition,
+                    keyBytes,
+                    value,
+                    headersByOp.computeIfAbsent(word, _ -> headers(word, changes))),
+                standsAlone));
       }
     }
     return records;
@@ -124,6 +181,16 @@ final class SinkRecords {
   /** Says that all the partition's rows follow, and that no other key is left. */
   ProducerRecord<byte[], byte[]> reset(int partition, Changes at) {
     return new ProducerRecord<>(topic, partition, RESET_KEY, null, headers("reset", at));
+  }
+
+  /** JSON's null and SQL's NULL are written alike, and are two keys. */
+  private void nameJsonNulls(Batch rows, int row, JsonGenerator json) {
+    for (int c : key) {
+      if (fields.get(c).type().kind() == Type.Kind.JSONB
+          && "null".equals(rows.column(c).cell(row))) {
+        json.writeBooleanProperty("_json_null:" + fields.get(c).name(), true);
+      }
+    }
   }
 
   private boolean hasNullKey(Batch rows, int row) {

@@ -18,10 +18,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
@@ -39,9 +41,9 @@ final class SinkWriter {
    * The most that brokers allow by default. A dead writer's transaction ends when the next one
    * starts.
    */
-  private static final int TRANSACTION_MILLIS = 900_000;
+  private static final int TRANSACTION_MILLIS_MAX = 900_000;
 
-  private static final int BUFFER_BYTES = 8 << 20;
+  private static final int TRANSACTION_MILLIS_MIN = 1_000;
 
   private final Shift shift;
   private final Topic topic;
@@ -49,7 +51,8 @@ final class SinkWriter {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Relation relation;
   private final Topic.Shape shape;
-  private final SinkRecords records;
+  private final int batchBytes;
+  private final TopicTail tail;
 
   /** A bookmark counts only for this sink and this topic. */
   private final String bookmarkPrefix;
@@ -65,7 +68,9 @@ final class SinkWriter {
       Shift shift,
       Topic topic,
       KafkaProducer<byte[], byte[]> producer,
-      KafkaConsumer<byte[], byte[]> consumer) {
+      KafkaConsumer<byte[], byte[]> consumer,
+      int batchBytes) {
+    this.batchBytes = batchBytes;
     this.shift = shift;
     this.topic = topic;
     this.producer = producer;
@@ -78,12 +83,14 @@ final class SinkWriter {
     ConnectorTables.check(sink, catalog);
     relation = catalog.find(sink.relation()).orElseThrow();
     shape = topic.shape();
-    // A key stays in its partition even if the topic grows.
-    records = new SinkRecords(sink, relation, Math.clamp(sink.partitions(), 1, shape.partitions()));
+    tail = new TopicTail(shift, topic, shape.partitions(), producer);
     bookmarkPrefix = sink.id() + " " + shape.id() + " ";
   }
 
-  /** Ends by throwing, or if the relation has other columns now, or the topic is another. */
+  /**
+   * Ends by throwing, or if the relation has other columns now, the topic is another, or this
+   * sink's share of memory has changed.
+   */
   static void run(Shift shift) {
     String name =
         "dunlin-%016x-%s"
@@ -91,9 +98,11 @@ final class SinkWriter {
     try (Topic topic = new Topic(shift.connector);
         KafkaConsumer<byte[], byte[]> consumer =
             ClientSettings.consumer(shift.connector, Map.of("group.id", name))) {
-      KafkaProducer<byte[], byte[]> producer = producer(shift.connector, name);
+      int batchBytes = SinkBudget.batchBytes(shift.database.catalog().connectors());
+      shift.checkRunning();
+      KafkaProducer<byte[], byte[]> producer = fencingProducer(shift.connector, name, batchBytes);
       try {
-        new SinkWriter(shift, topic, producer, consumer).resume();
+        new SinkWriter(shift, topic, producer, consumer, batchBytes).resume();
       } finally {
         // Given time, it aborts an open transaction.
         producer.close(Duration.ofSeconds(2));
@@ -101,80 +110,117 @@ final class SinkWriter {
     }
   }
 
-  private static KafkaProducer<byte[], byte[]> producer(Connector sink, String name) {
+  /** Brokers refuse a longer time for transactions than they allow, and do not say what that is. */
+  private static KafkaProducer<byte[], byte[]> fencingProducer(
+      Connector sink, String name, int batchBytes) {
+    for (int millis = TRANSACTION_MILLIS_MAX; ; millis /= 2) {
+      KafkaProducer<byte[], byte[]> producer = producer(sink, name, batchBytes, millis);
+      try {
+        producer.initTransactions();
+        return producer;
+      } catch (RuntimeException failure) {
+        producer.close(Duration.ZERO);
+        if (millis / 2 < TRANSACTION_MILLIS_MIN
+            || !Outcomes.describe(failure, sink)
+                .contains(Errors.INVALID_TRANSACTION_TIMEOUT.message())) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static KafkaProducer<byte[], byte[]> producer(
+      Connector sink, String name, int batchBytes, int transactionMillis) {
     Map<String, Object> settings = ClientSettings.of(sink);
     settings.put("transactional.id", name);
-    settings.put("transaction.timeout.ms", TRANSACTION_MILLIS);
+    settings.put("transaction.timeout.ms", transactionMillis);
     settings.put("max.block.ms", 3 * ClientSettings.PATIENCE_MILLIS);
     settings.put("delivery.timeout.ms", 3 * ClientSettings.PATIENCE_MILLIS);
     settings.put("retry.backoff.ms", 10);
-    settings.put("batch.size", 128 << 10);
+    settings.put("batch.size", batchBytes);
     settings.put("compression.type", "lz4");
     settings.put("send.buffer.bytes", -1);
-    settings.put("buffer.memory", (long) BUFFER_BYTES);
-    settings.put("max.request.size", BUFFER_BYTES);
+    settings.put("buffer.memory", (long) SinkBudget.BUFFER_BYTES);
+    settings.put("max.request.size", SinkBudget.BUFFER_BYTES);
     return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   private void resume() {
-    shift.checkRunning();
-    producer.initTransactions();
     // No earlier writer can move the bookmark now.
-    OffsetAndMetadata bookmark =
-        consumer.committed(Set.of(topic.partition(0))).get(topic.partition(0));
-    OptionalLong after =
-        bookmark != null && bookmark.metadata().startsWith(bookmarkPrefix)
-            ? OptionalLong.of(
-                Long.parseLong(bookmark.metadata().substring(bookmarkPrefix.length())))
-            : OptionalLong.empty();
-    if (after.isEmpty() || !follow(after, 0, Optional.empty())) {
+    Bookmark bookmark =
+        Bookmark.read(
+            consumer.committed(
+                IntStream.range(0, shape.partitions())
+                    .mapToObj(topic::partition)
+                    .collect(Collectors.toSet())),
+            bookmarkPrefix);
+    Set<Integer> lost = tail.start(bookmark.marks());
+    Optional<StandingErrors> errors = StandingErrors.parse(bookmark.errors());
+    if (lost.isEmpty()
+        && errors.isPresent()
+        && bookmark.layout().equals(SinkRecords.layout(relation))
+        && followAfter(
+            bookmark.version(),
+            new SinkRecords(shift.connector, relation, bookmark.partitionCount(), errors.get()))) {
+      return;
+    }
+    try (TopicKeys old = new TopicKeys(shift)) {
+      old.read(topic, consumer, shape.partitions());
+      old.incomplete().addAll(lost);
+      int preferred =
+          bookmark.partitionCount() > 0 ? bookmark.partitionCount() : shift.connector.partitions();
+      // A key stays in its partition even if the topic grows.
+      int partitionCount = old.partitionCount(Math.clamp(preferred, 1, shape.partitions()));
+      SinkRecords records =
+          new SinkRecords(shift.connector, relation, partitionCount, new StandingErrors());
       // The snapshot must be later than any version in the topic.
-      var _ =
-          follow(
-              OptionalLong.empty(),
-              after.orElse(0) + 1,
-              Optional.of(new TopicKeys(shift, topic, consumer, shape.partitions())));
+      try (Subscription subscription =
+          shift.database.subscribe(relation, OptionalLong.empty(), true, bookmark.version() + 1)) {
+        writeAfter(writeSnapshot(subscription, records, old), subscription, records);
+      }
     }
   }
 
   /** Says false if the changes after that version are not to be had. */
-  private boolean follow(OptionalLong after, long versionMin, Optional<TopicKeys> inTopic) {
+  private boolean followAfter(long version, SinkRecords records) {
     try (Subscription subscription =
-        shift.database.subscribe(relation, after, inTopic.isPresent(), versionMin)) {
+        shift.database.subscribe(relation, OptionalLong.of(version), false, 0)) {
       Changes changes;
       try {
         changes = shift.await(subscription.next());
       } catch (SqlException error) {
-        if (after.isPresent() && isGap(error)) {
+        if (isGap(error)) {
           return false;
         }
         throw error;
       }
-      if (inTopic.isPresent()) {
-        changes = writeSnapshot(changes, subscription, inTopic.get());
-      } else {
-        write(changes, _ -> {});
-      }
-      writeAfter(changes, subscription);
+      write(changes, records, _ -> {});
+      writeAfter(changes, subscription, records);
       return true;
     }
   }
 
   /** Makes the topic say what the snapshot does, whatever it said before. Gives the last part. */
-  private Changes writeSnapshot(Changes first, Subscription subscription, TopicKeys old) {
+  private Changes writeSnapshot(Subscription subscription, SinkRecords records, TopicKeys old) {
+    Changes first = shift.await(subscription.next());
     begin();
-    old.incomplete().forEach(partition -> send(records.reset(partition, first)));
+    old.incomplete().forEach(partition -> send(records.reset(partition, first), first));
     Changes changes = first;
-    write(changes, old::keep);
+    write(changes, records, old::keep);
     while (!changes.complete()) {
       changes = shift.await(subscription.next());
-      write(changes, old::keep);
+      write(changes, records, old::keep);
     }
-    old.forEachLeft((partition, key) -> send(records.tombstone(partition, key, first)));
+    shift.sinkBudget.write(
+        shift,
+        producer,
+        () ->
+            old.forEachLeft(
+                (partition, key) -> send(records.tombstone(partition, key, first), first)));
     return changes;
   }
 
-  private void writeAfter(Changes written, Subscription subscription) {
+  private void writeAfter(Changes written, Subscription subscription, SinkRecords records) {
     Changes changes = written;
     while (true) {
       CompletableFuture<Changes> next = subscription.next();
@@ -183,7 +229,7 @@ final class SinkWriter {
             isOpen
                 ? changes.version() >= lastVersionToTake
                 : Shift.nowMillis() - committedAtMillis > IDLE_COMMIT_MILLIS;
-        if (isDue && !commit(changes.version())) {
+        if (isDue && (!commit(changes.version(), records) || isOutdated())) {
           return;
         }
       }
@@ -194,29 +240,41 @@ final class SinkWriter {
       } catch (SqlException error) {
         if (changes.complete()) {
           // The next start then meets a gap at once, or not at all.
-          var _ = commit(changes.version());
+          var _ = commit(changes.version(), records);
         }
         if (isGap(error) || error.state().equals(SqlState.OVERLOADED)) {
           return;
         }
         throw error;
       }
-      write(changes, _ -> {});
+      write(changes, records, _ -> {});
     }
   }
 
-  private void write(Changes changes, Consumer<ProducerRecord<byte[], byte[]>> seen) {
-    records.of(
-        changes,
-        record -> {
-          begin();
-          seen.accept(record);
-          send(record);
-        });
+  /** A table's subscription carries on with its old columns, where a view's would end. */
+  private boolean isOutdated() {
+    Catalog catalog = shift.database.catalog();
+    return batchBytes != SinkBudget.batchBytes(catalog.connectors())
+        || (catalog.find(relation.name()).orElse(relation) instanceof Relation.Table table
+            && !table.fields().equals(relation.fields()));
   }
 
-  private void send(ProducerRecord<byte[], byte[]> record) {
-    Future<?> sent = producer.send(record);
+  private void write(
+      Changes changes, SinkRecords records, Consumer<ProducerRecord<byte[], byte[]>> seen) {
+    Runnable sends =
+        () ->
+            records.of(
+                changes,
+                record -> {
+                  begin();
+                  seen.accept(record);
+                  send(record, changes);
+                });
+    shift.sinkBudget.write(shift, producer, sends);
+  }
+
+  private void send(ProducerRecord<byte[], byte[]> record, Changes of) {
+    Future<?> sent = producer.send(record, tail.onWritten(of.version()));
     // A send that fails at once has waited for room, and so would each one after it.
     if (sent.isDone()) {
       Outcomes.of(sent);
@@ -232,12 +290,19 @@ final class SinkWriter {
   }
 
   /** Says false if the topic was made anew. It throws if any record of the transaction failed. */
-  private boolean commit(long version) {
+  private boolean commit(long version, SinkRecords records) {
     boolean hadRecords = isOpen;
     begin();
+    producer.flush();
+    Bookmark bookmark =
+        new Bookmark(
+            version,
+            SinkRecords.layout(relation),
+            records.partitionCount,
+            records.errors.text(),
+            tail.check());
     producer.sendOffsetsToTransaction(
-        Map.of(topic.partition(0), new OffsetAndMetadata(0, bookmarkPrefix + version)),
-        consumer.groupMetadata());
+        bookmark.offsets(topic, bookmarkPrefix), consumer.groupMetadata());
     producer.commitTransaction();
     isOpen = false;
     committedAtMillis = Shift.nowMillis();

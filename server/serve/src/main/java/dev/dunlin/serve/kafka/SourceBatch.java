@@ -1,179 +1,56 @@
 package dev.dunlin.serve.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.Type;
-import dev.dunlin.plan.AddedColumns;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.plan.connect.ConnectorTables;
-import dev.dunlin.plan.connect.Option;
-import dev.dunlin.serve.json.BadRows;
-import dev.dunlin.serve.session.RowDefaults;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Some records on their way to a table: the rows that they come to, and the bad ones with their
- * reasons.
- */
+/** Some records on their way to a table, each with what it does or why it is bad. */
 final class SourceBatch {
   private static final int RECORDS_MAX = 32_768;
-  private static final int PARTITION_BITS = 20;
-  private static final int QUOTED_BYTES_MAX = 1 << 16;
 
-  /** {@code rows} are as {@link Mutation.Sourced} has them. */
-  record Sorted(Batch rows, Batch rejects) {}
+  /** A bad record has an error, and no effect. */
+  record Event(
+      ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect, @Nullable SqlException error) {}
 
-  private final Connector source;
-  private final Relation.Table table;
   private final Decoder decoder;
-  private final BatchBuilder rows;
-  private final BatchBuilder rejects;
-  private final List<ConsumerRecord<byte[], byte[]>> recordOfRow = new ArrayList<>();
-  private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-  private final List<Decoder.Effect> effects = new ArrayList<>();
-  private final Map<Integer, Long> rewinds;
+  private final List<Event> events = new ArrayList<>();
 
-  SourceBatch(Connector source, Relation.Table table, Decoder decoder) {
-    this.source = source;
-    this.table = table;
+  SourceBatch(Decoder decoder) {
     this.decoder = decoder;
-    rewinds = Offsets.rewindsOf(source);
-    rows = new BatchBuilder(Lists.concat(table.types(), List.of(Type.BIGINT, Type.BIGINT)), 0);
-    rejects = new BatchBuilder(ConnectorTables.rejects(source).types(), 0);
   }
 
-  /** A record has two places, for a row that it deletes and a row that it stores. */
-  static long place(long offset) {
-    return 2 * offset;
-  }
-
-  /** A record's partition, as {@link Mutation.Sourced} has it. One that is rewound is another. */
-  static long partition(ConsumerRecord<byte[], byte[]> record, Map<Integer, Long> rewinds) {
-    return (record.leaderEpoch().orElse(-1) + 1L) << Integer.SIZE
-        | rewinds.getOrDefault(record.partition(), 0L) << PARTITION_BITS
-        | record.partition();
+  List<Event> events() {
+    return events;
   }
 
   boolean isFull() {
-    return records.size() + rejects.size() >= RECORDS_MAX;
+    return events.size() >= RECORDS_MAX;
+  }
+
+  /** Whether it has the delete of a change of key, and not yet the create. */
+  boolean endsInMove() {
+    return !events.isEmpty()
+        && events.getLast().effect().stored() == null
+        && events.getLast().effect().needs().movesTo() != null;
   }
 
   /** A truncate is left to the caller. */
-  Decoder.Effect add(ConsumerRecord<byte[], byte[]> record, int partitionCount) {
-    if (records.size() + rejects.size() == 0) {
+  Decoder.Effect add(ConsumerRecord<byte[], byte[]> record) {
+    if (events.isEmpty()) {
       decoder.rows.renewDefaults();
     }
     try {
       Decoder.Effect effect = decoder.decode(record);
-      if (effect.truncates()) {
-        checkTruncate(partitionCount);
+      if (effect.deleted() != null || effect.stored() != null) {
+        events.add(new Event(record, effect, null));
       }
-      records.add(record);
-      effects.add(effect);
       return effect;
     } catch (RuntimeException failure) {
       // Even a bug in reading one record must not hold up its partition.
-      reject(record, SqlException.of(failure));
+      events.add(new Event(record, Decoder.Effect.NONE, SqlException.of(failure)));
       return Decoder.Effect.NONE;
     }
-  }
-
-  /** Makes the rows. To be called once, when the batch before is saved. */
-  void complete(Shift shift, Map<List<@Nullable Object>, @Nullable Object[]> moving) {
-    StoredRows stored =
-        effects.stream().anyMatch(Decoder.Effect::needsStoredRow)
-            ? new StoredRows(shift, table, effects, moving)
-            : null;
-    for (int i = 0; i < effects.size(); i++) {
-      Decoder.Effect effect = effects.get(i);
-      try {
-        if (stored != null) {
-          stored.apply(effect);
-        }
-        addRow(effect.deleted(), -1, records.get(i));
-        addRow(effect.stored(), 1, records.get(i));
-      } catch (SqlException error) {
-        reject(records.get(i), error);
-      }
-    }
-  }
-
-  /** Judges the rows by the table's constraints. */
-  Sorted sort(long clockMicros) {
-    Batch all = RowDefaults.withNewUuids(rows.build(), table);
-    Set<ConsumerRecord<byte[], byte[]>> bad = new HashSet<>();
-    BadRows.find(
-        table,
-        AddedColumns.first(all, table.fields().size()),
-        clockMicros,
-        (row, error) -> {
-          if (bad.add(recordOfRow.get(row))) {
-            reject(recordOfRow.get(row), error);
-          }
-        });
-    if (bad.isEmpty()) {
-      return new Sorted(all, rejects.build());
-    }
-    int[] good =
-        IntStream.range(0, all.size()).filter(row -> !bad.contains(recordOfRow.get(row))).toArray();
-    return new Sorted(all.gather(good, 0, good.length), rejects.build());
-  }
-
-  private void checkTruncate(int partitionCount) {
-    if (partitionCount > 1) {
-      throw SqlException.notSupported("a truncate in a topic with several partitions")
-          .withDetail("Nothing says which records of the other partitions came before it.");
-    }
-    if (table.options().revision().isPresent()) {
-      throw SqlException.notSupported("a truncate of a table with a revision column");
-    }
-  }
-
-  private void addRow(
-      @Nullable Object @Nullable [] cells, long weight, ConsumerRecord<byte[], byte[]> record) {
-    if (cells == null) {
-      return;
-    }
-    for (int c = 0; c < cells.length; c++) {
-      rows.column(c).add(cells[c]);
-    }
-    rows.column(cells.length).addLong(partition(record, rewinds));
-    rows.column(cells.length + 1).addLong(place(record.offset()) + (weight > 0 ? 1 : 0));
-    rows.endRow(weight);
-    recordOfRow.add(record);
-  }
-
-  private void reject(ConsumerRecord<byte[], byte[]> record, SqlException error) {
-    // After a rewind, an offset is another record's.
-    long rewind = rewinds.getOrDefault(record.partition(), 0L);
-    rejects.add(
-        1,
-        source.option(Option.TOPIC_ID).orElse("") + (rewind == 0 ? "" : "/" + rewind),
-        (long) record.partition(),
-        record.offset(),
-        Progress.nowMicros(),
-        error.state(),
-        Outcomes.describe(error),
-        quote(record.key()),
-        quote(record.value()));
-  }
-
-  private static @Nullable String quote(byte @Nullable [] data) {
-    return data == null
-        ? null
-        : Outcomes.storable(
-            new String(data, 0, Math.min(data.length, QUOTED_BYTES_MAX), UTF_8), QUOTED_BYTES_MAX);
   }
 }

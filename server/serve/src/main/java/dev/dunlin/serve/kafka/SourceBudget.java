@@ -7,10 +7,13 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.errors.SerializationException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.utils.Utils;
 
@@ -30,6 +33,7 @@ final class SourceBudget {
   private static final int COPIES = 4;
 
   private static final int RECORD_OVERHEAD_BYTES = 400;
+  private static final int HEADER_OVERHEAD_BYTES = 100;
   private static final long WAIT_MILLIS = 10;
 
   private final AtomicLong heldBytes = new AtomicLong();
@@ -46,6 +50,17 @@ final class SourceBudget {
     return Math.clamp(Long.highestOneBit(share), FETCH_BYTES_MIN, FETCH_BYTES_MAX);
   }
 
+  private static long bytesOf(Headers headers) {
+    long bytes = 0;
+    for (Header header : headers) {
+      bytes +=
+          HEADER_OVERHEAD_BYTES
+              + header.key().length()
+              + (header.value() == null ? 0 : header.value().length);
+    }
+    return bytes;
+  }
+
   /** One reader's part: the batch that it gathers, and the one that is being saved. */
   final class Account implements AutoCloseable {
     private long gatheredBytes;
@@ -58,8 +73,8 @@ final class SourceBudget {
      * throws, and the next poll tries that again. Its first record is always taken.
      */
     KafkaConsumer<byte[], byte[]> consumer(Connector source, int fetchBytes) {
-      Gate keys = data -> admit(data, keysInPoll++ == 0 && valuesInPoll == 0);
-      Gate values = data -> admit(data, valuesInPoll++ == 0 && keysInPoll <= 1);
+      Gate keys = (headers, data) -> admit(headers, data, keysInPoll++ == 0 && valuesInPoll == 0);
+      Gate values = (headers, data) -> admit(headers, data, valuesInPoll++ == 0 && keysInPoll <= 1);
       return ClientSettings.consumer(
           source,
           Map.of("fetch.max.bytes", fetchBytes, "max.partition.fetch.bytes", fetchBytes),
@@ -71,7 +86,12 @@ final class SourceBudget {
       keysInPoll = 0;
       valuesInPoll = 0;
       ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
-      hold(gatheredBytes + (long) records.count() * RECORD_OVERHEAD_BYTES, sentBytes);
+      long bytes = (long) records.count() * RECORD_OVERHEAD_BYTES;
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        // No deserializer has seen such a record.
+        bytes += record.key() == null && record.value() == null ? bytesOf(record.headers()) : 0;
+      }
+      hold(gatheredBytes + bytes, sentBytes);
       return records;
     }
 
@@ -104,11 +124,11 @@ final class SourceBudget {
       releaseAll();
     }
 
-    private byte[] admit(ByteBuffer data, boolean isFirst) {
+    private byte[] admit(Headers headers, ByteBuffer data, boolean isFirst) {
       if (!isFirst && !hasRoom()) {
         throw new SerializationException("no room");
       }
-      hold(gatheredBytes + (long) COPIES * data.remaining(), sentBytes);
+      hold(gatheredBytes + (long) COPIES * data.remaining() + bytesOf(headers), sentBytes);
       return Utils.toArray(data);
     }
 
@@ -125,16 +145,16 @@ final class SourceBudget {
 
   /** Sees the bytes before they are copied. */
   private interface Gate extends Deserializer<byte[]> {
-    byte[] admit(ByteBuffer data);
+    byte[] admit(Headers headers, ByteBuffer data);
 
     @Override
     default byte[] deserialize(String topic, byte[] data) {
-      return admit(ByteBuffer.wrap(data));
+      return admit(new RecordHeaders(), ByteBuffer.wrap(data));
     }
 
     @Override
     default byte[] deserialize(String topic, Headers headers, ByteBuffer data) {
-      return admit(data);
+      return admit(headers, data);
     }
   }
 }

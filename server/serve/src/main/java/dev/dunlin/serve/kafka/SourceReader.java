@@ -20,6 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceReader {
   private static final long LOOK_MILLIS = 1_000;
+  private static final int MOVE_POLLS = 3;
   private static final Duration IDLE_POLL = Duration.ofMillis(100);
   private static final Duration BUSY_POLL = Duration.ofMillis(1);
 
@@ -65,11 +67,8 @@ final class SourceReader {
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
     for (int part : shift.parts) {
       long start = starts.getOrDefault(part, 0L);
-      sent.put(
-          part,
-          start > shift.position(part)
-              ? new Position(start, null)
-              : new Position(shift.position(part), shift.lastRecord(part)));
+      // A skip keeps the last record, or it would hide that the brokers have lost that one.
+      sent.put(part, new Position(Math.max(start, shift.position(part)), shift.lastRecord(part)));
     }
     seek();
     newPartitions = new NewPartitions(shift, topic, consumer, writes.table());
@@ -106,13 +105,12 @@ final class SourceReader {
   }
 
   private boolean step() {
-    SourceBatch batch = new SourceBatch(source, writes.table(), decoder);
+    SourceBatch batch = new SourceBatch(decoder);
     Map<Integer, Taken> taken = new HashMap<>();
     Optional<ConsumerRecord<byte[], byte[]>> truncate = gather(batch, taken);
     Map<Integer, Position> gathered = new TreeMap<>();
     for (int part : shift.parts) {
-      long offset =
-          truncate.isPresent() ? truncate.get().offset() : consumer.position(topic.partition(part));
+      long offset = consumer.position(topic.partition(part));
       gathered.put(part, advance(part, offset, taken.getOrDefault(part, new Taken())));
     }
     if (!gathered.equals(sent) || truncate.isPresent()) {
@@ -128,7 +126,7 @@ final class SourceReader {
       return false;
     }
     account.nextBatch();
-    writes.start(batch);
+    writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions);
     sent = gathered;
     truncate.ifPresent(this::truncate);
     if (Shift.nowMillis() >= lookAtMillis) {
@@ -165,26 +163,44 @@ final class SourceReader {
     return new Position(offset, last == null ? null : last.safeUntil(safeUntil));
   }
 
-  /** Stops before a record that truncates the table, and gives it. Its topic has one partition. */
+  /** Stops before a record that truncates the table, and gives it. */
   private Optional<ConsumerRecord<byte[], byte[]>> gather(
       SourceBatch batch, Map<Integer, Taken> taken) {
     Duration wait = writes.isSettled() ? IDLE_POLL : BUSY_POLL;
     account.awaitRoom(shift);
-    while (!batch.isFull() && account.hasRoom()) {
+    // If it can, a batch does not end between the delete and the create of a change of key.
+    int extraPolls = 0;
+    while ((!batch.isFull() && account.hasRoom())
+        || (batch.endsInMove() && extraPolls++ < MOVE_POLLS)) {
       ConsumerRecords<byte[], byte[]> records = account.poll(consumer, wait);
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        if (batch.add(record, partitionCount).truncates()) {
+        if (batch.add(record).truncates()) {
+          putBack(records, taken);
           return Optional.of(record);
         }
         taken.computeIfAbsent(record.partition(), _ -> new Taken()).add(record);
       }
-      if (records.isEmpty() && !writes.isBusy()) {
+      if (records.isEmpty()
+          && !writes.isBusy()
+          && (!batch.endsInMove() || extraPolls++ >= MOVE_POLLS)) {
         break;
       }
-      wait = writes.isBusy() ? BUSY_POLL : Duration.ZERO;
+      wait = batch.endsInMove() ? IDLE_POLL : writes.isBusy() ? BUSY_POLL : Duration.ZERO;
       shift.checkRunning();
     }
     return Optional.empty();
+  }
+
+  /** Moves the consumer back to each partition's first record that was not taken. */
+  private void putBack(ConsumerRecords<byte[], byte[]> records, Map<Integer, Taken> taken) {
+    for (TopicPartition partition : records.partitions()) {
+      ConsumerRecord<byte[], byte[]> last =
+          taken.getOrDefault(partition.partition(), new Taken()).last;
+      records.records(partition).stream()
+          .filter(record -> last == null || record.offset() > last.offset())
+          .findFirst()
+          .ifPresent(record -> consumer.seek(partition, record.offset()));
+    }
   }
 
   private void settle() {
@@ -198,7 +214,7 @@ final class SourceReader {
   /** No later row may be saved until no reader can start before the truncate. */
   private void truncate(ConsumerRecord<byte[], byte[]> record) {
     settle();
-    writes.truncate(record);
+    writes.truncate(record, partitionCount);
     Taken taken = new Taken();
     taken.add(record);
     sent.put(record.partition(), advance(record.partition(), record.offset() + 1, taken));

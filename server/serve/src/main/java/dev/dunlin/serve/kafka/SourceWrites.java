@@ -13,15 +13,12 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.plan.connect.ConnectorTables;
-import java.util.HashMap;
+import dev.dunlin.plan.connect.Connector;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Saves a reader's batches, one at a time. What the cluster refuses is sent again, and holds the
@@ -36,12 +33,13 @@ final class SourceWrites {
 
   private final Shift shift;
   private final Relation.Table table;
-  private final Map<List<@Nullable Object>, @Nullable Object[]> moving = new HashMap<>();
+  private final KeyLookup lookup;
   private Optional<Sent> sent = Optional.empty();
 
   SourceWrites(Shift shift) {
     this.shift = shift;
     table = find(shift.connector.relation());
+    lookup = new KeyLookup(shift, table);
   }
 
   Relation.Table table() {
@@ -64,17 +62,24 @@ final class SourceWrites {
    * Bad records go first. Another reader may judge one in another way, and must not find that the
    * shards have passed it while it is in neither table.
    */
-  void start(SourceBatch batch) {
-    batch.complete(shift, moving);
-    SourceBatch.Sorted sorted = batch.sort(shift.database.clockMicros());
-    if (!sorted.rejects().isEmpty()) {
-      Relation.Table made = ConnectorTables.rejects(shift.connector);
-      Relation.Table rejects = find(made.name());
-      send(rejects, new Mutation.Insert(AddedColumns.fit(sorted.rejects(), rejects), true));
+  void start(SourceBatch batch, boolean hasOnePartition, boolean winsTies) {
+    int source = shift.connector.id();
+    Waves waves = new Waves(shift.connector, table, batch, hasOnePartition, lookup);
+    while (waves.hasNext()) {
       finish();
-    }
-    if (!sorted.rows().isEmpty()) {
-      send(table, new Mutation.Sourced(sorted.rows(), shift.connector.id(), true));
+      Waves.Wave wave = waves.next(shift.database.clockMicros());
+      if (!wave.rejects().isEmpty()) {
+        Relation.Table rejects = find(shift.connector.rejects());
+        send(rejects, new Mutation.Insert(AddedColumns.fit(wave.rejects(), rejects), true));
+        finish();
+      }
+      if (!wave.ahead().isEmpty()) {
+        send(table, new Mutation.Sourced(wave.ahead(), source, false, winsTies));
+        finish();
+      }
+      if (!wave.rows().isEmpty()) {
+        send(table, new Mutation.Sourced(wave.rows(), source, true, winsTies));
+      }
     }
   }
 
@@ -103,29 +108,57 @@ final class SourceWrites {
    * that was left behind deletes nothing new. It would find those rows for ever, but for its look
    * at the progress.
    */
-  void truncate(ConsumerRecord<byte[], byte[]> record) {
-    long partition = SourceBatch.partition(record, Offsets.rewindsOf(shift.connector));
+  void truncate(ConsumerRecord<byte[], byte[]> record, int partitionCount) {
+    checkTruncate(record, partitionCount);
+    long partition = SourceRows.partition(record, Offsets.rewindsOf(shift.connector));
     long offset = record.offset();
-    Query some = new Query(table.scan(), table.fields(), List.of(), 0, TRUNCATE_ROWS);
+    ReadPace pace = new ReadPace(TRUNCATE_ROWS);
     while (shift.saved().getOrDefault(record.partition(), Progress.none(0, 0)).position()
         <= offset) {
-      shift.checkRunning();
-      Database.Answer answer = shift.await(shift.database.read(some, 0, false));
-      Batch rows = answer.rows();
-      if (rows.isEmpty() && !answer.stale()) {
+      Batch rows =
+          pace.read(
+              count -> shift.read(new Query(table.scan(), table.fields(), List.of(), 0, count)));
+      if (rows.isEmpty()) {
         return;
       }
       List<Column> places =
           List.of(
-              repeated(partition, rows.size()), repeated(SourceBatch.place(offset), rows.size()));
+              repeated(partition, rows.size()), repeated(SourceRows.place(offset), rows.size()));
       send(
           table,
           new Mutation.Sourced(
               rows.withColumns(Lists.concat(rows.columns(), places)).negate(),
               shift.connector.id(),
+              false,
               false));
       finish();
     }
+  }
+
+  /** A reject would leave the table with rows that the database no longer has, and go on. */
+  private void checkTruncate(ConsumerRecord<byte[], byte[]> record, int partitionCount) {
+    String why;
+    if (partitionCount > 1) {
+      why =
+          "The topic has several partitions, and nothing says which of their records came before it.";
+    } else if (shift.database.catalog().connectors().all().stream()
+        .anyMatch(other ->
+            other.kind() == Connector.Kind.SOURCE
+                && other.id() != shift.connector.id()
+                && other.relation().equals(table.name()))) {
+      why = "Other sources feed the table, and nothing says which rows are theirs.";
+    } else if (table.options().revision().isPresent()) {
+      why = "The table has a revision column.";
+    } else {
+      return;
+    }
+    throw new SqlException(
+            SqlState.NOT_SUPPORTED,
+            "the truncate at offset %d of partition %d cannot be applied"
+                .formatted(record.offset(), record.partition()))
+        .withDetail(
+            "%s Delete the rows that it means, and go on with ALTER SOURCE %s SET (start_offsets = '%d:%d')"
+                .formatted(why, shift.connector.name(), record.partition(), record.offset() + 1));
   }
 
   private void send(Relation.Table to, Mutation mutation) {

@@ -1,93 +1,123 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.Type;
-import dev.dunlin.engine.api.Database;
-import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.Ops;
-import dev.dunlin.plan.Query;
-import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.json.BadRows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that some change events of a batch depend on, as each event finds them: read from the
- * table once the batch before is saved, and then changed by the batch's earlier events.
+ * The rows that the events of a wave depend on, as each event finds them: read from the table once
+ * the wave before is saved, and then changed by the wave's earlier events.
  *
  * <p>A reader that was left behind may read later rows. But their shards have then passed its
  * events, and skip them.
  */
 final class StoredRows {
-  private static final int KEYS_IN_READ_MAX = 256;
+  /** The rows that the table has of these keys. */
+  record Found(Collection<List<@Nullable Object>> keys, Batch rows) {}
+
+  /** Reads the table, at one version. It chooses for how many events. */
+  interface Lookup {
+    Found find(IntFunction<Collection<List<@Nullable Object>>> keysOfEvents);
+  }
 
   private final Relation.Table table;
-  private final Map<List<@Nullable Object>, @Nullable Object[]> rows = new HashMap<>();
+  private final Omissions omissions;
+  private final long clockMicros;
 
-  /** Rows that were deleted to get another key, by their old one. It outlasts a batch. */
-  private final Map<List<@Nullable Object>, @Nullable Object[]> moving;
+  /** Null for a key that is known to have no row. */
+  private final Map<List<@Nullable Object>, @Nullable Object @Nullable []> rows = new HashMap<>();
 
-  StoredRows(
-      Shift shift,
-      Relation.Table table,
-      Collection<Decoder.Effect> effects,
-      Map<List<@Nullable Object>, @Nullable Object[]> moving) {
+  /** What was read, and each copy of a stored text in an event's row. */
+  private long bytes;
+
+  StoredRows(Relation.Table table, Omissions omissions, long clockMicros) {
     this.table = table;
-    this.moving = moving;
-    Set<List<@Nullable Object>> wanted = new LinkedHashSet<>();
-    for (Decoder.Effect effect : effects) {
-      if (effect.needsStoredRow() && effect.deleted() != null) {
-        wanted.add(keyOf(effect.deleted()));
-      }
-      if (effect.needsStoredRow() && effect.stored() != null) {
-        wanted.add(keyOf(effect.stored()));
-      }
+    this.omissions = omissions;
+    this.clockMicros = clockMicros;
+  }
+
+  static List<@Nullable Object> keyOf(Relation.Table table, @Nullable Object[] row) {
+    List<@Nullable Object> key = new ArrayList<>();
+    table.primaryKey().forEach(c -> key.add(row[c]));
+    return key;
+  }
+
+  boolean isFull() {
+    return bytes > 3 * ReadPace.BYTES;
+  }
+
+  boolean knows(List<List<@Nullable Object>> keys) {
+    return keys.stream().allMatch(rows::containsKey);
+  }
+
+  void add(Lookup lookup, IntFunction<Collection<List<@Nullable Object>>> keysOfEvents) {
+    Found found = lookup.find(keysOfEvents);
+    found.keys().forEach(key -> rows.put(key, null));
+    for (int row = 0; row < found.rows().size(); row++) {
+      @Nullable Object[] cells = found.rows().row(row).toArray();
+      rows.put(keyOf(table, cells), cells);
     }
-    List<List<@Nullable Object>> keys = List.copyOf(wanted);
-    for (int from = 0; from < keys.size(); from += KEYS_IN_READ_MAX) {
-      Batch found = read(shift, keys.subList(from, Math.min(keys.size(), from + KEYS_IN_READ_MAX)));
-      for (int row = 0; row < found.size(); row++) {
-        @Nullable Object[] cells = found.row(row).toArray();
-        rows.put(keyOf(cells), cells);
-      }
+    bytes += RowBytes.of(found.rows());
+  }
+
+  @Nullable Object @Nullable [] row(@Nullable Object @Nullable [] key) {
+    return key == null ? null : rows.get(keyOf(table, key));
+  }
+
+  /**
+   * Gives a move's new key the old key's row, and says so. If the new key has a row, the move has
+   * been made before, and the old key may have another by now.
+   */
+  boolean copy(Decoder.Effect move, OptionalInt timestampColumn) {
+    @Nullable Object[] old = row(move.deleted());
+    @Nullable Object[] to = requireNonNull(move.needs().movesTo());
+    if (old == null || row(to) != null || !isAsExpected(move)) {
+      return false;
     }
+    @Nullable Object[] copy = old.clone();
+    table.primaryKey().forEach(c -> copy[c] = to[c]);
+    timestampColumn.ifPresent(c -> copy[c] = to[c]);
+    rows.put(keyOf(table, copy), copy);
+    return true;
   }
 
   /** Completes the next effect in place, or throws why its record is bad. */
   void apply(Decoder.Effect effect) {
     @Nullable Object[] deleted = effect.deleted();
     @Nullable Object[] stored = effect.stored();
-    Decoder.Needs needs = effect.needs();
-    @Nullable Object[] old = deleted == null ? null : rows.get(keyOf(deleted));
-    if (needs.expected() != null && !matches(old, needs.expected())) {
+    if (!isAsExpected(effect)) {
       throw ReplicaIdentity.keyNotSent();
     }
-    if (stored != null && !needs.unsent().isEmpty()) {
-      @Nullable Object[] movedFrom = needs.movedFrom();
-      @Nullable Object[] origin = movedFrom == null ? old : moving.remove(keyOf(movedFrom));
-      fill(stored, needs.unsent(), origin == null ? rows.get(keyOf(stored)) : origin);
-    }
-    if (deleted != null) {
-      rows.remove(keyOf(deleted));
-      if (needs.movesOn() && old != null) {
-        // The create follows at once, if it is in this partition.
-        moving.clear();
-        moving.put(keyOf(deleted), old);
+    if (stored != null) {
+      fill(stored, effect.needs().unsent());
+      if (!loses(stored)) {
+        settleOmissions(stored, effect.needs().omitted());
+        rows.put(keyOf(table, stored), stored);
       }
     }
-    if (stored != null) {
-      rows.put(keyOf(stored), stored);
+    if (deleted != null && !loses(deleted)) {
+      rows.put(keyOf(table, deleted), null);
     }
+  }
+
+  private boolean isAsExpected(Decoder.Effect effect) {
+    Map<Integer, @Nullable Object> expected = effect.needs().expected();
+    return expected == null || matches(row(effect.deleted()), expected);
   }
 
   private static boolean matches(
@@ -97,49 +127,62 @@ final class StoredRows {
             .allMatch(cell -> Objects.equals(row[cell.getKey()], cell.getValue()));
   }
 
-  private void fill(
-      @Nullable Object[] row, List<Integer> columns, @Nullable Object @Nullable [] origin) {
-    if (origin == null) {
+  private boolean loses(@Nullable Object[] row) {
+    @Nullable Object[] old = row(row);
+    return old != null
+        && table.options().revision().stream()
+            .anyMatch(
+                c -> row[c] instanceof Long given && old[c] instanceof Long kept && given < kept);
+  }
+
+  private void fill(@Nullable Object[] row, List<Integer> unsent) {
+    if (unsent.isEmpty()) {
+      return;
+    }
+    @Nullable Object[] old = row(row);
+    if (old == null) {
       throw new SqlException(
               SqlState.INVALID_TEXT, "the database did not send this value, and none is stored")
           .withDetail("Give its table REPLICA IDENTITY FULL.")
-          .withContext("column " + table.fields().get(columns.getFirst()).name());
+          .withContext("column " + table.fields().get(unsent.getFirst()).name());
     }
-    columns.forEach(c -> row[c] = origin[c]);
+    keep(old, row, unsent);
   }
 
-  private List<@Nullable Object> keyOf(@Nullable Object[] row) {
-    List<@Nullable Object> key = new ArrayList<>();
-    table.primaryKey().forEach(c -> key.add(row[c]));
-    return key;
-  }
-
-  private Batch read(Shift shift, List<List<@Nullable Object>> keys) {
-    List<Expr> choices = keys.stream().map(this::hasKey).toList();
-    Expr any =
-        choices.size() == 1 ? choices.getFirst() : new Expr.Call(Ops.OR, choices, Type.BOOLEAN);
-    Query query =
-        new Query(new Rel.Filter(table.scan(), any), table.fields(), List.of(), 0, Long.MAX_VALUE);
-    while (true) {
-      shift.checkRunning();
-      Database.Answer answer = shift.await(shift.database.read(query, 0, false));
-      if (!answer.stale()) {
-        return answer.rows();
+  private void settleOmissions(@Nullable Object[] row, List<Integer> omitted) {
+    @Nullable Object[] old = row(row);
+    if (omissions == Omissions.MERGE) {
+      if (old != null) {
+        keep(old, row, omitted);
+      }
+      // Later records would take values from a row that is never saved.
+      BatchBuilder one = new BatchBuilder(table.types(), 1);
+      one.add(1, row);
+      BadRows.find(
+          table,
+          one.build(),
+          clockMicros,
+          (_, error) -> {
+            throw error;
+          });
+      return;
+    }
+    for (int c : omitted) {
+      if (old != null && !Objects.equals(old[c], row[c])) {
+        throw new SqlException(
+                SqlState.INVALID_PARAMETER,
+                "the record leaves this column out, and would wipe its stored value")
+            .withDetail(
+                "Set the source's option partial to merge, which keeps such values, or to replace.")
+            .withContext("column " + table.fields().get(c).name());
       }
     }
   }
 
-  private Expr hasKey(List<@Nullable Object> key) {
-    return Ops.and(
-        IntStream.range(0, key.size())
-            .<Expr>mapToObj(k -> {
-              int column = table.primaryKey().get(k);
-              Type type = table.types().get(column);
-              return new Expr.Call(
-                  Ops.EQUAL,
-                  List.of(new Expr.Input(column, type), new Expr.Literal(type, key.get(k))),
-                  Type.BOOLEAN);
-            })
-            .toList());
+  private void keep(@Nullable Object[] old, @Nullable Object[] row, List<Integer> columns) {
+    for (int c : columns) {
+      row[c] = old[c];
+      bytes += old[c] instanceof String text ? text.length() : 0;
+    }
   }
 }

@@ -7,10 +7,13 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -18,6 +21,9 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -26,6 +32,8 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** What the brokers say of a connector's topic. Each call asks them, and fails if they are down. */
 final class Topic implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(100);
+
   private final Connector connector;
   private final Admin admin;
 
@@ -99,6 +107,14 @@ final class Topic implements AutoCloseable {
         IsolationLevel.READ_UNCOMMITTED);
   }
 
+  /** The offset of the first record whose transaction is still open, or else the end. */
+  Map<Integer, Long> readableEnds(int count) {
+    return offsets(
+        IntStream.range(0, count).boxed().toList(),
+        OffsetSpec.latest(),
+        IsolationLevel.READ_COMMITTED);
+  }
+
   Map<Integer, Long> offsets(List<Integer> partitions, OffsetSpec which, IsolationLevel isolation) {
     Map<Integer, Long> offsets = new TreeMap<>();
     Outcomes.of(
@@ -109,6 +125,46 @@ final class Topic implements AutoCloseable {
                 .all())
         .forEach((partition, found) -> offsets.put(partition.partition(), found.offset()));
     return offsets;
+  }
+
+  /**
+   * Looks at the record at one offset of each of some partitions, if there is one. The consumer
+   * must be assigned to them, and is left at any offsets.
+   */
+  <T> Map<Integer, T> readAt(
+      KafkaConsumer<byte[], byte[]> consumer,
+      Map<Integer, Long> offsets,
+      Function<Duration, ConsumerRecords<byte[], byte[]>> poll,
+      Function<ConsumerRecord<byte[], byte[]>, T> look) {
+    Set<TopicPartition> paused = consumer.paused();
+    consumer.pause(consumer.assignment());
+    offsets.forEach((part, offset) -> {
+      consumer.seek(partition(part), offset);
+      consumer.resume(List.of(partition(part)));
+    });
+    Map<Integer, T> found = new HashMap<>();
+    Map<Integer, Long> left = new TreeMap<>(offsets);
+    while (!left.isEmpty()) {
+      var records = poll.apply(POLL);
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        if (record.offset() == left.getOrDefault(record.partition(), -1L)) {
+          found.put(record.partition(), look.apply(record));
+        }
+      }
+      if (records.isEmpty()) {
+        // Throws if the brokers are down.
+        var _ = shape();
+      }
+      for (int part : List.copyOf(left.keySet())) {
+        if (consumer.position(partition(part)) > left.getOrDefault(part, 0L)) {
+          consumer.pause(List.of(partition(part)));
+          left.remove(part);
+        }
+      }
+    }
+    consumer.resume(consumer.assignment());
+    consumer.pause(paused);
+    return found;
   }
 
   @Override

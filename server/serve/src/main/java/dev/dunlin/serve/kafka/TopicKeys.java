@@ -1,40 +1,47 @@
 package dev.dunlin.serve.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.dunlin.core.Bytes;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.header.Header;
 
 /** The keys that a sink has left in its topic with a value, for a snapshot to be compared with. */
-final class TopicKeys {
+final class TopicKeys implements AutoCloseable {
+  private static final int KEY_OVERHEAD_BYTES = 100;
+
   private record Key(int partition, Bytes bytes) {}
 
+  private final Shift shift;
   private final Set<Key> keys = new HashSet<>();
-  private final List<Integer> incomplete;
+  private final Set<Integer> incomplete = new TreeSet<>();
+
+  /** The counts of partitions that would put each record of the topic where it is. */
+  private final BitSet fittingCounts = new BitSet();
+
+  private long heldBytes;
+
+  TopicKeys(Shift shift) {
+    this.shift = shift;
+  }
 
   /** Reads the whole topic. */
-  TopicKeys(Shift shift, Topic topic, KafkaConsumer<byte[], byte[]> consumer, int partitionCount) {
+  void read(Topic topic, KafkaConsumer<byte[], byte[]> consumer, int partitionCount) {
     Map<Integer, Long> starts = topic.starts(partitionCount);
     Map<Integer, Long> ends = topic.ends(partitionCount);
-    incomplete =
-        starts.entrySet().stream()
-            .filter(start -> start.getValue() > 0)
-            .map(Map.Entry::getKey)
-            .toList();
+    starts.entrySet().stream()
+        .filter(start -> start.getValue() > 0)
+        .forEach(start -> incomplete.add(start.getKey()));
+    fittingCounts.set(1, partitionCount + 1);
     consumer.assign(starts.keySet().stream().map(topic::partition).toList());
     starts.forEach((partition, start) -> consumer.seek(topic.partition(partition), start));
-    byte[] name = shift.connector.name().getBytes(UTF_8);
     while (ends.entrySet().stream()
         .anyMatch(end -> consumer.position(topic.partition(end.getKey())) < end.getValue())) {
       shift.checkRunning();
@@ -44,10 +51,8 @@ final class TopicKeys {
         var _ = topic.shape();
       }
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        Header sink = record.headers().lastHeader(SinkRecords.SINK);
-        if (sink != null && Arrays.equals(sink.value(), name) && record.key() != null) {
-          Key key = new Key(record.partition(), new Bytes(record.key()));
-          var _ = record.value() == null ? keys.remove(key) : keys.add(key);
+        if (SinkRecords.isOfRow(record, shift.connector)) {
+          take(record);
         }
       }
     }
@@ -55,18 +60,57 @@ final class TopicKeys {
   }
 
   /** The partitions that have lost records, whose keys a consumer may still hold. */
-  List<Integer> incomplete() {
+  Set<Integer> incomplete() {
     return incomplete;
+  }
+
+  /** A count of partitions that leaves each key where it is, if there is one. */
+  int partitionCount(int preferred) {
+    return fittingCounts.get(preferred) || fittingCounts.isEmpty()
+        ? preferred
+        : fittingCounts.length() - 1;
   }
 
   /** The snapshot has this record's key. */
   void keep(ProducerRecord<byte[], byte[]> record) {
-    keys.remove(new Key(record.partition(), new Bytes(record.key())));
+    remove(new Key(record.partition(), new Bytes(record.key())));
   }
 
   /** Gives up those that the snapshot does not have. */
   void forEachLeft(BiConsumer<Integer, byte[]> out) {
     keys.forEach(key -> out.accept(key.partition(), key.bytes().array()));
+    close();
+  }
+
+  @Override
+  public void close() {
     keys.clear();
+    hold(-heldBytes);
+  }
+
+  private void take(ConsumerRecord<byte[], byte[]> record) {
+    int hash = SinkRecords.partitionHash(record.key());
+    for (int count = fittingCounts.nextSetBit(0);
+        count >= 0;
+        count = fittingCounts.nextSetBit(count + 1)) {
+      fittingCounts.set(count, hash % count == record.partition());
+    }
+    Key key = new Key(record.partition(), new Bytes(record.key()));
+    if (record.value() == null) {
+      remove(key);
+    } else if (keys.add(key)) {
+      hold(KEY_OVERHEAD_BYTES + record.key().length);
+    }
+  }
+
+  private void remove(Key key) {
+    if (keys.remove(key)) {
+      hold(-KEY_OVERHEAD_BYTES - key.bytes().array().length);
+    }
+  }
+
+  private void hold(long bytes) {
+    heldBytes += bytes;
+    shift.sinkBudget.holdKeys(bytes);
   }
 }

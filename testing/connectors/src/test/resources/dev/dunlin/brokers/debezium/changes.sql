@@ -10,3 +10,4 @@ TRUNCATE emptied; INSERT INTO emptied VALUES (3);
 DELETE FROM by_index WHERE id = 1; UPDATE by_index SET code = 'deux' WHERE id = 2;
 DELETE FROM by_row WHERE id = 0; UPDATE by_row SET n = 5;
 DELETE FROM long_keys WHERE n = 1; UPDATE long_keys SET price = 3.5;
+UPDATE wide_arrays SET n = 1;

@@ -50,3 +50,6 @@ INSERT INTO by_row VALUES (0, 'zero', 0), (1, 'one', 1);
 
 CREATE TABLE long_keys (price numeric(8, 2), day date, at timestamp, n int, words text, PRIMARY KEY (price, day, at));
 INSERT INTO long_keys SELECT id + 0.5, '2026-03-04', '2026-03-04 10:00:00.5', id, words FROM toasted;
+
+CREATE TABLE wide_arrays (id int PRIMARY KEY, n int, floats float8[]);
+INSERT INTO wide_arrays SELECT 1, 0, array_agg(random()) FROM generate_series(1, 2000);

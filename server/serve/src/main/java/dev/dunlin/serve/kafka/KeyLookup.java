@@ -1,0 +1,63 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of some keys from a source's table. */
+final class KeyLookup implements StoredRows.Lookup {
+  private static final int EVENTS_MAX = 256;
+
+  private final Shift shift;
+  private final Relation.Table table;
+  private final ReadPace pace = new ReadPace(EVENTS_MAX);
+
+  KeyLookup(Shift shift, Relation.Table table) {
+    this.shift = shift;
+    this.table = table;
+  }
+
+  @Override
+  public StoredRows.Found find(IntFunction<Collection<List<@Nullable Object>>> keysOfEvents) {
+    List<List<@Nullable Object>> keys = new ArrayList<>();
+    Batch rows =
+        pace.read(count -> {
+          keys.clear();
+          keys.addAll(keysOfEvents.apply(count));
+          return read(keys);
+        });
+    return new StoredRows.Found(keys, rows);
+  }
+
+  private Batch read(List<List<@Nullable Object>> keys) {
+    List<Expr> choices = keys.stream().map(this::hasKey).toList();
+    Expr any =
+        choices.size() == 1 ? choices.getFirst() : new Expr.Call(Ops.OR, choices, Type.BOOLEAN);
+    return shift.read(
+        new Query(new Rel.Filter(table.scan(), any), table.fields(), List.of(), 0, Long.MAX_VALUE));
+  }
+
+  private Expr hasKey(List<@Nullable Object> key) {
+    return Ops.and(
+        IntStream.range(0, key.size())
+            .<Expr>mapToObj(k -> {
+              int column = table.primaryKey().get(k);
+              Type type = table.types().get(column);
+              return new Expr.Call(
+                  Ops.EQUAL,
+                  List.of(new Expr.Input(column, type), new Expr.Literal(type, key.get(k))),
+                  Type.BOOLEAN);
+            })
+            .toList());
+  }
+}

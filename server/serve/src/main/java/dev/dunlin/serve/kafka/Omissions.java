@@ -1,0 +1,23 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import java.util.Locale;
+
+/** The option {@code partial}: what becomes of a stored value that a record leaves out. */
+enum Omissions {
+  /** The record is rejected, unless that value is the column's default. */
+  REJECT,
+  /** The value stays. */
+  MERGE,
+  /** The column gets its default. */
+  REPLACE;
+
+  /** A source of format 5 or earlier has no such option, and was created to replace whole rows. */
+  static Omissions of(Connector source) {
+    return source
+        .option(Option.PARTIAL)
+        .map(word -> valueOf(word.toUpperCase(Locale.ROOT)))
+        .orElse(REPLACE);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.dunlin.serve.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.BadRows;
+import dev.dunlin.serve.session.RowDefaults;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that some records come to, and the bad records with their reasons. */
+final class SourceRows {
+  private static final int PARTITION_BITS = 20;
+  private static final int QUOTED_BYTES_MAX = 1 << 16;
+
+  /** {@code rows} are as {@link Mutation.Sourced} has them. */
+  record Sorted(Batch rows, Batch rejects) {}
+
+  private final Connector source;
+  private final Relation.Table table;
+  private final BatchBuilder rows;
+  private final BatchBuilder rejects;
+  private final List<ConsumerRecord<byte[], byte[]>> recordOfRow = new ArrayList<>();
+  private final Map<Integer, Long> rewinds;
+
+  SourceRows(Connector source, Relation.Table table) {
+    this.source = source;
+    this.table = table;
+    rewinds = Offsets.rewindsOf(source);
+    rows = new BatchBuilder(Lists.concat(table.types(), List.of(Type.BIGINT, Type.BIGINT)), 0);
+    rejects = new BatchBuilder(ConnectorTables.rejects(source).types(), 0);
+  }
+
+  /** A record has two places, for a row that it deletes and a row that it stores. */
+  static long place(long offset) {
+    return 2 * offset;
+  }
+
+  /** A record's partition, as {@link Mutation.Sourced} has it. One that is rewound is another. */
+  static long partition(ConsumerRecord<byte[], byte[]> record, Map<Integer, Long> rewinds) {
+    return (record.leaderEpoch().orElse(-1) + 1L) << Integer.SIZE
+        | rewinds.getOrDefault(record.partition(), 0L) << PARTITION_BITS
+        | record.partition();
+  }
+
+  /** Judges the rows by the table's constraints. */
+  Sorted sort(long clockMicros) {
+    Batch all = RowDefaults.withNewUuids(rows.build(), table);
+    Set<ConsumerRecord<byte[], byte[]>> bad = new HashSet<>();
+    BadRows.find(
+        table,
+        AddedColumns.first(all, table.fields().size()),
+        clockMicros,
+        (row, error) -> {
+          if (bad.add(recordOfRow.get(row))) {
+            reject(recordOfRow.get(row), error);
+          }
+        });
+    if (bad.isEmpty()) {
+      return new Sorted(all, rejects.build());
+    }
+    int[] good =
+        IntStream.range(0, all.size()).filter(row -> !bad.contains(recordOfRow.get(row))).toArray();
+    return new Sorted(all.gather(good, 0, good.length), rejects.build());
+  }
+
+  void add(
+      @Nullable Object @Nullable [] cells, long weight, ConsumerRecord<byte[], byte[]> record) {
+    if (cells == null) {
+      return;
+    }
+    for (int c = 0; c < cells.length; c++) {
+      rows.column(c).add(cells[c]);
+    }
+    rows.column(cells.length).addLong(partition(record, rewinds));
+    rows.column(cells.length + 1).addLong(place(record.offset()) + (weight > 0 ? 1 : 0));
+    rows.endRow(weight);
+    recordOfRow.add(record);
+  }
+
+  void reject(ConsumerRecord<byte[], byte[]> record, SqlException error) {
+    // After a rewind, an offset is another record's.
+    long rewind = rewinds.getOrDefault(record.partition(), 0L);
+    rejects.add(
+        1,
+        source.option(Option.TOPIC_ID).orElse("") + (rewind == 0 ? "" : "/" + rewind),
+        (long) record.partition(),
+        record.offset(),
+        Progress.nowMicros(),
+        error.state(),
+        Outcomes.describe(error),
+        quote(record.key()),
+        quote(record.value()));
+  }
+
+  private static @Nullable String quote(byte @Nullable [] data) {
+    return data == null
+        ? null
+        : Outcomes.storable(
+            new String(data, 0, Math.min(data.length, QUOTED_BYTES_MAX), UTF_8), QUOTED_BYTES_MAX);
+  }
+}

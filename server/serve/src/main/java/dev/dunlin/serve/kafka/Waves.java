@@ -1,0 +1,189 @@
+package dev.dunlin.serve.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorTables;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a batch into <em>waves</em>, each of which is made once the one before is saved. Most
+ * batches are one wave. A wave ends when the stored rows that it needs fill its share of memory,
+ * and around a <em>move</em>: a change of key that takes values of the old row along.
+ *
+ * <p>A reader may die when only some shards have a wave, and the next one then finds the table in
+ * that state. Two rules keep a move right. Its new row is saved ahead of the wave, so the values
+ * are always under one of the two keys. And no other event of its wave has either key, so the old
+ * key gets another row only once the new key's shard has passed the move.
+ */
+final class Waves {
+  /** {@code ahead} is to be saved first, without passing its places. */
+  record Wave(Batch ahead, Batch rows, Batch rejects) {}
+
+  private final Connector source;
+  private final Relation.Table table;
+  private final List<SourceBatch.Event> events;
+  private final StoredRows.Lookup lookup;
+  private final boolean needsStoredRows;
+
+  /** With several partitions, nothing orders the old key's events with the new key's. */
+  private final boolean hasOnePartition;
+
+  private int next;
+
+  Waves(
+      Connector source,
+      Relation.Table table,
+      SourceBatch batch,
+      boolean hasOnePartition,
+      StoredRows.Lookup lookup) {
+    this.source = source;
+    this.table = table;
+    this.hasOnePartition = hasOnePartition;
+    this.lookup = lookup;
+    events = batch.events();
+    needsStoredRows = events.stream().anyMatch(event -> event.effect().needsStoredRow());
+  }
+
+  boolean hasNext() {
+    return next < events.size();
+  }
+
+  Wave next(long clockMicros) {
+    SourceRows ahead = new SourceRows(source, table);
+    SourceRows rows = new SourceRows(source, table);
+    if (needsStoredRows) {
+      takeWithStoredRows(ahead, rows, new StoredRows(table, Omissions.of(source), clockMicros));
+    } else {
+      events.forEach(event -> add(event, rows));
+      next = events.size();
+    }
+    SourceRows.Sorted sorted = rows.sort(clockMicros);
+    // A bad row that would go ahead is rejected with its own record.
+    return new Wave(ahead.sort(clockMicros).rows(), sorted.rows(), sorted.rejects());
+  }
+
+  private void takeWithStoredRows(SourceRows ahead, SourceRows rows, StoredRows stored) {
+    Set<List<@Nullable Object>> touched = new HashSet<>();
+    Set<List<@Nullable Object>> moved = new HashSet<>();
+    int first = next;
+    while (hasNext() && !stored.isFull()) {
+      Decoder.Effect effect = events.get(next).effect();
+      boolean isMove = isMove(next);
+      List<List<@Nullable Object>> keys = keysOf(next);
+      if (next > first && keys.stream().anyMatch((isMove ? touched : moved)::contains)) {
+        return;
+      }
+      if (wantsRows(next) && !stored.knows(keys)) {
+        stored.add(lookup, count -> wantedKeys(count, stored));
+      }
+      touched.addAll(keys);
+      if (isMove) {
+        moved.addAll(keys);
+        takeMove(effect, ahead, rows, stored);
+      } else {
+        take(rows, stored);
+      }
+    }
+  }
+
+  private void takeMove(
+      Decoder.Effect effect, SourceRows ahead, SourceRows rows, StoredRows stored) {
+    ConsumerRecord<byte[], byte[]> record = events.get(next).record();
+    @Nullable Object[] to = requireNonNull(effect.needs().movesTo());
+    boolean hasCreate = effect.stored() == null && createAfter(next).isPresent();
+    boolean isCopied = stored.copy(effect, ConnectorTables.timestampColumn(source, table));
+    take(rows, stored);
+    if (hasCreate) {
+      take(rows, stored);
+    }
+    if (isCopied) {
+      ahead.add(stored.row(to), 1, record);
+    }
+  }
+
+  private void take(SourceRows rows, StoredRows stored) {
+    SourceBatch.Event event = events.get(next++);
+    try {
+      stored.apply(event.effect());
+      add(event, rows);
+    } catch (SqlException error) {
+      rows.reject(event.record(), error);
+    }
+  }
+
+  private static void add(SourceBatch.Event event, SourceRows rows) {
+    if (event.error() != null) {
+      rows.reject(event.record(), event.error());
+    }
+    rows.add(event.effect().deleted(), -1, event.record());
+    rows.add(event.effect().stored(), 1, event.record());
+  }
+
+  /** A delete whose create is yet to come may turn out to be one. */
+  private boolean isMove(int at) {
+    Decoder.Effect effect = events.get(at).effect();
+    return hasOnePartition
+        && effect.needs().movesTo() != null
+        && (effect.stored() != null
+            || createAfter(at).map(create -> !create.needs().unsent().isEmpty()).orElse(true));
+  }
+
+  private Optional<Decoder.Effect> createAfter(int at) {
+    @Nullable Object[] to = requireNonNull(events.get(at).effect().needs().movesTo());
+    return events.subList(at + 1, events.size()).stream()
+        .map(SourceBatch.Event::effect)
+        .findFirst()
+        .filter(create ->
+            create.deleted() == null
+                && create.stored() != null
+                && keyOf(create.stored()).equals(keyOf(to)));
+  }
+
+  /** With a revision column, any row may lose to the stored one, which later events then find. */
+  private boolean wantsRows(int at) {
+    Decoder.Needs needs = events.get(at).effect().needs();
+    return table.options().revision().isPresent()
+        || !needs.unsent().isEmpty()
+        || !needs.omitted().isEmpty()
+        || needs.expected() != null
+        || isMove(at);
+  }
+
+  /** The unknown keys of as many of the next events. */
+  private Collection<List<@Nullable Object>> wantedKeys(int count, StoredRows stored) {
+    return IntStream.range(next, events.size())
+        .filter(this::wantsRows)
+        .limit(count)
+        .boxed()
+        .flatMap(at -> keysOf(at).stream())
+        .filter(key -> !stored.knows(List.of(key)))
+        .distinct()
+        .toList();
+  }
+
+  private List<List<@Nullable Object>> keysOf(int at) {
+    Decoder.Effect effect = events.get(at).effect();
+    return Stream.of(
+            effect.deleted(), effect.stored(), isMove(at) ? effect.needs().movesTo() : null)
+        .filter(Objects::nonNull)
+        .map(this::keyOf)
+        .toList();
+  }
+
+  private List<@Nullable Object> keyOf(@Nullable Object[] row) {
+    return StoredRows.keyOf(table, row);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.dunlin.serve.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Readers that die between any two shards' writes, over a database whose keys change. */
+class WavesTest {
+  private static final int KEYS = 8;
+  private static final int SHARDS = 3;
+  private static final String UNSENT = "__debezium_unavailable_value";
+  private static final List<Field> FIELDS =
+      List.of(
+          new Field("id", Type.BIGINT, false),
+          new Field("n", Type.BIGINT, true),
+          new Field("body", Type.TEXT, true));
+  private static final Relation.Table TABLE =
+      new Relation.Table(
+          Relation.UNASSIGNED,
+          "files",
+          FIELDS,
+          List.of(0),
+          FIELDS.stream().<Expr>map(field -> new Expr.Literal(field.type(), null)).toList());
+  private static final Connector SOURCE =
+      new Connector(1, Connector.Kind.SOURCE, "files", "files", Map.of(Option.FORMAT, "debezium"));
+
+  private final List<ConsumerRecord<byte[], byte[]>> topic = new ArrayList<>();
+  private final Map<Long, List<Object>> database = new TreeMap<>();
+  private final Map<Long, List<Object>> table = new TreeMap<>();
+  private final long[] nextPlaces = new long[SHARDS];
+
+  @Test
+  void theTableEndsEqualToTheDatabaseWhereverReadersDie() {
+    for (int seed = 0; seed < 2_000; seed++) {
+      WavesTest run = new WavesTest();
+      Random random = new Random(seed);
+      run.changeDatabase(random);
+      run.readWithDeaths(random);
+      assertThat(run.table).as("seed " + seed).isEqualTo(run.database);
+    }
+  }
+
+  @Test
+  void wideStoredRowsAreTakenAFewAtATime() {
+    String wide = "x".repeat(1 << 20);
+    for (long id = 0; id < 100; id++) {
+      table.put(id, List.of(id, 0L, wide));
+      emit(id, "u", null, row(id, 1, UNSENT));
+    }
+    Waves waves = waves(0, topic.size(), 4);
+    int rows = 0;
+    while (waves.hasNext()) {
+      int size = waves.next(0).rows().size();
+      assertThat(size).isBetween(1, 16);
+      rows += size;
+    }
+    assertThat(rows).isEqualTo(100);
+  }
+
+  private void changeDatabase(Random random) {
+    for (long n = 0; n < 40; n++) {
+      long id = random.nextInt(KEYS);
+      long other = random.nextInt(KEYS);
+      List<Object> old = database.remove(id);
+      if (old == null) {
+        database.put(id, List.of(id, n, "body " + n));
+        emit(id, "c", null, row(id, n, "body " + n));
+      } else if (other == id || database.containsKey(other)) {
+        database.put(id, List.of(id, n, old.get(2)));
+        emit(id, "u", null, row(id, n, UNSENT));
+      } else {
+        emit(id, "d", key(id), null);
+        if (random.nextInt(3) > 0) {
+          topic.getLast().headers().add("__debezium.newkey", key(other).getBytes(UTF_8));
+          database.put(other, List.of(other, n, old.get(2)));
+          emit(other, "c", null, row(other, n, UNSENT));
+        }
+      }
+    }
+  }
+
+  private void readWithDeaths(Random random) {
+    int progress = 0;
+    for (int at = 0; at < topic.size(); ) {
+      int end = Math.min(topic.size(), at + 1 + random.nextInt(12));
+      Waves waves = waves(at, end, 1 + random.nextInt(5));
+      boolean lives = true;
+      while (lives && waves.hasNext()) {
+        Waves.Wave wave = waves.next(0);
+        lives = save(wave.ahead(), false, random) && save(wave.rows(), true, random);
+      }
+      if (lives && random.nextBoolean()) {
+        progress = end;
+      }
+      at = lives ? end : progress;
+    }
+  }
+
+  private Waves waves(int from, int to, int eventsInRead) {
+    SourceBatch batch = new SourceBatch(new Decoder(SOURCE, TABLE));
+    topic.subList(from, to).forEach(batch::add);
+    return new Waves(SOURCE, TABLE, batch, true, keys -> find(keys, eventsInRead));
+  }
+
+  private StoredRows.Found find(IntFunction<Collection<List<Object>>> keysOfEvents, int events) {
+    Collection<List<Object>> keys = keysOfEvents.apply(events);
+    BatchBuilder rows = new BatchBuilder(TABLE.types(), 0);
+    keys.stream()
+        .map(key -> table.get((Long) key.getFirst()))
+        .filter(row -> row != null)
+        .forEach(row -> rows.add(1, row.toArray()));
+    return new StoredRows.Found(keys, rows.build());
+  }
+
+  /** Says false if the reader dies, when only some shards have the rows. */
+  private boolean save(Batch rows, boolean passes, Random random) {
+    boolean dies = random.nextInt(12) == 0;
+    int reached = dies ? random.nextInt(1 << SHARDS) : -1;
+    for (int i = 0; i < rows.size(); i++) {
+      List<Object> row = rows.row(i);
+      long id = (Long) row.get(0);
+      long place = (Long) row.get(4);
+      int shard = (int) (id % SHARDS);
+      if ((reached >> shard & 1) == 1 && place >= nextPlaces[shard]) {
+        var _ = rows.weights()[i] > 0 ? table.put(id, row.subList(0, 3)) : table.remove(id);
+        nextPlaces[shard] = passes ? place + 1 : nextPlaces[shard];
+      }
+    }
+    return !dies;
+  }
+
+  private void emit(long id, String op, String before, String after) {
+    String value = "{\"op\":\"%s\",\"before\":%s,\"after\":%s}".formatted(op, before, after);
+    topic.add(
+        new ConsumerRecord<>(
+            "files", 0, topic.size(), key(id).getBytes(UTF_8), value.getBytes(UTF_8)));
+  }
+
+  private static String key(long id) {
+    return "{\"id\":" + id + "}";
+  }
+
+  private static String row(long id, long n, String body) {
+    return "{\"id\":%d,\"n\":%d,\"body\":\"%s\"}".formatted(id, n, body);
+  }
+}
