@@ -61,6 +61,7 @@ final class Rig implements AutoCloseable {
             listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,SASL_SSL://%s
             listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
             auto.create.topics.enable=false
+            transaction.max.timeout.ms=300000
             log.cleaner.backoff.ms=200
             log.cleaner.dedupe.buffer.size=4000000
             broker.session.timeout.ms=2000

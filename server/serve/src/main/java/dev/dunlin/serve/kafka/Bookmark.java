@@ -26,7 +26,8 @@ record Bookmark(
   static final Bookmark NONE = new Bookmark(0, "", 0, "", Map.of());
 
   /** {@code prefix} names the sink and the topic, since the group outlasts both. */
-  static Bookmark read(Map<TopicPartition, @Nullable OffsetAndMetadata> committed, String prefix) {
+  static Bookmark read(
+      Map<TopicPartition, ? extends @Nullable OffsetAndMetadata> committed, String prefix) {
     Map<Integer, TopicTail.Mark> marks = new TreeMap<>();
     List<String> first = List.of();
     for (var each : committed.entrySet()) {

@@ -7,14 +7,13 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -176,11 +175,17 @@ final class Waves {
 
   private List<List<@Nullable Object>> keysOf(int at) {
     Decoder.Effect effect = events.get(at).effect();
-    return Stream.of(
-            effect.deleted(), effect.stored(), isMove(at) ? effect.needs().movesTo() : null)
-        .filter(Objects::nonNull)
-        .map(this::keyOf)
-        .toList();
+    List<List<@Nullable Object>> keys = new ArrayList<>();
+    if (effect.deleted() != null) {
+      keys.add(keyOf(effect.deleted()));
+    }
+    if (effect.stored() != null) {
+      keys.add(keyOf(effect.stored()));
+    }
+    if (isMove(at)) {
+      keys.add(keyOf(requireNonNull(effect.needs().movesTo())));
+    }
+    return keys;
   }
 
   private List<@Nullable Object> keyOf(@Nullable Object[] row) {
