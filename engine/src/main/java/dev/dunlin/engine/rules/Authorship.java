@@ -43,7 +43,8 @@ public final class Authorship {
               permissions.check(Privilege.SELECT, last);
             });
       }
-      case Definition.Alter _ -> throw Permissions.denied("to alter a table");
+      case Definition.Alter _, Definition.ChangeTables _ ->
+          throw Permissions.denied("to alter a table");
       case Definition.ChangeConnector _ -> throw deniedConnectors();
       case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
       case Definition.ChangeAccess(AccessChange change) -> {
@@ -65,6 +66,7 @@ public final class Authorship {
       case Definition.Replace replace -> Optional.of(replace.views().getFirst().name());
       case Definition.ReplacePlain replace -> Optional.of(replace.view().name());
       case Definition.Alter _,
+          Definition.ChangeTables _,
           Definition.Drop _,
           Definition.ChangeAccess _,
           Definition.ChangeConnector _ ->

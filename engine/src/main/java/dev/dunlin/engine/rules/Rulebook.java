@@ -216,6 +216,10 @@ public final class Rulebook {
         case Definition.ChangeConnector(ConnectorChange change) ->
             listener.defined(ticket, version, connect(change, version));
         case Definition.Alter alter -> listener.defined(ticket, version, alter(alter, version));
+        case Definition.ChangeTables change -> {
+          changeTables(TableChange.of(change, catalog, version));
+          listener.defined(ticket, version, true);
+        }
         case Definition.ReplacePlain replace -> {
           viewChanges.checkNameIsFree(replace.view().name());
           checkNoInputIsChanging(replace.view());
@@ -292,6 +296,16 @@ public final class Rulebook {
     return !table.equals(relation);
   }
 
+  private void changeTables(TableChange change) {
+    for (String name : change.named()) {
+      if (viewChanges.creates(name)) {
+        throw Violations.exists(name);
+      }
+    }
+    release(change.dropped());
+    catalog = change.catalog();
+  }
+
   private boolean drop(Definition.Drop drop, long author) {
     List<String> unbuilt =
         drop.names().stream()
@@ -306,6 +320,13 @@ public final class Rulebook {
             new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog);
     Connectors left = Drops.connectorsLeft(dropped, drop.cascade(), catalog);
     unbuilt.forEach(viewChanges::cancel);
+    release(dropped);
+    catalog = catalog.without(dropped).with(left);
+    return !dropped.isEmpty() || !unbuilt.isEmpty();
+  }
+
+  /** Ends the builds and the operators of relations that are dropped. */
+  private void release(List<Relation> dropped) {
     dropped.forEach(relation -> viewChanges.cancel(relation.name()));
     dropped.forEach(viewChanges::abandonAllThatNeed);
     for (Relation relation : dropped) {
@@ -313,7 +334,5 @@ public final class Rulebook {
         planner.remove(relation.id());
       }
     }
-    catalog = catalog.without(dropped).with(left);
-    return !dropped.isEmpty() || !unbuilt.isEmpty();
   }
 }

@@ -32,6 +32,7 @@ public final class ParsedStatement {
   private final int parameterCount;
   private final boolean createsMaterializedView;
   private final boolean inserts;
+  private final boolean endsNamedWrite;
   private final Supplier<StatementContext> tree;
   private final Optional<Shortened> shortened;
 
@@ -46,6 +47,7 @@ public final class ParsedStatement {
     parameterCount = oneRow.parameterCount;
     createsMaterializedView = false;
     inserts = true;
+    endsNamedWrite = false;
     tree = () -> Sql.parseWhole(rows.text).getFirst().tree();
   }
 
@@ -58,6 +60,9 @@ public final class ParsedStatement {
         tokens.get(0).getType() == SqlLexer.CREATE
             && tokens.get(1).getType() == SqlLexer.MATERIALIZED;
     inserts = tokens.getFirst().getType() == SqlLexer.INSERT;
+    String start = tokens.get(0).getText() + " " + tokens.get(1).getText();
+    endsNamedWrite =
+        start.equalsIgnoreCase("SHOW last_version") || start.equalsIgnoreCase("SET write_id");
     // The parameters in a PREPARE belong to the statement inside it.
     parameterCount =
         tokens.getFirst().getType() == SqlLexer.PREPARE ? 0 : highestParameter(tokens.stream());
@@ -86,6 +91,7 @@ public final class ParsedStatement {
                 .map(node -> ((TerminalNode) node).getSymbol()));
     createsMaterializedView = false;
     inserts = inner.getStart().getType() == SqlLexer.INSERT;
+    endsNamedWrite = false;
     tree = () -> inner;
   }
 
@@ -125,6 +131,11 @@ public final class ParsedStatement {
   /** Whether it starts with INSERT. */
   public boolean inserts() {
     return inserts;
+  }
+
+  /** Whether it starts with SHOW last_version or SET write_id. */
+  public boolean endsNamedWrite() {
+    return endsNamedWrite;
   }
 
   boolean insertsOneListedRow() {

@@ -34,4 +34,15 @@ public sealed interface Definition {
   /** Drops all of the relations, or none. */
   record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)
       implements Definition {}
+
+  /**
+   * What a transaction does to tables at its commit: the drops and then the alterations, all or
+   * none. It goes by ids, so it never takes a newer table that has the name of the one it meant.
+   */
+  record ChangeTables(List<Dropped> drops, List<Altered> alters) implements Definition {
+    /** A table that is gone already is passed over. */
+    public record Dropped(RelationId table, boolean cascade) {}
+
+    public record Altered(RelationId table, List<Alteration> actions) {}
+  }
 }

@@ -19,6 +19,7 @@ public final class DefinitionCodec {
   private static final byte CREATE_VIEW = 2;
   private static final byte DROP = 3;
   private static final byte ALTER = 20;
+  private static final byte CHANGE_TABLES = 21;
   private static final byte ACCESS = 30;
   private static final byte CONNECTOR = 40;
   private static final byte REPLACE = 4;
@@ -60,6 +61,16 @@ public final class DefinitionCodec {
               .writeString(alter.table())
               .writeBoolean(alter.ifExists())
               .writeList(alter.actions(), Alteration::write);
+      case Definition.ChangeTables change ->
+          out.writeByte(CHANGE_TABLES)
+              .writeList(
+                  change.drops(),
+                  (drop, to) -> to.writeInt(drop.table().number()).writeBoolean(drop.cascade()))
+              .writeList(
+                  change.alters(),
+                  (alter, to) ->
+                      to.writeInt(alter.table().number())
+                          .writeList(alter.actions(), Alteration::write));
       case Definition.ChangeAccess(AccessChange change) -> change.write(out.writeByte(ACCESS));
       case Definition.ChangeConnector(ConnectorChange change) ->
           change.write(out.writeByte(CONNECTOR));
@@ -84,6 +95,13 @@ public final class DefinitionCodec {
       case REPLACE_PLAIN -> new Definition.ReplacePlain(readPlain(in));
       case ALTER ->
           new Definition.Alter(in.readString(), in.readBoolean(), in.readList(Alteration::read));
+      case CHANGE_TABLES ->
+          new Definition.ChangeTables(
+              in.readList(from ->
+                  new Definition.ChangeTables.Dropped(RelationId.read(from), from.readBoolean())),
+              in.readList(from ->
+                  new Definition.ChangeTables.Altered(
+                      RelationId.read(from), from.readList(Alteration::read))));
       case ACCESS -> new Definition.ChangeAccess(AccessChange.read(in));
       case CONNECTOR -> new Definition.ChangeConnector(ConnectorChange.read(in));
       case DROP ->

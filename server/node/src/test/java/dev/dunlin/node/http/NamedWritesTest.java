@@ -64,6 +64,25 @@ class NamedWritesTest {
   }
 
   @Test
+  void aDefinitionCountsOnceUnderItsKey() throws Exception {
+    first.sql("CREATE TABLE report (id INT)");
+    String answer = first.with(KEY, "job:2").attempt("DROP TABLE report").body();
+    first.sql("CREATE TABLE report AS SELECT 1 AS id");
+    assertThat(second.with(KEY, "job:2").attempt("DROP TABLE report").body()).isEqualTo(answer);
+    assertReused(second.with(KEY, "job:2").attempt("DELETE FROM report"));
+    assertThat(first.sql("TABLE report")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aRequestThatLeavesItsTransactionOpenFails() throws Exception {
+    first.sql("CREATE TABLE unsaved (id INT)");
+    HttpResponse<String> response = first.attempt("BEGIN; INSERT INTO unsaved VALUES (1)");
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(json(response).get("error").get("code").asString()).isEqualTo("25000");
+    assertThat(first.sql("TABLE unsaved")).isEqualTo("[]");
+  }
+
+  @Test
   void otherTextParametersOrCopyDataUnderAUsedNameAreRefused() throws Exception {
     first.sql("CREATE TABLE notes (id INT PRIMARY KEY, note TEXT)");
     try (Connection db = cluster.connect(2);

@@ -200,7 +200,7 @@ class TransactionsTest {
   }
 
   @Test
-  void aDropTableWaitsForCommitUnlessItsNameIsUsedAgain() throws SQLException {
+  void aDropTableWaitsForCommit() throws SQLException {
     run(db, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM a");
     assertThat(stateOf(db, "BEGIN; DROP TABLE a")).isEqualTo("2BP01");
     assertThat(stateOf(db, "ROLLBACK; BEGIN; DROP TABLE a CASCADE; TABLE total"))
@@ -251,7 +251,7 @@ class TransactionsTest {
 
     run(
         db,
-        "BEGIN; DROP TABLE raced; CREATE TABLE raced AS SELECT 3 AS id; CREATE MATERIALIZED VIEW over_it AS TABLE raced");
+        "DROP TABLE raced; COMMIT; BEGIN; CREATE TABLE raced AS SELECT 3 AS id; CREATE MATERIALIZED VIEW over_it AS TABLE raced");
     assertThat(rows(other, "TABLE over_it")).containsExactly("3");
     run(db, "COMMIT; DROP TABLE made, raced CASCADE");
   }

@@ -49,7 +49,11 @@ final class SqlEndpoint {
       Results results = new Results(output);
       try (Session session =
           sessions.open(exchange, exchange.parameters(), results, sessions.checkingPresence())) {
-        Attempt.errorOf(() -> run(call, session))
+        Attempt.errorOf(
+                () -> {
+                  run(call, session);
+                  session.checkNoBlockIsOpen();
+                })
             // These errors say that nothing was saved, and that all may be sent again.
             .map(error ->
                 session.hasWritten()
@@ -88,6 +92,7 @@ final class SqlEndpoint {
     Portal portal = prepared.command().bind(session, values, Formats.TEXT);
     session.portals().put("", portal, 0);
     portal.executeWhole();
+    session.finishRequest();
   }
 
   private static @Nullable Object cell(Type type, JsonNode value, ZoneId zone) {

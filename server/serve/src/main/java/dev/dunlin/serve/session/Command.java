@@ -14,6 +14,7 @@ import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -111,10 +112,11 @@ public sealed interface Command {
           session,
           session.runner().fields(statement),
           formats.of(statement),
-          () -> {
+          checkFields -> {
             session.show(parsed.text());
             session.versions().describeRequest(parsed.text(), values);
-            return run(session, first, binding);
+            return NamedDefinition.runOnce(
+                session, statement, () -> run(session, first, binding, checkFields));
           });
     }
 
@@ -126,11 +128,19 @@ public sealed interface Command {
      * Where PostgreSQL would wait for a lock and then plan again, this binds again until the plan
      * holds.
      */
-    private static Result run(Session session, Bound first, Supplier<Bound> binding)
+    private static Result run(
+        Session session,
+        Bound first,
+        Supplier<Bound> binding,
+        Consumer<Optional<List<Field>>> checkFields)
         throws IOException {
       Bound bound = first;
       for (int attempt = 0; ; attempt++) {
         Statement statement = bound.statement();
+        if (statement instanceof Statement.Write) {
+          // Drivers send a statement again after this error, so it must come before the write.
+          checkFields.accept(statement.fields());
+        }
         try {
           session.guardReadsWith(bound.context().readGuard());
           session.readGuard().run();
@@ -141,7 +151,9 @@ public sealed interface Command {
           }
           result.rows().close();
         } catch (SqlException error) {
-          if (!error.state().equals(SqlState.OUTDATED_PLAN) || Conflicts.isConflict(error)) {
+          if (!error.state().equals(SqlState.OUTDATED_PLAN)
+              || Conflicts.isConflict(error)
+              || statement instanceof Statement.Commit) {
             throw error;
           }
         }
@@ -180,7 +192,7 @@ public sealed interface Command {
 
     @Override
     public Portal bind(Session session, List<Expr.Literal> values, Formats formats) {
-      return new Portal(session, Optional.empty(), formats, () -> Result.done(""));
+      return new Portal(session, Optional.empty(), formats, _ -> Result.done(""));
     }
 
     @Override

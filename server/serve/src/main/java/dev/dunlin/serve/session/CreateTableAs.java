@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
@@ -24,30 +25,34 @@ record CreateTableAs(Session session, Writes writes) {
     session.transaction().checkWritable("CREATE TABLE AS");
     Relation.Table wanted = (Relation.Table) statement.create().relation();
     DeferredWrites deferred = session.deferred();
-    if (deferred.visible(session.database().catalog()).find(wanted.name()).isPresent()) {
-      writes.define(statement.create());
+    session.principal().checkAdministers("to create a table");
+    if (deferred.visible(Catalogs.confirmed(session.database())).find(wanted.name()).isPresent()) {
+      writes.skipOrRefuse(statement.create());
       return Result.done("CREATE TABLE AS");
     }
     // Outside a block, it need wait only if its rows may be made of writes that wait.
     deferred.decide(true);
-    if (!deferred.isDeferring()) {
-      // A repeat finds the table, or fills another, so a write_id has no use here.
-      var _ = session.versions().takeWriteId();
-    }
     Query query = deferred.overlaid(statement.rows());
-    Mutation rows = new Mutation.Insert(writes.reads().readForWrite(query), false);
+    Batch rows = writes.reads().readForWrite(query);
+    stage(wanted, rows, readsUncommitted(query));
+    return Result.done("SELECT " + rows.size());
+  }
+
+  /** Saves a table with these rows, and names it now or at the commit. */
+  void stage(Relation.Table wanted, Batch rows, boolean holdsUncommitted) throws IOException {
+    DeferredWrites deferred = session.deferred();
     StagedName staged = session.database().stagedNames().take();
     boolean waitsForCommit = false;
     try {
-      Relation.Table table = fill(wanted, staged, rows);
-      Pending pending = new Pending(wanted.name(), staged, table.id(), readsUncommitted(query));
+      Relation.Table table = fill(wanted, staged, new Mutation.Insert(rows, false));
+      Pending pending = new Pending(wanted.name(), staged, table.id(), holdsUncommitted);
       if (deferred.isDeferring()) {
         deferred.definitions().add(pending);
         waitsForCommit = true;
       } else {
-        writes.define(pending.renaming());
+        session.waiter().checkCanceled();
+        deferred.definitions().name(pending);
       }
-      return Result.done("SELECT " + rows.rows().size());
     } finally {
       if (!waitsForCommit) {
         session.database().stagedNames().release(staged);

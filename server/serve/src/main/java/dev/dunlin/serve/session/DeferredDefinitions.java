@@ -1,27 +1,34 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.transaction.PendingDrops;
+import dev.dunlin.serve.transaction.PendingRetentions;
 import dev.dunlin.serve.transaction.PendingTables;
 import dev.dunlin.serve.transaction.PendingTables.Pending;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * The definitions that wait for a commit: DROP TABLE, and the naming of the tables of CREATE TABLE
- * AS. All others take effect at once, so one that depends on these ends their wait.
+ * The definitions that wait for a commit: those that destroy rows, and the naming of staged tables.
+ * The commit makes them all in one step. Every other definition takes effect at once.
  */
 final class DeferredDefinitions {
-  record Savepoint(int dropCount, int tableCount) {}
+  record Savepoint(int dropCount, int tableCount, int retentionCount) {}
 
   private final Session session;
   private final PendingDrops drops = new PendingDrops();
+  private final PendingRetentions retentions = new PendingRetentions();
   private final PendingTables tables;
 
   /** Discards the transaction's changes to the tables that are dropped. */
@@ -35,7 +42,7 @@ final class DeferredDefinitions {
   }
 
   boolean isEmpty() {
-    return drops.size() == 0 && tables.size() == 0;
+    return drops.size() == 0 && tables.size() == 0 && retentions.size() == 0;
   }
 
   boolean hasTables() {
@@ -48,38 +55,80 @@ final class DeferredDefinitions {
         && tables.find(name, drops.hiddenIn(session.database().catalog())).isPresent();
   }
 
+  /** Whether the name is free only once the transaction has committed. */
+  boolean frees(String name) {
+    return drops.covers(name);
+  }
+
   Catalog visible(Catalog whole) {
     return tables.shownIn(drops.hiddenIn(whole));
   }
 
   void add(Pending table) {
+    checkUnnamed();
     tables.add(table);
   }
 
   void add(Definition.Drop drop) {
     session.principal().checkAdministers("to drop a table");
+    checkUnnamed();
     Catalog whole = Catalogs.confirmed(session.database());
     if (!drops.add(tables.withStagedNames(drop, drops.hiddenIn(whole)), whole)) {
       session.notice(Writes.nothingToDrop(drop));
     }
   }
 
-  List<Pending> tablesNeededBy(Definition definition) {
-    return tables.neededBy(definition).stream().filter(this::isKept).toList();
+  /** Keeps what would make rows expire, and returns what is left to be made now. */
+  Optional<Definition.Alter> add(Definition.Alter alter) {
+    session.principal().checkAdministers("to alter a table");
+    Catalog whole = Catalogs.confirmed(session.database());
+    Relation seen = visible(whole).find(alter.table()).orElse(null);
+    if (seen == null && alter.ifExists()) {
+      session.notice(Writes.nothingToAlter(alter));
+      return Optional.empty();
+    }
+    Relation.Table table =
+        Alteration.applyAll(new Definition.Alter(alter.table(), false, List.of()), seen);
+    int waitingCount = retentions.size();
+    List<Alteration> rest = retentions.add(alter, table);
+    if (retentions.size() > waitingCount) {
+      checkUnnamed();
+    }
+    // The cluster knows a staged table by another name.
+    String name = whole.find(table.id()).orElseThrow().name();
+    return Optional.of(new Definition.Alter(name, false, rest)).filter(_ -> !rest.isEmpty());
   }
 
-  List<Pending> tablesWith(Predicate<RelationId> which) {
-    return tables.all().stream().filter(table -> which.test(table.id())).toList();
-  }
-
-  void dropWhatStandsInWayOf(Definition definition) {
-    if (drops.standInWayOf(definition)) {
-      dropEarly();
+  /** The shards remember a name only for rows, so a repeat would make these once more. */
+  private void checkUnnamed() {
+    if (session.versions().nextWriteId().isPresent()) {
+      throw underName();
     }
   }
 
-  /** They show to everybody from now on, so they must hold nothing that may be rolled back. */
-  void nameEarly(List<Pending> needed) {
+  static SqlException underName() {
+    return SqlException.notSupported(
+            "DROP TABLE, CREATE TABLE AS or a shorter retention in a transaction with a write_id")
+        .withDetail("Send that statement alone, under a write_id of its own.");
+  }
+
+  /** Whether a definition can be made only after some that wait. */
+  boolean standInWayOf(Definition definition) {
+    return drops.standInWayOf(definition) || !tablesNeededBy(definition).isEmpty();
+  }
+
+  /**
+   * Names the tables that a definition needs. They show to everybody from now on, so they must hold
+   * nothing that may be rolled back. No drop is ever made early.
+   */
+  void makeRoomInBlockFor(Definition definition) {
+    List<Pending> needed = tablesNeededBy(definition);
+    if (drops.standInWayOf(definition)
+        || needed.stream().map(Pending::name).anyMatch(drops::covers)) {
+      throw SqlException.notSupported("this definition after a DROP TABLE that is not committed")
+          .withDetail(
+              "It takes effect at once, and would need the table to be gone for good. COMMIT first.");
+    }
     for (Pending table : needed) {
       if (table.holdsUncommitted()) {
         throw SqlException.notSupported(
@@ -88,14 +137,22 @@ final class DeferredDefinitions {
                 "It would show others a table that was made from writes that are not committed. COMMIT first.");
       }
     }
-    if (needed.stream().map(Pending::name).anyMatch(drops::covers)) {
-      dropEarly();
-    }
     for (Pending table : needed) {
-      define(table.renaming());
+      name(table);
       tables.release(table::equals);
-      warnInBlock("table \"%s\" now exists for everybody".formatted(table.name()));
+      session.warn(
+          new SqlException(
+              Session.WARNING, "table \"%s\" now exists for everybody".formatted(table.name())));
     }
+  }
+
+  /** Gives a staged table its name now. */
+  void name(Pending table) {
+    define(new Definition.ChangeTables(List.of(), List.of(table.renaming())));
+  }
+
+  List<Pending> tablesWith(Predicate<RelationId> which) {
+    return tables.all().stream().filter(table -> which.test(table.id())).toList();
   }
 
   /**
@@ -106,70 +163,84 @@ final class DeferredDefinitions {
     if (isEmpty()) {
       return () -> {};
     }
-    Catalog left = drops.hiddenIn(Catalogs.confirmed(session.database()));
-    List<Definition.Drop> due = takeDrops();
-    for (Pending table : tables.all()) {
-      if (left.find(table.name()).isPresent()) {
-        throw Violations.exists(table.name());
-      }
-      var _ = left.find(table.id()).orElseThrow(Violations::dropped);
-    }
-    boolean isOneStep = !hasWrites && due.size() + tables.size() == 1;
+    List<Pending> kept = tablesWith(this::isKept);
+    Definition.ChangeTables change =
+        new Definition.ChangeTables(
+            drops.tables(),
+            Lists.concat(
+                retentions.all().stream().filter(alter -> isKept(alter.table())).toList(),
+                kept.stream().map(Pending::renaming).toList()));
+    check(kept);
+    discardWrites.accept(drops::covers);
     return () -> {
       try {
-        due.forEach(this::define);
-        tables.all().forEach(table -> define(table.renaming()));
+        define(change);
       } catch (SqlException error) {
-        throw isOneStep || error.state().equals(SqlState.OUTCOME_UNKNOWN)
+        throw !hasWrites || error.state().equals(SqlState.OUTCOME_UNKNOWN)
             ? error
             : Violations.unknownOutcome(
-                "any writes are saved, but a DROP TABLE or CREATE TABLE AS failed: "
+                "any writes are saved, but no table was dropped, created or altered: "
                     + error.getMessage());
       }
     };
   }
 
+  /** The cluster checks the same again, but by then the writes are saved. */
+  private void check(List<Pending> kept) {
+    Catalog whole = Catalogs.confirmed(session.database());
+    session.principal().checkAdministers("to change a table");
+    drops.checkAgainst(whole);
+    Catalog left = drops.hiddenIn(whole);
+    List<String> building =
+        session.database().viewStates().stream()
+            .map(state -> state.view().name())
+            .filter(name -> whole.find(name).isEmpty())
+            .toList();
+    for (Pending table : kept) {
+      if (left.find(table.name()).isPresent() || building.contains(table.name())) {
+        throw Violations.exists(table.name());
+      }
+    }
+    Stream.concat(
+            kept.stream().map(Pending::id),
+            retentions.all().stream().map(Definition.ChangeTables.Altered::table))
+        .filter(this::isKept)
+        .filter(table -> whole.find(table).isEmpty())
+        .findAny()
+        .ifPresent(_ -> {
+          throw Violations.dropped();
+        });
+  }
+
   Savepoint savepoint() {
-    return new Savepoint(drops.size(), tables.size());
+    return new Savepoint(drops.size(), tables.size(), retentions.size());
   }
 
   void rollBackTo(Savepoint savepoint) {
     discardWrites.accept(tables.after(savepoint.tableCount())::contains);
     drops.keepFirst(savepoint.dropCount());
     tables.keepFirst(savepoint.tableCount());
+    retentions.keepFirst(savepoint.retentionCount());
   }
 
   void discard() {
-    rollBackTo(new Savepoint(0, 0));
+    rollBackTo(new Savepoint(0, 0, 0));
   }
 
-  private boolean isKept(Pending table) {
-    return !drops.covers(table.id());
+  private List<Pending> tablesNeededBy(Definition definition) {
+    return tables.neededBy(definition).stream().filter(table -> isKept(table.id())).toList();
   }
 
-  private void dropEarly() {
-    takeDrops().forEach(this::define);
-    warnInBlock("the transaction's DROP TABLE has now taken effect");
-  }
-
-  private List<Definition.Drop> takeDrops() {
-    discardWrites.accept(drops::covers);
-    tables.release(table -> !isKept(table));
-    return drops.size() == 0 ? List.of() : drops.take(Catalogs.confirmed(session.database()));
+  private boolean isKept(RelationId table) {
+    return !drops.covers(table);
   }
 
   private void define(Definition definition) {
-    session.transaction().noteWrite();
     session
         .versions()
         .wrote(
             Waiter.outcome(session.database().define(definition, session.principal().id()))
                 .version());
-  }
-
-  private void warnInBlock(String text) {
-    if (session.transaction().inBlock()) {
-      session.warn(new SqlException(Session.WARNING, text));
-    }
+    session.transaction().noteWrite();
   }
 }

@@ -19,8 +19,6 @@ import dev.dunlin.serve.transaction.SavedRows;
 import dev.dunlin.serve.transaction.Workspace;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +29,6 @@ import org.jspecify.annotations.Nullable;
  * only write can go straight to the shards if it is its last statement.
  */
 final class DeferredWrites {
-  /**
-   * A fresh read waits for an epoch. Statements that were sent together were all sent before any
-   * was answered, so one such read does for those that run this soon after it.
-   */
-  private static final Duration FRESH_FOR = Duration.ofMillis(200);
 
   private static final int BULK_ROWS_MIN = 100;
 
@@ -69,8 +62,9 @@ final class DeferredWrites {
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
   private boolean isDeferring;
-  private boolean hasReadInRequest;
-  private long freshUntilNanos = System.nanoTime();
+
+  /** Whether a statement that was sent along with the running one has used a write_id. */
+  private boolean hasUsedName;
 
   DeferredWrites(Session session, StagedNames stagedNames) {
     this.session = session;
@@ -98,37 +92,62 @@ final class DeferredWrites {
     return naming != null && naming.name.isPresent();
   }
 
-  void beginRequest() {
-    hasReadInRequest = false;
+  boolean hasUsedName() {
+    return hasUsedName;
+  }
+
+  /** Outside a block, another write_id ends the writes that the last one names. */
+  void changeName(Optional<String> text) {
+    if (!session.transaction().inBlock() && isNamed()) {
+      commit();
+    }
+    session.versions().setWriteId(text);
+    hasUsedName = false;
   }
 
   /** For the write that is about to run. */
   void decide(boolean isLast) {
-    isDeferring = session.transaction().inBlock() || hasChanges() || !isLast;
+    isDeferring = session.transaction().inBlock() || hasChanges() || isNamed() || !isLast;
+    if (!isDeferring) {
+      // A commit of nothing could still fail, and that after this write is saved.
+      discard();
+    }
   }
 
   /**
    * Some statements make sense only once the writes are saved. Outside a block they end the wait.
    */
   void prepareFor(Statement statement) throws IOException {
-    boolean writes =
-        statement instanceof Statement.Write
-            || statement instanceof Statement.CopyIn
-            || statement instanceof Statement.CreateAs;
-    if (session.transaction().inBlock()) {
+    boolean writes = statement instanceof Statement.Write || statement instanceof Statement.CopyIn;
+    boolean mayWait =
+        writes
+            || statement instanceof Statement.CreateAs
+            || statement instanceof Statement.Define(Definition.Drop _)
+            || statement instanceof Statement.Define(Definition.Alter _);
+    boolean hasName = session.versions().nextWriteId().isPresent();
+    if (session.transaction().inBlock() || (writes && isNamed())) {
       if (asksForVersion(statement) && (writes || hasChanges())) {
         throw new SqlException(SqlState.NOT_SUPPORTED, "a write has no version before its COMMIT")
             .withDetail("Use SHOW last_version after COMMIT, or write outside a transaction.");
       }
       isDeferring = true;
-    } else if (asksForVersion(statement)
-        || subscribes(statement)
-        || (writes && session.versions().nextWriteId().isPresent())) {
+      return;
+    }
+    if (writes && !hasName && hasUsedName) {
+      throw SqlException.notSupported("a write after the one that has used up the write_id")
+          .withDetail(
+              "A repeat would count it twice. Ask for the version last, or set another write_id.");
+    }
+    if (asksForVersion(statement) || subscribes(statement)) {
       commit();
       isDeferring = false;
-    } else if (writes || statement instanceof Statement.Define(Definition.Drop _)) {
+    } else if (mayWait) {
+      if (hasName && !isNamed()) {
+        commit();
+      }
       decide(session.isLast(statement));
     }
+    hasUsedName |= hasName && (writes || statement instanceof Statement.CreateAs);
   }
 
   private static boolean asksForVersion(Statement statement) {
@@ -152,15 +171,15 @@ final class DeferredWrites {
     return workspace == null ? query : workspace.overlaid(query);
   }
 
-  /** Runs a write in the workspace. If it {@code hasSearched}, it has just made a fresh read. */
-  Database.Saved save(Relation.Table table, Mutation mutation, boolean hasSearched) {
+  /** Runs a write in the workspace. */
+  Database.Saved save(Relation.Table table, Mutation mutation) {
     Naming names = naming == null ? new Naming(session.versions().nextWriteId(), table) : naming;
     naming = names;
     checkName(names);
-    if (names.name.isPresent()) {
-      // A repeat must find the table that the shards remember this name for, and not make another.
-      definitions.nameEarly(definitions.tablesWith(table.id()::equals));
+    if (names.name.isPresent() && !definitions.isEmpty()) {
+      throw DeferredDefinitions.underName();
     }
+
     Fingerprint statement = session.versions().request();
     if (names.name.isPresent() && !statement.equals(names.lastStatement)) {
       names.lastStatement = statement;
@@ -181,13 +200,13 @@ final class DeferredWrites {
             table,
             names.name.map(_ -> id),
             session.transaction().start());
-    Batch rows = write(table, filled, id, hasSearched);
+    Batch rows = write(table, filled, id);
     return new Database.Saved(0, rows.size(), new LongColumn(new long[0]), rows);
   }
 
-  private Batch write(Relation.Table table, Mutation mutation, WriteId id, boolean hasSearched) {
-    boolean isRecent = System.nanoTime() - freshUntilNanos < 0;
-    boolean isFresh = hasSearched || (isRecent && hasReadInRequest);
+  private Batch write(Relation.Table table, Mutation mutation, WriteId id) {
+    boolean isRecent = session.freshRead().isRecent();
+    boolean isFresh = session.freshRead().servesRunningStatement();
     // JDBC sends a batch as many small requests. New rows need no fresh read for each, since the
     // commit finds a key that was taken just before. Only an error must be confirmed by one.
     if (!isFresh
@@ -217,12 +236,7 @@ final class DeferredWrites {
 
   private Batch read(Query query, boolean fresh) {
     try {
-      Batch rows = new Reads(session).readForTransaction(query, fresh);
-      if (fresh) {
-        hasReadInRequest = true;
-        freshUntilNanos = System.nanoTime() + FRESH_FOR.toNanos();
-      }
-      return rows;
+      return new Reads(session).readForTransaction(query, fresh);
     } catch (IOException gone) {
       throw new SqlException(SqlState.CONNECTION_FAILURE, "the client has gone: " + gone);
     }
@@ -274,7 +288,7 @@ final class DeferredWrites {
   }
 
   void discard() {
-    if (isNamed() || definitions.hasTables()) {
+    if (isNamed()) {
       session.versions().setWriteId(Optional.empty());
     }
     naming = null;
@@ -285,27 +299,22 @@ final class DeferredWrites {
     }
   }
 
+  /** At the end of a block, or of the statements that were sent together outside one. */
+  void endTransaction() {
+    discard();
+    hasUsedName = false;
+  }
+
   Catalog visible(Catalog whole) {
     return definitions.visible(whole);
   }
 
-  /** Returns whether the DROP now waits for the commit. If not, it is the caller's to run. */
-  boolean defer(Definition.Drop drop) {
-    if (!isDeferring || drop.kind() != Relation.Kind.TABLE) {
-      return false;
-    }
-    definitions.add(drop);
-    return true;
-  }
-
-  /** The definition takes effect at once, so what it may depend on can wait no longer. */
+  /** The definition takes effect at once, so what it depends on can wait no longer. */
   void makeRoomFor(Definition definition) {
-    List<PendingTables.Pending> needed = definitions.tablesNeededBy(definition);
-    if (!needed.isEmpty() && !session.transaction().inBlock()) {
+    if (session.transaction().inBlock()) {
+      definitions.makeRoomInBlockFor(definition);
+    } else if (definitions.standInWayOf(definition)) {
       commit();
-    } else {
-      definitions.nameEarly(needed);
-      definitions.dropWhatStandsInWayOf(definition);
     }
   }
 

@@ -159,6 +159,7 @@ final class InsertRun {
         && write.table().options().revision().isEmpty()
         && write.mutation().rows().size() == 1
         && session.versions().nextWriteId().isEmpty()
+        && !session.deferred().hasUsedName()
         && !session.transaction().isReadOnly()
         && switch (write.mutation()) {
           case Mutation.Put _, Mutation.Insert _ -> true;

@@ -117,12 +117,21 @@ final class NamedWrite {
 
   /** Gives the first try under this name, which may be this one. */
   private Try register(long rowsHash, List<RowLoader.Refusal> refusals) {
-    Bytes description = new Try(request, rowsHash, refusals).encode();
+    return register(session, id, new Try(request, rowsHash, refusals));
+  }
+
+  /** Takes a name for a request that has no rows, or throws if it stands for another. */
+  static void claim(Session session, WriteId id, Bytes request) {
+    var _ = register(session, id, new Try(request, 0, List.of()));
+  }
+
+  private static Try register(Session session, WriteId id, Try own) {
+    Bytes description = own.encode();
     Try first =
         Try.decode(
             Waiter.outcome(
                 session.database().register(session.principal().scoped(id), description)));
-    if (!first.request().equals(request)) {
+    if (!first.request().equals(own.request())) {
       throw new SqlException(
               SqlState.INVALID_PARAMETER,
               "the name %s:%d was used for another write, and nothing of this one was saved"

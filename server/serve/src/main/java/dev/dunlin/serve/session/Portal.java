@@ -10,6 +10,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Portal {
   /** Runs the statement. */
   interface Action {
-    Result run() throws IOException;
+    /** {@code checkFields} throws if the client could not take rows with the given columns. */
+    Result run(Consumer<Optional<List<Field>>> checkFields) throws IOException;
   }
 
   /** When a portal is closed, unless the client does it sooner. */
@@ -46,7 +48,7 @@ public final class Portal {
 
   /** This portal without its plan, which can be far larger than its text and parameters. */
   public Portal boundAgainBy(Supplier<Portal> binding) {
-    return new Portal(session, fields, formats, () -> binding.get().result());
+    return new Portal(session, fields, formats, check -> binding.get().result(check));
   }
 
   public Optional<List<Field>> fields() {
@@ -62,7 +64,7 @@ public final class Portal {
    */
   public void executeWhole() throws IOException {
     session.beginStatement();
-    Result all = result();
+    Result all = result(_ -> {});
     fieldsOf(all).ifPresent(present -> session.replies().rowDescription(present, formats));
     send(all, OptionalLong.empty());
   }
@@ -118,11 +120,19 @@ public final class Portal {
   }
 
   Result result() throws IOException {
+    return result(given -> {
+      if (!isUntold) {
+        Prepared.checkSameTypes(fields, given);
+      }
+    });
+  }
+
+  private Result result(Consumer<Optional<List<Field>>> checkFields) throws IOException {
     Action once = action;
     if (once != null) {
       // The action holds the plan, which is not needed again.
       action = null;
-      result = once.run();
+      result = once.run(checkFields);
     }
     if (result == null) {
       throw cannotRun();

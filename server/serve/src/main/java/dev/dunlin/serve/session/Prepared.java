@@ -32,6 +32,8 @@ public record Prepared(
     List<Integer> oids,
     Supplier<Optional<List<Field>>> fields,
     Formats formats) {
+  static final String UNDEFINED = "26000";
+
   /** A parameter or a column, with its type and name. */
   private static final long PLACE_BYTES = 100;
 
@@ -88,6 +90,11 @@ public record Prepared(
   /** A client decodes rows by the description that it was given once. */
   public void checkStillDescribes(Portal portal) {
     checkSameTypes(fields.get(), portal.fields());
+  }
+
+  static boolean mustBePreparedAgain(SqlException error) {
+    return error.getMessage().equals(Backend.RESULT_TYPE_CHANGED)
+        || error.state().equals(UNDEFINED);
   }
 
   static void checkSameTypes(Optional<List<Field>> described, Optional<List<Field>> given) {

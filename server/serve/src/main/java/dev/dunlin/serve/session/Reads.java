@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Statement;
@@ -73,7 +74,7 @@ record Reads(Session session) {
       throw ErrorDetails.add(session, query, error);
     }
     try {
-      session.versions().saw(answer.version());
+      saw(query, answer);
       if (answer.stale()) {
         // Under "latest", only a suspended view gives a stale answer.
         session.warn(StaleAnswers.warningOrThrow(asked, answer, latest));
@@ -118,7 +119,7 @@ record Reads(Session session) {
     // A named write is logged even with no rows, and its repeats must tell only of that version.
     Versions versions = session.versions();
     if (versions.nextWriteId().isEmpty()) {
-      versions.saw(answer.version());
+      saw(query, answer);
       if (answer.rows().isEmpty()) {
         versions.wrote(answer.version());
       }
@@ -128,9 +129,26 @@ record Reads(Session session) {
 
   /** The same for a write that will wait for its commit. */
   Batch readForTransaction(Query query, boolean fresh) throws IOException {
+    Runnable noteFresh = session.freshRead().begin();
     Database.Answer answer = fresh ? readFresh(query) : read(query, true);
-    session.versions().saw(answer.version());
+    saw(query, answer);
+    if (fresh && asksShards(query)) {
+      noteFresh.run();
+    }
     return answer.rows();
+  }
+
+  /**
+   * A query of no relation is answered at once, so it shows nothing about the cluster's version.
+   */
+  private static boolean asksShards(Query query) {
+    return !Rels.relations(query.rows()).isEmpty();
+  }
+
+  private void saw(Query query, Database.Answer answer) {
+    if (asksShards(query)) {
+      session.versions().saw(answer.version());
+    }
   }
 
   private Database.Answer readFresh(Query query) throws IOException {
@@ -178,7 +196,7 @@ record Reads(Session session) {
       session.transaction().requireBlock("DECLARE CURSOR");
     }
     Portal cursor =
-        new Portal(session, declare.source().fields(), Formats.TEXT, () -> open(declare.source()));
+        new Portal(session, declare.source().fields(), Formats.TEXT, _ -> open(declare.source()));
     if (declare.hold()) {
       cursor.hold();
     }

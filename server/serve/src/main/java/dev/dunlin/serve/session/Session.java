@@ -2,6 +2,7 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
@@ -29,6 +30,7 @@ public final class Session implements AutoCloseable {
   private final Optional<Postgres> postgres;
   private final int processId;
   private final Waiter waiter;
+  private final FreshRead freshRead;
   private final Runner runner;
   private final SessionActivity activity;
   private final Settings settings = new Settings();
@@ -99,9 +101,10 @@ public final class Session implements AutoCloseable {
     this.processId = processId;
     deferred = new DeferredWrites(this, database.stagedNames());
     transaction = new Transaction(settings, deferred);
-    statements = new Registry<>(memory, "prepared statement", "26000", "42P05", _ -> {});
+    statements = new Registry<>(memory, "prepared statement", Prepared.UNDEFINED, "42P05", _ -> {});
     portals = new Registry<>(memory, "cursor", "34000", "42P03", Portal::close);
     waiter = new Waiter(whileWaiting);
+    freshRead = new FreshRead(postgres.map(Postgres::frontend));
     runner = new Runner(this, memory);
     activity = new SessionActivity(processId, waiter::cancel);
   }
@@ -146,7 +149,6 @@ public final class Session implements AutoCloseable {
   /** Starts on the client's next request. A cancel that came while we were idle has no effect. */
   public void wake() {
     waiter.forgetCancel();
-    deferred.beginRequest();
   }
 
   /** Saves any INSERTs that are held for {@code batch_inserts}, or throws the first one's error. */
@@ -159,6 +161,17 @@ public final class Session implements AutoCloseable {
     runner.saveHeldAsLast();
     if (!transaction.inBlock()) {
       deferred.commit();
+    }
+  }
+
+  /** For a session that ends with its request, so that no COMMIT can follow. */
+  public void checkNoBlockIsOpen() {
+    if (transaction.inBlock()) {
+      throw new SqlException(
+              "25000",
+              "the request ended before COMMIT, and its transaction's writes are not saved")
+          .withDetail(
+              "A transaction cannot span requests. Send BEGIN, its statements and COMMIT in one.");
     }
   }
 
@@ -187,10 +200,7 @@ public final class Session implements AutoCloseable {
     } catch (SqlException earlier) {
       error = earlier;
     }
-    // The id was for a write that has not happened, and must not pass to another.
-    if (!deferred.isNamed()) {
-      versions.setWriteId(Optional.empty());
-    }
+
     if (transaction.inBlock()) {
       transaction.fail();
       portals.removeIf(portal -> !portal.endTransaction(false));
@@ -200,7 +210,11 @@ public final class Session implements AutoCloseable {
             new SqlException(
                 WARNING, "some statements before this error are saved, and not undone"));
       }
+      // The name was for a write that has not happened, and must not pass to another. But a driver
+      // sends a statement again by itself, with no SET, if it only has to be prepared anew.
+      Optional<WriteId> name = versions.nextWriteId();
       endTransaction(false);
+      versions.restoreWriteId(Prepared.mustBePreparedAgain(error) ? name : Optional.empty());
     }
     replies.error(error);
   }
@@ -255,6 +269,9 @@ public final class Session implements AutoCloseable {
   }
 
   void endTransaction(boolean committed) {
+    if (transaction.inBlock()) {
+      versions.setWriteId(Optional.empty());
+    }
     transaction.end(committed);
     portals.removeIf(portal -> !portal.endTransaction(committed));
   }
@@ -339,6 +356,10 @@ public final class Session implements AutoCloseable {
 
   Waiter waiter() {
     return waiter;
+  }
+
+  FreshRead freshRead() {
+    return freshRead;
   }
 
   Runner runner() {

@@ -47,7 +47,7 @@ record SettingStatements(Session session) {
   void set(String name, Optional<String> value, boolean local) {
     switch (name) {
       case "min_version" -> session.versions().setMin(value);
-      case "write_id" -> session.versions().setWriteId(value);
+      case "write_id" -> session.deferred().changeName(value);
       case "last_version" -> throw Setting.cannotChange(name);
       case "transaction_read_only" ->
           session
@@ -62,7 +62,7 @@ record SettingStatements(Session session) {
   void resetAll() {
     session.settings().resetAll();
     session.versions().setMin(Optional.empty());
-    session.versions().setWriteId(Optional.empty());
+    session.deferred().changeName(Optional.empty());
   }
 
   String value(String name) {

@@ -36,7 +36,7 @@ public final class SimpleQuery {
     try {
       for (int place = 0; place < commands.size(); place++) {
         startViewsFrom(place);
-        session.setIsLast(place == commands.size() - 1);
+        session.setIsLast(endsTransaction(place));
         Portal portal = portalOf(commands.get(place));
         session.portals().put("", portal, 0);
         portal.executeWhole();
@@ -46,6 +46,14 @@ public final class SimpleQuery {
       throw error;
     }
     session.finishRequest();
+  }
+
+  /** Whether what waits would be committed right after this statement. */
+  private boolean endsTransaction(int place) {
+    return place == commands.size() - 1
+        || (session.versions().nextWriteId().isPresent()
+            && commands.get(place + 1) instanceof Command.Parsed next
+            && next.parsed().endsNamedWrite());
   }
 
   private void startViewsFrom(int place) {
@@ -64,7 +72,8 @@ public final class SimpleQuery {
   /** Empty for any other statement, and for one with an error, which it then gives in its turn. */
   private Optional<Definition.Create> newView(Command command) {
     if (!(command instanceof Command.Parsed sql && sql.parsed().createsMaterializedView())
-        || session.deferred().definitions().hasTables()) {
+        || session.deferred().definitions().hasTables()
+        || session.versions().nextWriteId().isPresent()) {
       return Optional.empty();
     }
     session.saveHeld();
@@ -88,7 +97,7 @@ public final class SimpleQuery {
       return command.bind(session, List.of(), Formats.TEXT);
     }
     return new Portal(
-        session, Optional.empty(), Formats.TEXT, () -> finish(view.getValue(), command));
+        session, Optional.empty(), Formats.TEXT, _ -> finish(view.getValue(), command));
   }
 
   private Result finish(PendingDefinition view, Command command) throws IOException {

@@ -166,7 +166,7 @@ final class Transaction {
 
   /** Ends a block, or the statements that were sent together outside one. */
   void end(boolean committed) {
-    deferred.discard();
+    deferred.endTransaction();
     settings.endTransaction(committed);
     state = State.IDLE;
     readOnly = Optional.empty();

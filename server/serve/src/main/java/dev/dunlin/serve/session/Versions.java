@@ -14,6 +14,7 @@ final class Versions {
   private long asked;
   private long lastWrite;
   private Optional<WriteId> nextWriteId = Optional.empty();
+  private int definitionCount;
   private Fingerprint request = new Fingerprint();
 
   /** No read may be below this. */
@@ -45,6 +46,16 @@ final class Versions {
 
   void setWriteId(Optional<String> text) {
     nextWriteId = text.filter(given -> !given.isEmpty()).map(Versions::writeId);
+    definitionCount = 0;
+  }
+
+  void restoreWriteId(Optional<WriteId> id) {
+    nextWriteId = id;
+  }
+
+  /** Tells apart the definitions that are made while one name is set. */
+  int numberDefinition() {
+    return ++definitionCount;
   }
 
   /** Notes the statement that is about to run, in case it uses the name. */

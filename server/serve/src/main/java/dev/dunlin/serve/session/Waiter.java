@@ -17,7 +17,7 @@ final class Waiter {
   private static final long CHECK_MILLIS = 100;
 
   /** Throws if the client has gone. */
-  private final Attempt checkConnected;
+  private Attempt checkConnected;
 
   private volatile boolean canceled;
   private long startNanos;
@@ -59,6 +59,13 @@ final class Waiter {
     } catch (IOException gone) {
       throw new SqlException(SqlState.CONNECTION_FAILURE, "the client has gone: " + gone);
     }
+  }
+
+  /** Until what it returns is run, waits go on even if the client has gone. */
+  Runnable outlastClient() {
+    Attempt usual = checkConnected;
+    checkConnected = () -> {};
+    return () -> checkConnected = usual;
   }
 
   <T> T await(CompletableFuture<T> future) throws IOException {

@@ -41,24 +41,46 @@ record Writes(Session session, Reads reads) {
 
   Result define(Definition definition) throws IOException {
     session.transaction().checkWritable(tag(definition));
-    if (definition instanceof Definition.Drop drop && session.deferred().defer(drop)) {
-      return Result.done(tag(definition));
-    }
-    if (definition instanceof Definition.Create create
-        && session.deferred().definitions().isPending(create.relation().name())) {
-      if (!create.ifNotExists()) {
-        throw Violations.exists(create.relation().name());
+    DeferredWrites deferred = session.deferred();
+    Result done = Result.done(tag(definition));
+    switch (definition) {
+      case Definition.Drop drop
+          when deferred.isDeferring() && drop.kind() == Relation.Kind.TABLE -> {
+        deferred.definitions().add(drop);
+        return done;
       }
-      session.notice(skipping(create));
-      return Result.done(tag(definition));
+      case Definition.Alter alter when deferred.isDeferring() -> {
+        Optional<Definition.Alter> rest = deferred.definitions().add(alter);
+        return rest.isEmpty() ? done : finish(new PendingDefinition(session, rest.get()));
+      }
+      case Definition.Create create
+          when deferred.definitions().isPending(create.relation().name()) -> {
+        skipOrRefuse(create);
+        return done;
+      }
+      case Definition.Create(Relation.Table table, boolean _)
+          when deferred.definitions().frees(table.name()) -> {
+        deferred.decide(false);
+        new CreateTableAs(session, this).stage(table, Batch.empty(table.types()), false);
+        return done;
+      }
+      default -> deferred.makeRoomFor(definition);
     }
-    session.deferred().makeRoomFor(definition);
+
     return finish(
         new PendingDefinition(
             session,
             definition instanceof Definition.ChangeConnector(ConnectorChange change)
                 ? tried(change)
                 : definition));
+  }
+
+  /** For a CREATE whose name is taken. */
+  void skipOrRefuse(Definition.Create create) {
+    if (!create.ifNotExists()) {
+      throw Violations.exists(create.relation().name());
+    }
+    session.notice(skipping(create));
   }
 
   /** The engine checks the author too, but only after this node has connected out. */
@@ -75,7 +97,7 @@ record Writes(Session session, Reads reads) {
       case Definition.ReplacePlain _ -> "CREATE VIEW";
       case Definition.ChangeAccess(AccessChange change) -> change.tag();
       case Definition.ChangeConnector(ConnectorChange change) -> change.tag();
-      case Definition.Alter _ -> "ALTER TABLE";
+      case Definition.Alter _, Definition.ChangeTables _ -> "ALTER TABLE";
       case Definition.Drop drop -> "DROP " + kind(drop.kind());
     };
   }
@@ -102,13 +124,17 @@ record Writes(Session session, Reads reads) {
       session.notice(
           "nothing to do for %s \"%s\", skipping".formatted(change.kind().word(), change.name()));
     } else if (definition instanceof Definition.Alter alter) {
-      session.notice("nothing to alter in relation \"" + alter.table() + "\", skipping");
+      session.notice(nothingToAlter(alter));
     }
     return Result.done(tag(definition));
   }
 
   private static String skipping(Definition.Create create) {
     return "relation \"" + create.relation().name() + "\" already exists, skipping";
+  }
+
+  static String nothingToAlter(Definition.Alter alter) {
+    return "nothing to alter in relation \"" + alter.table() + "\", skipping";
   }
 
   static String nothingToDrop(Definition.Drop drop) {
@@ -243,7 +269,7 @@ record Writes(Session session, Reads reads) {
       checkMayInsert(table);
     }
     if (session.deferred().isDeferring()) {
-      return session.deferred().save(table, mutation, searched.isPresent());
+      return session.deferred().save(table, mutation);
     }
     Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.

@@ -5,6 +5,8 @@ import dev.dunlin.engine.rules.Drops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.connect.ConnectorChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +18,7 @@ import java.util.stream.Stream;
  */
 public final class PendingDrops {
   /** {@code relations} are the tables, and the views that go with them. */
-  private record Pending(Definition.Drop drop, List<Relation> relations) {}
+  private record Pending(boolean cascade, List<Relation> relations, boolean takesConnectors) {}
 
   private final List<Pending> pending = new ArrayList<>();
 
@@ -24,12 +26,10 @@ public final class PendingDrops {
   public boolean add(Definition.Drop drop, Catalog whole) {
     Catalog catalog = hiddenIn(whole);
     List<Relation> relations = Drops.resolve(drop, catalog);
-    var _ = Drops.connectorsLeft(relations, drop.cascade(), catalog);
-    List<String> found =
-        drop.names().stream().filter(name -> catalog.find(name).isPresent()).toList();
-    return !found.isEmpty()
-        && pending.add(
-            new Pending(new Definition.Drop(found, drop.kind(), true, drop.cascade()), relations));
+    boolean takesConnectors =
+        !Drops.connectorsLeft(relations, drop.cascade(), catalog).equals(catalog.connectors());
+    return !relations.isEmpty()
+        && pending.add(new Pending(drop.cascade(), relations, takesConnectors));
   }
 
   public int size() {
@@ -48,36 +48,47 @@ public final class PendingDrops {
     return relations().anyMatch(relation -> relation.id().equals(table));
   }
 
-  /** A dropped table frees its name, and takes users' views, and sources and sinks, with it. */
+  /** Whether a definition would meet what is to be dropped, and so can be made only after that. */
   public boolean standInWayOf(Definition definition) {
+    boolean takesViews = relations().anyMatch(relation -> relation.kind() != Relation.Kind.TABLE);
     return switch (definition) {
       case Definition.Create create -> covers(create.relation().name());
-      case Definition.ChangeAccess _, Definition.ChangeConnector _ -> !pending.isEmpty();
-      case Definition.Replace _, Definition.ReplacePlain _, Definition.Alter _, Definition.Drop _ ->
-          false;
+      // A view is replaced along with all that read it.
+      case Definition.Replace replace ->
+          replace.views().stream()
+              .anyMatch(view ->
+                  covers(view.name()) || (takesViews && !view.id().equals(Relation.UNASSIGNED)));
+      case Definition.ReplacePlain replace -> covers(replace.view().name());
+      case Definition.ChangeAccess(AccessChange change) ->
+          change instanceof AccessChange.Grant grant
+              ? grant.relations().stream().anyMatch(this::covers)
+              : takesViews && change instanceof AccessChange.DropUsers;
+      case Definition.ChangeConnector(ConnectorChange change) ->
+          pending.stream().anyMatch(Pending::takesConnectors)
+              || (change instanceof ConnectorChange.Create create
+                  && relations().map(Relation::name).anyMatch(create.connector()::uses));
+      case Definition.Alter _, Definition.Drop _, Definition.ChangeTables _ -> false;
     };
   }
 
-  /** Gives the drops, to be made now. It leaves out a name that has come to mean another table. */
-  public List<Definition.Drop> take(Catalog whole) {
-    List<String> same =
-        relations()
-            .filter(relation -> whole.find(relation.id()).isPresent())
-            .map(Relation::name)
-            .toList();
-    List<Definition.Drop> drops =
-        pending.stream()
-            .map(Pending::drop)
-            .map(drop ->
-                new Definition.Drop(
-                    drop.names().stream().filter(same::contains).toList(),
-                    drop.kind(),
-                    true,
-                    drop.cascade()))
-            .filter(drop -> !drop.names().isEmpty())
-            .toList();
-    pending.clear();
-    return drops;
+  /** Throws if something has come to depend on a table that is dropped with no CASCADE. */
+  public void checkAgainst(Catalog whole) {
+    PendingDrops again = new PendingDrops();
+    for (Definition.ChangeTables.Dropped drop : tables()) {
+      List<String> name = whole.find(drop.table()).map(Relation::name).stream().toList();
+      var _ =
+          again.add(new Definition.Drop(name, Relation.Kind.TABLE, true, drop.cascade()), whole);
+    }
+  }
+
+  /** The tables to drop. */
+  public List<Definition.ChangeTables.Dropped> tables() {
+    return pending.stream()
+        .flatMap(one ->
+            one.relations().stream()
+                .filter(Relation.Table.class::isInstance)
+                .map(table -> new Definition.ChangeTables.Dropped(table.id(), one.cascade())))
+        .toList();
   }
 
   /** The catalog as the transaction sees it. */

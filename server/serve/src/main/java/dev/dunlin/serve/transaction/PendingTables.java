@@ -16,8 +16,9 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * The tables of a transaction's CREATE TABLE AS. Each is saved whole under a {@link StagedName},
- * and only this session sees it, under the name that it is to get.
+ * The tables that a transaction makes from a query, or in the place of one that it drops. Each is
+ * saved under a {@link StagedName}, and only this session sees it, under the name that it is to
+ * get.
  */
 public final class PendingTables {
   /**
@@ -25,8 +26,8 @@ public final class PendingTables {
    */
   public record Pending(String name, StagedName staged, RelationId id, boolean holdsUncommitted) {
     /** What makes it a table like any other. */
-    public Definition.Alter renaming() {
-      return new Definition.Alter(staged.text(), false, List.of(new Alteration.Rename(name)));
+    public Definition.ChangeTables.Altered renaming() {
+      return new Definition.ChangeTables.Altered(id, List.of(new Alteration.Rename(name)));
     }
 
     private boolean isNeededBy(Definition definition) {
@@ -34,13 +35,12 @@ public final class PendingTables {
         case Definition.Create create -> isReadBy(create.relation());
         case Definition.Replace replace -> replace.views().stream().anyMatch(this::isReadBy);
         case Definition.ReplacePlain replace -> isReadBy(replace.view());
-        case Definition.Alter alter -> alter.table().equals(name);
         case Definition.ChangeAccess(AccessChange change) ->
             change instanceof AccessChange.Grant grant
                 && (grant.relations().isEmpty() || grant.relations().contains(name));
         case Definition.ChangeConnector(ConnectorChange change) ->
             change instanceof ConnectorChange.Create create && create.connector().uses(name);
-        case Definition.Drop _ -> false;
+        case Definition.Alter _, Definition.Drop _, Definition.ChangeTables _ -> false;
       };
     }
 

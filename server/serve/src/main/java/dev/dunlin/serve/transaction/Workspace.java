@@ -61,7 +61,9 @@ public final class Workspace implements AutoCloseable {
     draft.follow(table);
     draft.note(asBound);
     boolean hasNewIds = table.key().isEmpty() && mutation instanceof Mutation.Put;
-    Batch keys = hasNewIds ? mutation.rows().slice(0, 0) : mutation.rows();
+    // Joined values follow the columns, and must not be taken for one that has been added since.
+    Batch rows = AddedColumns.first(mutation.rows(), RowIds.stored(table).fields().size());
+    Batch keys = hasNewIds ? rows.slice(0, 0) : rows;
     KnownRows.Found own = draft.lookup(keys);
     Batch before =
         Batch.concat(

@@ -27,6 +27,7 @@ public final class Frontend implements AutoCloseable {
   private final ClientMemory.Share share;
 
   private boolean isClosed;
+  private long takenBytes;
 
   private final Deque<Message> ahead = new ArrayDeque<>();
   private @Nullable CompletableFuture<Message> reading;
@@ -38,16 +39,38 @@ public final class Frontend implements AutoCloseable {
 
   /** The next message. Throws {@link EOFException} if the client has closed the connection. */
   public Message next() throws IOException {
+    Message message = following();
+    takenBytes += bytesOf(message);
+    return message;
+  }
+
+  /** Waits for the next message, and leaves it to be read. */
+  public char nextType() throws IOException {
+    ahead.addFirst(following());
+    return ahead.getFirst().type();
+  }
+
+  /** The length of all the messages that {@link #next} has given. */
+  public long takenBytes() {
+    return takenBytes;
+  }
+
+  /** How many bytes the client is known to have sent by now, counted in the same way. */
+  public long arrivedBytes() throws IOException {
+    return takenBytes
+        + ahead.stream().mapToLong(Frontend::bytesOf).sum()
+        + (reading == null ? input.available() : 0);
+  }
+
+  private Message following() throws IOException {
     if (!ahead.isEmpty()) {
       return ahead.remove();
     }
     return reading == null ? read() : finish(reading);
   }
 
-  /** Waits for the next message, and leaves it to be read. */
-  public char nextType() throws IOException {
-    ahead.addFirst(next());
-    return ahead.getFirst().type();
+  private static long bytesOf(Message message) {
+    return 1L + Integer.BYTES + message.body().length;
   }
 
   /**

@@ -121,6 +121,7 @@ final class Definer {
                             || catalog.find(step.name()).isPresent();
                     case Definition.ReplacePlain _,
                         Definition.Alter _,
+                        Definition.ChangeTables _,
                         Definition.ChangeAccess _,
                         Definition.ChangeConnector _ ->
                         throw new IllegalArgumentException("no step is such: " + definition);

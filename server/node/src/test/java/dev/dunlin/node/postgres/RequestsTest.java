@@ -1,0 +1,187 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static dev.dunlin.node.postgres.WireClient.message;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a write_id covers, and that an error of a request is true of all its statements. */
+class RequestsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private static final String DEBIT = "UPDATE a SET n = n - 5 WHERE id = 1";
+  private static final String CREDIT = "UPDATE a SET n = n + 5 WHERE id = 2";
+
+  private Connection db;
+  private Connection other;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    db = CLUSTER.connect(0);
+    other = CLUSTER.connect(1);
+    run(db, "DROP TABLE IF EXISTS a CASCADE");
+    run(db, "CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT INTO a VALUES (1, 100), (2, 0)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    db.close();
+    other.close();
+  }
+
+  private List<String> balances() throws SQLException {
+    return rows(other, "SELECT n FROM a ORDER BY id");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"simple", "extended"})
+  void aNameCoversAllTheWritesThatAreSentTogether(String mode) throws SQLException {
+    for (int node = 0; node < 2; node++) {
+      try (Connection client = CLUSTER.connect(node, "&preferQueryMode=" + mode)) {
+        run(client, "SET write_id = '%s:1'".formatted(mode));
+        run(client, DEBIT + ";" + CREDIT);
+        run(
+            client,
+            "SET write_id = '%s:2'; %s; SET write_id = '%s:3'; %s"
+                .formatted(mode, DEBIT, mode, CREDIT));
+      }
+    }
+    assertThat(balances()).containsExactly("90", "10");
+  }
+
+  @Test
+  void noWriteRunsWithoutTheNameOfItsRequest() throws SQLException {
+    assertThat(stateOf(db, "SET write_id = 'v:1';" + DEBIT + ";" + CREDIT + " RETURNING _version"))
+        .isEqualTo("0A000");
+    assertThat(balances()).containsExactly("100", "0");
+    assertThat(
+            stateOf(
+                db,
+                "SET write_id = 'v:2';"
+                    + DEBIT
+                    + "; SHOW last_version; INSERT INTO a VALUES (3, 1)"))
+        .isEqualTo("0A000");
+    assertThat(balances()).containsExactly("95", "0");
+  }
+
+  @Test
+  void aNameOutlastsAnErrorThatIsRolledBackAndEndsWithItsBlock() throws SQLException {
+    for (Connection client : List.of(db, other)) {
+      assertThat(stateOf(client, "BEGIN; SET write_id = 'till:7'; SAVEPOINT s; SELECT 1 / 0"))
+          .isEqualTo("22012");
+      run(client, "ROLLBACK TO s;" + DEBIT + "; COMMIT");
+    }
+    assertThat(balances()).containsExactly("95", "0");
+    run(db, "BEGIN; SET write_id = 'till:8'; SELECT 1; COMMIT");
+    assertThat(rows(db, "SHOW write_id")).containsExactly("");
+  }
+
+  @Test
+  void aNameOutlastsTheErrorAfterWhichADriverPreparesAgain() throws SQLException {
+    try (Connection client = CLUSTER.connect(2, "&prepareThreshold=1");
+        PreparedStatement debit = client.prepareStatement(DEBIT + " RETURNING *")) {
+      run(client, "SET write_id = 'card:1'");
+      debit.execute();
+      run(other, "ALTER TABLE a ADD COLUMN note TEXT");
+      run(client, "SET write_id = 'card:2'");
+      debit.execute();
+      run(client, "SET write_id = 'card:2'");
+      debit.execute();
+    }
+    assertThat(balances()).containsExactly("90", "0");
+  }
+
+  @Test
+  void aNamedDefinitionIsMadeOnce() throws SQLException {
+    run(db, "SET write_id = 'job:1'; DROP TABLE a");
+    run(db, "RESET write_id; CREATE TABLE a AS SELECT 1 AS id, 7 AS n");
+    run(other, "SET write_id = 'job:1'; DROP TABLE a");
+    assertThat(balances()).containsExactly("7");
+    assertThat(stateOf(db, "BEGIN; SET write_id = 'job:2'; DROP TABLE a")).isEqualTo("0A000");
+    assertThat(stateOf(db, "ROLLBACK; SET write_id = 'job:3'; CREATE TABLE a AS SELECT 1"))
+        .isEqualTo("42P07");
+    run(db, "DROP TABLE a");
+    for (Connection client : List.of(db, other)) {
+      run(client, "SET write_id = 'job:3'; CREATE TABLE a AS SELECT 1");
+    }
+    assertThat(stateOf(db, "SET write_id = 'job:3'; DELETE FROM a")).isEqualTo("22023");
+  }
+
+  @Test
+  void aRequestThatTimesOutHasSavedNothing() throws SQLException {
+    int succeeded = 0;
+    for (int millis = 1; millis <= 12; millis++) {
+      run(db, "SET statement_timeout = 0");
+      try {
+        run(
+            db,
+            "DELETE FROM a WHERE id = 9; SET statement_timeout = %d; %s".formatted(millis, CREDIT));
+        succeeded++;
+      } catch (SQLException canceled) {
+        assertThat(canceled.getSQLState()).isEqualTo("57014");
+      }
+    }
+    assertThat(balances()).containsExactly("100", "" + 5 * succeeded);
+  }
+
+  @Test
+  void aPortalWhoseColumnsHaveChangedSavesNothing() throws Exception {
+    try (WireClient client = WireClient.started(CLUSTER.port(0))) {
+      client.send(
+          message('P', "s", DEBIT + " RETURNING *", (short) 0),
+          message('B', "p", "s", (short) 0, (short) 0, (short) 0),
+          message('H'));
+      assertThat(client.answer() + client.answer()).isEqualTo("12");
+      run(other, "ALTER TABLE a ADD COLUMN note TEXT");
+      assertThat(client.send(message('E', "p", 0), message('S')).answers())
+          .isEqualTo("E:0A000 Z:I");
+    }
+    assertThat(balances()).containsExactly("100", "0");
+  }
+
+  @Test
+  void aWriteInAPipelineSeesWhatWasSavedBeforeItWasSent() throws Exception {
+    try (WireClient client = WireClient.started(CLUSTER.port(0))) {
+      for (int id = 10; id < 30; id++) {
+        assertThat(flushed(client, CREDIT)).isEqualTo("C:UPDATE 1");
+        run(other, "INSERT INTO a VALUES (%d, 0)".formatted(id));
+        assertThat(flushed(client, "UPDATE a SET n = 1 WHERE id = " + id)).isEqualTo("C:UPDATE 1");
+        assertThat(client.send(message('S')).answers()).isEqualTo("Z:I");
+      }
+    }
+  }
+
+  @Test
+  void aWriteFromAQueryOfNoTableSeesWhatWasSavedBeforeIt() throws SQLException {
+    for (int round = 0; round < 20; round++) {
+      run(other, "DELETE FROM a WHERE id = 2");
+      run(db, "BEGIN");
+      assertThat(run(db, "INSERT INTO a SELECT * FROM (VALUES (2, 1)) v ON CONFLICT DO NOTHING"))
+          .isEqualTo(1);
+      run(db, "COMMIT");
+    }
+  }
+
+  private static String flushed(WireClient client, String sql) throws IOException {
+    client.send(
+        message('P', "", sql, (short) 0),
+        message('B', "", "", (short) 0, (short) 0, (short) 0),
+        message('E', "", 0),
+        message('H'));
+    assertThat(client.answer() + client.answer()).isEqualTo("12");
+    return client.answer();
+  }
+}

@@ -1,0 +1,182 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.number;
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Alteration;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** No table or row is lost to a transaction that does not commit. */
+class TransactionalDefinitionsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private Connection db;
+  private Connection other;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    db = CLUSTER.connect(0);
+    other = CLUSTER.connect(1);
+    run(db, "DROP TABLE IF EXISTS a, b, c CASCADE");
+    run(db, "CREATE TABLE a (id INT PRIMARY KEY, at TIMESTAMPTZ); CREATE TABLE b (id INT)");
+    run(db, "INSERT INTO a VALUES (1, now() - interval '1 day'); INSERT INTO b VALUES (2)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    db.close();
+    other.close();
+  }
+
+  private List<String> saved() throws SQLException {
+    return rows(other, "SELECT id FROM a UNION ALL SELECT id FROM b ORDER BY 1");
+  }
+
+  private Optional<TableOptions.Retention> retention() {
+    return ((Relation.Table) CLUSTER.catalog().find("a").orElseThrow()).options().retention();
+  }
+
+  @Test
+  void aTableThatIsDroppedAndCreatedAgainChangesOnlyAtTheCommit() throws SQLException {
+    String reload = "DROP TABLE a; DROP TABLE b; CREATE TABLE b (id INT); INSERT INTO b VALUES (7)";
+    assertThat(stateOf(db, reload + "; INSERT INTO b VALUES ('bad')")).isEqualTo("22P02");
+    run(db, "BEGIN;" + reload);
+    assertThat(rows(db, "TABLE b")).containsExactly("7");
+    assertThat(saved()).containsExactly("1", "2");
+    run(db, "ROLLBACK");
+    assertThat(saved()).containsExactly("1", "2");
+
+    run(db, "BEGIN;" + reload + "; ALTER TABLE b ADD COLUMN n INT DEFAULT 3; COMMIT");
+    assertThat(rows(other, "TABLE b")).containsExactly("7|3");
+    assertThat(stateOf(other, "TABLE a")).isEqualTo("42P01");
+  }
+
+  @Test
+  void noOtherDefinitionMakesADropTakeEffect() throws SQLException {
+    run(db, "BEGIN; DROP TABLE a; GRANT SELECT ON b TO PUBLIC; SAVEPOINT s");
+    assertThat(stateOf(db, "CREATE VIEW a AS TABLE b")).isEqualTo("0A000");
+    assertThat(stateOf(db, "ROLLBACK TO s; ALTER TABLE a ADD COLUMN n INT")).isEqualTo("42P01");
+    assertThat(stateOf(db, "ROLLBACK TO s; CREATE TABLE a (id INT); CREATE VIEW v AS TABLE a"))
+        .isEqualTo("0A000");
+    assertThat(saved()).containsExactly("1", "2");
+  }
+
+  @Test
+  void aNewTableHasNoGrantsOfTheOneThatItReplaces() throws SQLException {
+    run(db, "GRANT SELECT ON a TO PUBLIC");
+    run(db, "BEGIN; DROP TABLE a; CREATE TABLE a (id INT); COMMIT");
+    assertThat(rows(db, "TABLE dunlin.grants"))
+        .noneMatch(grant -> grant.matches("(.*\\|)?a(\\|.*)?"));
+  }
+
+  @Test
+  void aRetentionThatCouldRemoveRowsWaitsForTheCommit() throws SQLException {
+    String shorten = "BEGIN; ALTER TABLE a SET (event_time = 'at', retention = '1 hour')";
+    run(db, shorten);
+    assertThat(retention()).isEmpty();
+    run(db, "ROLLBACK");
+    run(db, shorten + "; ALTER TABLE a SET (retention = '2 days'); COMMIT");
+    assertThat(retention().orElseThrow().micros()).isEqualTo(TimeUnit.DAYS.toMicros(2));
+    assertThat(saved()).containsExactly("1", "2");
+  }
+
+  @Test
+  void aCommitDropsAndNamesInOneVersionAndNobodyResumesAcrossIt() throws SQLException {
+    run(db, "BEGIN; DROP TABLE b; CREATE TABLE b AS SELECT 9 AS id");
+    run(other, "INSERT INTO b VALUES (3)");
+    long before = number(other, "SHOW last_version");
+    run(db, "COMMIT");
+    assertThat(rows(other, "TABLE b")).containsExactly("9");
+    assertThat(
+            stateOf(
+                other, "BEGIN; DECLARE s CURSOR FOR SUBSCRIBE b AFTER " + before + "; FETCH 1 s"))
+        .isEqualTo("72000");
+  }
+
+  @Test
+  void aDropAndARenamingAreMadeTogetherOrNotAtAll() throws SQLException {
+    RelationId a = CLUSTER.catalog().find("a").orElseThrow().id();
+    RelationId b = CLUSTER.catalog().find("b").orElseThrow().id();
+    run(db, "CREATE TABLE c (id INT)");
+    Definition change =
+        new Definition.ChangeTables(
+            List.of(new Definition.ChangeTables.Dropped(a, false)),
+            List.of(new Definition.ChangeTables.Altered(b, List.of(new Alteration.Rename("c")))));
+    assertThatThrownBy(() -> CLUSTER.nodes().database(0).define(change).join())
+        .hasMessageContaining("already exists");
+    assertThat(saved()).containsExactly("1", "2");
+
+    run(db, "DROP TABLE a, c; CREATE TABLE a AS SELECT 5 AS id");
+    CLUSTER.nodes().database(0).define(change).join();
+    assertThat(rows(other, "TABLE a UNION ALL TABLE c ORDER BY 1")).containsExactly("2", "5");
+  }
+
+  @Test
+  void aCommitFailsIfABuildHasTakenItsName() throws Exception {
+    run(db, "BEGIN; CREATE TABLE c AS SELECT 1 AS id");
+    Relation b = CLUSTER.catalog().find("b").orElseThrow();
+    Relation view =
+        new Relation.View(
+            Relation.UNASSIGNED,
+            "c",
+            b.fields(),
+            Optional.empty(),
+            Relation.View.Text.NONE,
+            b.scan());
+    CompletableFuture<Database.Defined> built =
+        CLUSTER.nodes().database(0).define(new Definition.Create(view, false));
+    while (CLUSTER.nodes().database(0).viewStates().isEmpty() && !built.isDone()) {
+      Thread.onSpinWait();
+    }
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("42P07");
+    built.join();
+    run(db, "DROP MATERIALIZED VIEW c");
+  }
+
+  @Test
+  void aViewIsReplacedAfterItsTableIsDropped() throws SQLException {
+    run(db, "SET statement_timeout = '30s'");
+    run(db, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a");
+    String change =
+        "DROP TABLE a CASCADE; CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT sum(id) FROM b";
+    assertThat(stateOf(db, "BEGIN;" + change)).isEqualTo("0A000");
+    run(db, "ROLLBACK");
+    run(db, change);
+    assertThat(rows(other, "TABLE total")).containsExactly("2");
+  }
+
+  @Test
+  void aTableThatIsMadeFromAQueryHasItsRowsEvenIfItsNameWasJustDropped() throws Exception {
+    for (int round = 0; round < 5; round++) {
+      run(db, "CREATE TABLE IF NOT EXISTS c (id INT)");
+      Definition drop = new Definition.Drop(List.of("c"), Relation.Kind.TABLE, false, false);
+      CompletableFuture<Database.Defined> dropped = CLUSTER.nodes().database(0).define(drop);
+      try {
+        run(db, "CREATE TABLE c AS SELECT 2 AS id");
+        dropped.join();
+        assertThat(rows(other, "TABLE c")).containsExactly("2");
+      } catch (SQLException refused) {
+        assertThat(refused.getSQLState()).isEqualTo("42P07");
+        dropped.join();
+      }
+    }
+  }
+}
