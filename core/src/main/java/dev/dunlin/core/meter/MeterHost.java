@@ -64,6 +64,14 @@ public class MeterHost {
   }
 
   /**
+   * What one stage may hold of one epoch's rows on a shard, which has this part of the node's
+   * memory for recent changes.
+   */
+  public long passBytesMax(long recentBytesMax) {
+    return recentBytesMax;
+  }
+
+  /**
    * Tells the node's other shards what a meter has stopped, so that they need not find it out too.
    */
   public void noteStop(Object stop) {}
@@ -77,6 +85,17 @@ public class MeterHost {
   public boolean isBarred(int operator) {
     return false;
   }
+
+  /** Whether the node's replays have failed so often that it must give up its views. */
+  public boolean replaysTablesOnly() {
+    return false;
+  }
+
+  /** Operators are about to replay some input. */
+  public void noteReplay() {}
+
+  /** Nothing that the node may have had to replay will be replayed again. */
+  public void noteRecovered() {}
 
   /** Notes the operator that this thread is about to run, or with -1 that it runs none. */
   public void running(int operator) {}

@@ -10,7 +10,6 @@ import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -58,21 +57,6 @@ final class Blame {
         };
   }
 
-  /**
-   * Whether both sides of a join come from one table, as when rows are compared with their average.
-   */
-  static boolean joinsTableWithItself(Operator join, SharedPlan plan) {
-    List<List<RelationId>> tables =
-        join.step().inputs().stream()
-            .map(side ->
-                side.stream()
-                    .flatMap(arm ->
-                        plan.nodes().get(arm.source()).operator().lineage().tables().stream())
-                    .toList())
-            .toList();
-    return !Collections.disjoint(tables.getFirst(), tables.getLast());
-  }
-
   /** Counts rows that wait to go through an inlet. */
   void add(Inlet inlet, Batch rows) {
     long bytes = RowBytes.onHeap(rows);
@@ -84,15 +68,6 @@ final class Blame {
         rowsByOperator.addTo(operator, 1);
         bytesByOperator.addTo(operator, bytes / rows.size());
       }
-    }
-  }
-
-  /** Counts rows that wait to travel once for all of a shuffle's aggregates. */
-  void add(Shuffle shuffle, Batch rows) {
-    long bytes = RowBytes.onHeap(rows);
-    for (Feed feed : shuffle.feeds()) {
-      rowsByOperator.addTo(feed.target(), rows.size());
-      bytesByOperator.addTo(feed.target(), bytes);
     }
   }
 

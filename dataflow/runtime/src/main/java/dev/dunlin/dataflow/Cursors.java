@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import dev.dunlin.core.Arc;
 
 /** Decides which new feeds take their source's rows a slice at a time, and how far each has got. */
 final class Cursors {
@@ -89,6 +90,11 @@ final class Cursors {
 
   Tap newTap(Feed feed, boolean retiring) {
     return new Tap(feed, of(feed.source()), retiring);
+  }
+
+  /** A tap that carries nothing until those which begin now have carried all. */
+  Tap newTapAfterATurn(Feed feed) {
+    return new Tap(feed, of(feed.source()) + Arc.TURN, false);
   }
 
   /** Moves a source's cursor, but no further than its taps need. Gives those that are finished. */

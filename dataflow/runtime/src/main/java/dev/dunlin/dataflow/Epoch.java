@@ -22,6 +22,9 @@ final class Epoch {
   /** What each stage has been sent, from its delivery until it begins. */
   final @Nullable List<Section>[] delivered;
 
+  /** What its stages have sent. It is counted only while there are scans. */
+  long sentBytes;
+
   private final @Nullable Outbox[] outboxes;
   private final int[] upstreamLeft;
   private int stagesLeft;
@@ -70,6 +73,19 @@ final class Epoch {
     return has(fillsBefore.filling(), operator) || has(plan.fills().filling(), operator);
   }
 
+  /** Whether an operator is new or being filled, and no live view reads it. */
+  boolean isBuilding(int operator) {
+    return operator >= firstNewOperator
+        || has(fillsBefore.unready(), operator)
+        || has(plan.fills().unready(), operator);
+  }
+
+  /** Whether a scan has moved since the epoch before. */
+  boolean hasStep() {
+    return fillsBefore.cursors().entrySet().stream()
+        .anyMatch(scan -> scan.getValue() != plan.fills().cursorOf(scan.getKey()));
+  }
+
   private static boolean has(Set<Integer> operators, int operator) {
     return !operators.isEmpty() && operators.contains(operator);
   }
@@ -99,10 +115,12 @@ final class Epoch {
       if (--upstreamLeft[next] == 0) {
         Outbox outbox = outboxes[next];
         outboxes[next] = null;
+        List<Section> sections = outbox == null ? List.of() : outbox.sections();
+        if (!fillsBefore.cursors().isEmpty()) {
+          sentBytes += sections.stream().mapToLong(each -> HeldRows.bytesOf(each.rows())).sum();
+        }
         shard.send(
-            Stage.routeInto(next),
-            number,
-            outbox == null ? List.of() : Bundles.pack(outbox.sections(), plan));
+            Stage.routeInto(next), number, outbox == null ? List.of() : Bundles.pack(sections, plan));
       }
     }
     shard.stageFinished(stage.number(), number);

@@ -49,6 +49,7 @@ final class FeedIndexes {
 
   private static Optional<Fanout<Inlet>> patch(Compiled old, List<Feed> feeds) {
     int changesLeft = feeds.size() / PATCH_ONE_IN;
+    int width = widthRead(feeds);
     BitSet gone = new BitSet();
     List<Feed> added = new ArrayList<>();
     int before = 0;
@@ -58,8 +59,7 @@ final class FeedIndexes {
       if (order == 0) {
         before++;
         after++;
-      } else if (--changesLeft < 0 || (order < 0 && old.feeds().get(before).isOpenEnded())) {
-        // An index would go on computing a slow expression for a feed that is gone.
+      } else if (--changesLeft < 0 || (order < 0 && !mayStay(old.feeds().get(before), width))) {
         return Optional.empty();
       } else if (order < 0) {
         gone.set(before++);
@@ -68,6 +68,20 @@ final class FeedIndexes {
       }
     }
     return Optional.of(old.fanout().patched(gone, added.isEmpty() ? null : Feed.fanout(added)));
+  }
+
+  /**
+   * An index goes on computing its value for a feed that is gone. That must not be slow. And the
+   * feed may be of a later plan, whose rows have columns that those of this one lack.
+   */
+  private static boolean mayStay(Feed gone, int width) {
+    return !gone.isOpenEnded() && widthRead(List.of(gone)) <= width;
+  }
+
+  private static int widthRead(List<Feed> feeds) {
+    BitSet read = new BitSet();
+    feeds.forEach(feed -> feed.addInputsTo(read));
+    return read.length();
   }
 
   private static int numberAt(List<Feed> feeds, int place) {

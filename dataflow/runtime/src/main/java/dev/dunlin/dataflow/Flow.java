@@ -30,6 +30,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.plan.Relation;
 
 /**
  * Schedules one shard's stages. A plan with other operators or readers is a barrier: the shard
@@ -71,6 +73,14 @@ final class Flow implements ShardFlow {
   private boolean isHurried;
   private boolean hasStageFinished;
   private long cacheBytes;
+
+  /** Earlier epochs were closed in an earlier term, so the shard may be replaying them. */
+  private long firstLive;
+
+  private Survey.ScanStep lastStep = new Survey.ScanStep(0, 0);
+
+  /** What the last epoch with no step of a scan has sent. */
+  private long ordinaryBytes;
 
   /** Set while later epochs are open, for readers on other threads. */
   private volatile @Nullable Progress progress;
@@ -213,6 +223,20 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public void beginTerm(long firstLiveEpoch, boolean isShadow) {
+    firstLive = firstLiveEpoch;
+    overruns.setShadow(isShadow);
+    overruns.publish(plan);
+  }
+
+  @Override
+  public void safe(long cut) {
+    if (firstLive > 0 && cut >= firstLive - 1) {
+      MeterHost.current().noteRecovered();
+    }
+  }
+
+  @Override
   public void setHurried(boolean hurried) {
     isHurried = hurried;
   }
@@ -298,6 +322,7 @@ final class Flow implements ShardFlow {
         hotValues,
         advisor,
         busyJoins,
+        lastStep,
         measure);
   }
 
@@ -438,6 +463,7 @@ final class Flow implements ShardFlow {
     }
     epoch.delivered[stage] = null;
     StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, backlog, halts, shard);
+    bar(pass, !sections.isEmpty() || !epoch.tableChanges.isEmpty() || epoch.hasStep());
     hotValues.add(sections, epoch.plan);
     busyJoins.add(sections, epoch.plan);
     advisor.add(sections);
@@ -453,6 +479,37 @@ final class Flow implements ShardFlow {
     return pass;
   }
 
+  /** Views follow from tables, so any operator may be halted, and its views built again. */
+  private void bar(StagePass pass, boolean hasInput) {
+    long epoch = pass.epoch().number;
+    if (shard.isDistrusted(epoch, Relation.View.FIRST_PLAN_VERSION)) {
+      pass.bar(
+          operator ->
+              !(operator.step() instanceof Step.Table)
+                  && shard.isDistrusted(epoch, operator.planVersion()),
+          Overrun.Kind.UPGRADE);
+    }
+    MeterHost host = MeterHost.current();
+    if (epoch < firstLive && !overruns.isShadow()) {
+      if (host.replaysTablesOnly()) {
+        pass.bar(_ -> true, Overrun.Kind.RECOVERY);
+      } else if (hasInput) {
+        host.noteReplay();
+      }
+    }
+  }
+
+  private void weighStep(Epoch epoch) {
+    if (epoch.hasStep()) {
+      long bytesMax = MeterHost.current().passBytesMax(shard.recentBytesMax());
+      lastStep =
+          new Survey.ScanStep(
+              epoch.number, (double) Math.max(0, epoch.sentBytes - ordinaryBytes) / (double) bytesMax);
+    } else {
+      ordinaryBytes = epoch.sentBytes;
+    }
+  }
+
   private void finish(Cursor cursor, Epoch epoch) {
     cursor.pass = null;
     cursor.epoch++;
@@ -463,6 +520,7 @@ final class Flow implements ShardFlow {
     epoch.finish(cursor.stage, shard);
     if (epoch.isFinished()) {
       open.removeFirst();
+      weighStep(epoch);
       finishedPlan = epoch.plan;
       finishedCut = shard.state().isCut(epoch.number) ? epoch.number : finishedCut;
       shard.epochFinished(epoch.number);

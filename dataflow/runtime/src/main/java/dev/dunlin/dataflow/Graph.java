@@ -59,6 +59,8 @@ final class Graph implements Normaliser.Operators {
   /** That of the view which is being added. */
   private int planVersion;
 
+  private boolean isInSlices;
+
   SharedPlan plan() {
     joinMoves.widen(_ -> true);
     return new SharedPlan(
@@ -163,6 +165,13 @@ final class Graph implements Normaliser.Operators {
     planVersion = version;
   }
 
+  /** Makes a change that shares no join which has rows, and fills the sides of its own in turn. */
+  void inSlices(Runnable change) {
+    isInSlices = true;
+    change.run();
+    isInSlices = false;
+  }
+
   void markUncopyable(RelationId table) {
     uncopyable.add(table);
   }
@@ -204,6 +213,9 @@ final class Graph implements Normaliser.Operators {
    */
   private boolean takesNewReaders(int number) {
     Operator operator = nodes.get(number).operator();
+    if (isInSlices && operator.step() instanceof Step.Join && !operator.isArrangement()) {
+      return cursors.isUnplanned(number);
+    }
     return planVersion == Relation.View.FIRST_PLAN_VERSION
         || !(operator.step() instanceof Step.Join join)
         || (!join.isOfFirstPlanVersion()
@@ -504,8 +516,13 @@ final class Graph implements Normaliser.Operators {
             others.removeIf(number -> number == operator.number());
             return others.isEmpty() ? null : others;
           });
-    } else {
-      numbers.remove(operator.step(), operator.number());
+    } else if (numbers.remove(operator.step(), operator.number())
+        && operator.step() instanceof Step.Join) {
+      // A graph that is read from a recap offers the newest of the equal joins, and so must this.
+      nodes.values().stream()
+          .map(Node::operator)
+          .filter(other -> !other.isFrozen() && other.step().equals(operator.step()))
+          .forEach(this::offerForSharing);
     }
     if (operator.step() instanceof Step.Table table) {
       tables.remove(table.scan().relation());
@@ -518,8 +535,31 @@ final class Graph implements Normaliser.Operators {
     for (Feed feed : feeds) {
       joinMoves.mayWiden(feed.source());
       Node source = nodes.get(feed.source());
-      update(needsTap(feed) ? source.with(cursors.newTap(feed, false)) : source.with(feed));
+      if (!needsTap(feed)) {
+        update(source.with(feed));
+      } else if (isInSlices && needsOtherSideFirst(feed)) {
+        update(source.with(cursors.newTapAfterATurn(feed)));
+      } else {
+        update(source.with(cursors.newTap(feed, false)));
+      }
     }
+  }
+
+  /**
+   * Whether a feed brings a join's many side from a table that its other side comes from too. In
+   * one scan, each step could revise all rows of the earlier ones.
+   */
+  private boolean needsOtherSideFirst(Feed feed) {
+    Node target = nodes.get(feed.target());
+    if (!(target.operator().step() instanceof Step.Join join)
+        || !(feed.inlet() instanceof Inlet.JoinSide inlet)
+        || inlet.side() != new JoinInputs(target, nodes).manySide()) {
+      return false;
+    }
+    Set<RelationId> own = nodes.get(feed.source()).operator().lineage().tables();
+    return join.inputs().get(1 - inlet.side()).stream()
+        .flatMap(arm -> nodes.get(arm.source()).operator().lineage().tables().stream())
+        .anyMatch(own::contains);
   }
 
   void disconnect(List<Feed> feeds) {

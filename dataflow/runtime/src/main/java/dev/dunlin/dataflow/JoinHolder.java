@@ -344,10 +344,11 @@ final class JoinHolder implements Multiplier {
   }
 
   /**
-   * Rows with NULL in the columns that nothing reads any more, so that revisions of those cancel.
+   * Rows with NULL in the columns that nothing reads in this epoch, so that revisions of those
+   * cancel. So does a side that is sent again with more columns, for a build that has yet to begin.
    */
   private Batch withoutUnread(int side, JoinStores stores, Batch rows) {
-    BitSet read = JoinInputs.columnsOf(step, side, running.node.columnsRead());
+    BitSet read = JoinInputs.columnsOf(step, side, running.node.columnsReadAt(running.cursor));
     List<Integer> places =
         stores.placesOf(read.stream().filter(at -> !stores.omitted.get(at)).boxed().toList());
     return JoinStores.padded(rows.withColumns(rows.columns(places)), places, stores.types);

@@ -174,6 +174,18 @@ final class Node {
     return columnsRead;
   }
 
+  /** The same, but without the taps that carry no row when the cursor is here. */
+  BitSet columnsReadAt(long cursor) {
+    if (taps.isEmpty()) {
+      return columnsRead();
+    }
+    BitSet read = new BitSet();
+    allFeeds().stream()
+        .filter(feed -> !arcOf(feed, cursor).isEmpty())
+        .forEach(feed -> feed.addInputsTo(read));
+    return read;
+  }
+
   synchronized List<Bundle> bundles() {
     if (bundles == null) {
       bundles =

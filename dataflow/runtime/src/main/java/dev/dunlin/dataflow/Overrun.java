@@ -19,8 +19,14 @@ public sealed interface Overrun {
     /** Its views are gone in a later epoch, so nobody needs the rest of its work. */
     ABANDONED,
 
-    /** A correction sends it more rows than fit in memory. Its views are then built again. */
-    LARGE_CORRECTION
+    /** One epoch brings it more rows than fit in memory. Its views are then built again. */
+    FLOOD,
+
+    /** The node has stopped again and again in a replay, and now replays only its tables. */
+    RECOVERY,
+
+    /** An earlier release stored its state, which may be wrong. */
+    UPGRADE
   }
 
   /** An operator that views are read from lacks this epoch and all later ones. */

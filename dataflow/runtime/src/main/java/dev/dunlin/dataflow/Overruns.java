@@ -36,12 +36,13 @@ final class Overruns {
 
   private final Halts halts;
   private final List<Epoch> open;
-  private final Map<Integer, Overrun.Kind> stoppedTargets = new HashMap<>();
+  private final Map<Integer, Overrun.Kind> stoppedTargets = new TreeMap<>();
   private final Map<RelationId, Overrun.Kind> stoppedViews = new TreeMap<>();
   private final Map<Integer, Streak> streaks = new HashMap<>();
   private final List<Burst> bursts = new ArrayList<>();
   private List<Object> stopsSeen = List.of();
   private volatile List<Overrun> found = List.of();
+  private boolean isShadow;
 
   /** {@code open} is the flow's own list of its open epochs. */
   Overruns(Halts halts, List<Epoch> open) {
@@ -54,17 +55,31 @@ final class Overruns {
     return found;
   }
 
+  /** What a shadow's meters find must not reach the views, which its owner may run well. */
+  void setShadow(boolean shadow) {
+    isShadow = shadow;
+  }
+
+  boolean isShadow() {
+    return isShadow;
+  }
+
+  /** A shadow also reports what no view has felt yet, and so starts over before it takes over. */
   void publish(SharedPlan plan) {
-    if (found.isEmpty() && stoppedViews.isEmpty() && halts.operators().isEmpty()) {
+    if (found.isEmpty() && !hasStoppedAny() && halts.operators().isEmpty()) {
       return;
     }
     List<Overrun> all = new ArrayList<>();
+    if (isShadow) {
+      stoppedTargets.forEach(
+          (target, kind) -> all.add(new Overrun.OfOperator(target, Halts.NEVER, kind)));
+    }
     for (int operator : halts.operators()) {
       Overrun.Kind kind = halts.kindOf(operator);
       // The survey reports a blown fuse, once its epoch has finished.
       if (kind != Overrun.Kind.BURST
           && plan.takesInput(operator)
-          && plan.nodes().get(operator).viewCount() > 0) {
+          && (isShadow || plan.nodes().get(operator).viewCount() > 0)) {
         all.add(new Overrun.OfOperator(operator, halts.firstEpochOf(operator), kind));
       }
     }
@@ -156,7 +171,10 @@ final class Overruns {
    */
   boolean isAbandoned(int operator, SharedPlan plan) {
     SharedPlan later = open.getLast().plan;
+    // A threshold or a helper also leaves the plan while the aggregates that it feeds live on.
     return later.nodes().find(operator) == null
+        && plan.downstream(List.of(operator)).stream()
+            .allMatch(reached -> later.nodes().find(reached) == null)
         && later.views().values().stream()
             .allMatch(
                 view -> plan.views().find(view.id().number()) != null && plan.isBuilt(view.id()));

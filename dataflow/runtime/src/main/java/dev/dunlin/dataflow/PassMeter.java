@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.normal.Step;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Meters one {@link StagePass}, and halts what takes too much. Each limit grows with the rows that
- * the pass is given, so work that is merely large goes on.
+ * the pass is given, so work that is merely large goes on, as long as it {@linkplain HeldRows fits
+ * in memory}.
  *
  * <p>Clocks and heaps differ, so a replay may halt elsewhere or not at all. No answer rests on
  * that: a parcel that lacks an operator's rows always carries the order to halt it. See {@link
@@ -65,9 +65,6 @@ final class PassMeter extends Meter {
   private static final long NO_LONG_VALUE = Long.MAX_VALUE;
 
   private static final long FIRST_WEIGHING_ROWS = 32_768;
-
-  /** A view with less than this part of its limit has no share in the blame for a correction. */
-  private static final int CORRECTION_PART = 16;
 
   /** How far some calls are over what they may always take. */
   private static final class Debts {
@@ -119,6 +116,7 @@ final class PassMeter extends Meter {
   private final Epoch epoch;
   private final Overruns overruns;
   private final Consumer<BiFunction<Integer, Batch, Batch>> waiting;
+  private final HeldRows held;
   private final Debts callNanos = new Debts();
   private final Debts callBytes = new Debts();
 
@@ -150,7 +148,12 @@ final class PassMeter extends Meter {
    * {@code waiting} shows the rows that the pass has sent and that have not left, by lane, and
    * keeps those that it is given back.
    */
-  PassMeter(Epoch epoch, Overruns overruns, Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
+  PassMeter(
+      Epoch epoch,
+      Overruns overruns,
+      long recentBytesMax,
+      Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
+    held = new HeldRows(epoch, host.passBytesMax(recentBytesMax), waiting);
     this.waiting = waiting;
     this.epoch = epoch;
     this.overruns = overruns;
@@ -200,8 +203,9 @@ final class PassMeter extends Meter {
     return wasOver;
   }
 
-  void countInput(long rows) {
-    inputRows += rows;
+  void countInput(Running taker, Batch rows) {
+    inputRows += rows.size();
+    held.allowFor(taker, rows);
   }
 
   /** Counts rows that an operator which does not multiply gives, or that one which does holds. */
@@ -213,16 +217,34 @@ final class PassMeter extends Meter {
   Batch send(Inlet inlet, Batch rows) {
     sentRows += rows.size();
     boolean multiplies = sentRows > ROWS_FACTOR * sourceRows;
-    if (sentRows > weighAtRows && (multiplies || isCorrecting())) {
+    if (multiplies && (sentRows > weighAtRows || held.mayBeTooMany())) {
       weighAtRows = sentRows + sentRows / 2;
-      if (multiplies) {
-        weigh();
-      }
-      if (isCorrecting()) {
-        weighCorrection();
+      weigh();
+    }
+    // These rows are weighed before the next join them, once they have had the chance to fold.
+    haltFlooded();
+    Batch wanted = wanted(inlet, rows);
+    held.countSent(wanted);
+    return wanted;
+  }
+
+  /** Whether a view's subscribers are still to get its changes, of which these are some. */
+  boolean mayShow(ViewPlan view, Batch changes) {
+    if (!isStopped(view) && !held.tryShow(view.id(), changes)) {
+      overruns.stopView(view.id(), Overrun.Kind.FLOOD);
+    }
+    return !isStopped(view);
+  }
+
+  /** Halts the operators with the most rows, if the pass holds more than it may. */
+  void haltFlooded() {
+    if (held.mayBeTooMany()) {
+      List<Integer> flooded = held.weigh();
+      flooded.forEach(target -> order(target, Overrun.Kind.FLOOD));
+      if (!flooded.isEmpty()) {
+        discardUnwanted();
       }
     }
-    return wanted(inlet, rows);
   }
 
   /** Whether it has ordered the targets of all these feeds to halt. */
@@ -364,7 +386,7 @@ final class PassMeter extends Meter {
   private void order(int target, Overrun.Kind kind) {
     if (!ordered.get(target)) {
       ordered.set(target);
-      if (overruns.stopTarget(target, kind)) {
+      if (overruns.stopTarget(target, kind) && !overruns.isShadow()) {
         host.noteStop(new Overruns.Stop(target, kind));
       }
       epoch
@@ -412,44 +434,6 @@ final class PassMeter extends Meter {
                     ? Shuffle.of(lane, epoch.plan.nodes()).inlet()
                     : epoch.plan.inletsByLane().get(lane),
                 rows));
-  }
-
-  /**
-   * Whether a join is giving far more rows than came, as when one with millions of partners is
-   * corrected. A parcel is whole in memory at both ends, but a build takes any number of rows in
-   * slices.
-   */
-  private boolean isCorrecting() {
-    return operator != null
-        && operator.node.operator().step() instanceof Step.Join
-        && sourceRows > ROWS_FACTOR * inputRows
-        && epoch.handouts(operator.node.operator().stage()).isEmpty();
-  }
-
-  private void weighCorrection() {
-    Blame blame = new Blame();
-    long[] heldBytes = {0};
-    waiting.accept((lane, rows) -> {
-      if (Shuffle.hasLane(lane)) {
-        blame.add(Shuffle.of(lane, epoch.plan.nodes()), rows);
-      } else if (lane != Halts.LANE) {
-        blame.add(epoch.plan.inletsByLane().get(lane), rows);
-      }
-      heldBytes[0] += RowBytes.onHeap(rows);
-      return rows;
-    });
-    long bytesMax = host.viewBytesMax();
-    if (heldBytes[0] > bytesMax) {
-      // If each new row does the same again, no build would help.
-      Overrun.Kind kind =
-          Blame.joinsTableWithItself(requireNonNull(operator).node.operator(), epoch.plan)
-              ? Overrun.Kind.FALLS_BEHIND
-              : Overrun.Kind.LARGE_CORRECTION;
-      blame
-          .flooded(epoch.plan, 0, (_, bytes) -> bytes > bytesMax / CORRECTION_PART)
-          .forEach(target -> order(target, kind));
-      discardUnwanted();
-    }
   }
 
   /** Some rows, less those that are only for operators which this pass has ordered to halt. */

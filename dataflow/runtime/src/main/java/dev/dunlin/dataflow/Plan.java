@@ -38,12 +38,6 @@ public interface Plan {
 
   boolean readsLargeTable(RelationId view);
 
-  /**
-   * The tables whose sizes say how long a scan of an aggregate's input is. Other operators have
-   * none.
-   */
-  Set<RelationId> tablesOfAggregate(int operator);
-
   /** The scans that builds wait for, but for those of operators that are still being built. */
   List<Scan> scans();
 

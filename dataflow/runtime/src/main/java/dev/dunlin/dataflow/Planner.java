@@ -37,6 +37,15 @@ public interface Planner {
    */
   void addFilteringFirst(Relation.View view);
 
+  /**
+   * As {@link #addFilteringFirst}, but the view shares no join that has rows, and takes all its
+   * tables a slice at a time. A shared join gives a new reader all rows of one key at once.
+   */
+  void addInSlices(Relation.View view);
+
+  /** Adds a view with no rows, or puts that in place of the one with its id. */
+  void addSuspended(Relation.View view, Suspension suspension);
+
   /** Whether {@link #addFilteringFirst} would have planned a view otherwise. */
   boolean filtersLate(RelationId view);
 

@@ -22,6 +22,9 @@ final class Running {
   /** The operator and its readers in the plan that the shard now runs. */
   Node node;
 
+  /** Where its scan is in the epoch whose input it has. */
+  long cursor;
+
   /** Whether its stage has it in the queue of operators with input. */
   boolean queued;
 

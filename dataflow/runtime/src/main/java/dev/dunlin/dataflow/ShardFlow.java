@@ -38,6 +38,19 @@ public interface ShardFlow {
       return Offload.NONE;
     }
 
+    /** Its part of what the node may hold of recent changes. */
+    default long recentBytesMax() {
+      return Long.MAX_VALUE / 4;
+    }
+
+    /**
+     * Whether the state of operators that were made under a plan version may be wrong as an open
+     * epoch begins. They halt. Whatever holds for one version must hold for the earlier ones.
+     */
+    default boolean isDistrusted(long epoch, int planVersion) {
+      return false;
+    }
+
     /** The part of the ring that it holds, from 0 to 1. */
     double ringShare();
 
@@ -92,6 +105,16 @@ public interface ShardFlow {
 
   /** Works for about a millisecond's worth of rows, and says whether there is more to do now. */
   boolean advance();
+
+  /**
+   * The shard goes on in a new routing term.
+   *
+   * @param firstLiveEpoch the first that no shard had closed by then
+   */
+  void beginTerm(long firstLiveEpoch, boolean isShadow);
+
+  /** No shard will replay this epoch, or an earlier one. */
+  void safe(long cut);
 
   /**
    * While it is hurried, {@link #advance} takes the oldest epochs first, and leaves all that no

@@ -53,7 +53,7 @@ record SharedPlan(
         Tap tap = source.taps().find(feed.number());
         leastDone.merge(
             Cursors.revisesMuch(source.operator().step(), target.step()),
-            tap == null ? Arc.TURN : fills.cursorOf(feed.source()) - tap.start(),
+            tap == null ? Arc.TURN : Math.max(0, fills.cursorOf(feed.source()) - tap.start()),
             Math::min);
         unvisited.add(feed.source());
       }
@@ -80,29 +80,6 @@ record SharedPlan(
   @Override
   public boolean readsLargeTable(RelationId view) {
     return nodes.get(tailOf(view)).operator().lineage().tables().stream().anyMatch(this::isLarge);
-  }
-
-  @Override
-  public Set<RelationId> tablesOfAggregate(int operator) {
-    Node node = nodes.find(operator);
-    return node != null && node.operator().step() instanceof Step.Aggregate step
-        ? scannedTables(step.input())
-        : Set.of();
-  }
-
-  /** A join that does not multiply is scanned by its many side. */
-  private Set<RelationId> scannedTables(List<Arm> input) {
-    Set<RelationId> tables = new TreeSet<>();
-    for (Arm arm : input) {
-      Operator source = nodes.get(arm.source()).operator();
-      tables.addAll(
-          source.step() instanceof Step.Join join
-                  && !source.lineage().amplified()
-                  && join.kind() == Rel.JoinKind.INNER
-              ? scannedTables(source.lineage().arcsByLeft(join) ? join.left() : join.right())
-              : source.lineage().tables());
-    }
-    return tables;
   }
 
   @Override

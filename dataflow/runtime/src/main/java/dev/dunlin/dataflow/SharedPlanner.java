@@ -25,6 +25,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import dev.dunlin.core.Type;
 
 /** Builds the shared plan: each view is a stateless tail on a graph of shared operators. */
 public final class SharedPlanner implements Planner {
@@ -84,6 +85,27 @@ public final class SharedPlanner implements Planner {
   @Override
   public void addFilteringFirst(Relation.View view) {
     add(view, join -> !graph.lineage(join).multiplies());
+  }
+
+  @Override
+  public void addInSlices(Relation.View view) {
+    Rels.relations(view.query()).forEach(input -> tablesOf(input).forEach(this::markLarge));
+    graph.inSlices(() -> addFilteringFirst(view));
+  }
+
+  private Set<RelationId> tablesOf(RelationId relation) {
+    ViewPlan view = graph.views().find(relation.number());
+    return view == null
+        ? Set.of(relation)
+        : graph.nodes().get(view.tail().source()).operator().lineage().tables();
+  }
+
+  @Override
+  public void addSuspended(Relation.View view, Suspension suspension) {
+    inputs.put(view.id(), Rels.relations(view.query()));
+    graph.usePlanVersion(view.planVersion());
+    suspend(view.id(), noRows(view.query().types()), suspension.withoutRows());
+    plan = null;
   }
 
   @Override
@@ -221,11 +243,16 @@ public final class SharedPlanner implements Planner {
   }
 
   private void suspend(ViewPlan view, Suspension suspension) {
-    Arm tail =
-        suspension.keepsRows()
-            ? view.tail()
-            : graph.share(new Step.Constants(new Rel.Values(Arm.types(view.arms()), List.of())));
-    graph.addView(new ViewPlan(view.id(), List.of(tail), tail, Optional.of(suspension)));
+    Arm tail = suspension.keepsRows() ? view.tail() : noRows(Arm.types(view.arms()));
+    suspend(view.id(), tail, suspension);
+  }
+
+  private void suspend(RelationId view, Arm tail, Suspension suspension) {
+    graph.addView(new ViewPlan(view, List.of(tail), tail, Optional.of(suspension)));
+  }
+
+  private Arm noRows(List<Type> types) {
+    return graph.share(new Step.Constants(new Rel.Values(types, List.of())));
   }
 
   @Override

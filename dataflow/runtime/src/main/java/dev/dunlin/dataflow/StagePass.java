@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import dev.dunlin.dataflow.normal.Step;
 
 /** One stage's work on one epoch, on one shard. */
 final class StagePass {
@@ -32,7 +33,6 @@ final class StagePass {
   private final Halts halts;
   private final ShardFlow.Shard shard;
   private final PassMeter meter;
-  private final InPlaceWrites inPlace;
   private final Stage stage;
   private final Deque<Running> queue = new ArrayDeque<>();
   private final Fanout.Sink<Inlet> sink = new Sender();
@@ -60,12 +60,25 @@ final class StagePass {
     this.halts = halts;
     this.shard = shard;
     this.stage = stage;
-    inPlace = new InPlaceWrites(epoch, operators, shard);
-    meter = new PassMeter(epoch, overruns, this::reviewHeld);
+    meter = new PassMeter(epoch, overruns, shard.recentBytesMax(), this::reviewHeld);
   }
 
   Epoch epoch() {
     return epoch;
+  }
+
+  /** Halts some of the stage's operators before they have done anything in this epoch. */
+  void bar(Predicate<Operator> isBarred, Overrun.Kind kind) {
+    for (Node node : epoch.plan.nodes().values()) {
+      Operator operator = node.operator();
+      // Suspended views are read from these two kinds, which do no work.
+      if (operator.stage() == stage.number()
+          && !operator.isFrozen()
+          && !(operator.step() instanceof Step.Constants)
+          && isBarred.test(operator)) {
+        halt(operators.get(operator.number()), kind);
+      }
+    }
   }
 
   /**
@@ -142,7 +155,8 @@ final class StagePass {
   }
 
   void add(Running operator, int part, Batch rows) {
-    meter.countInput(rows.size());
+    meter.countInput(operator, rows);
+    operator.cursor = epoch.plan.fills().cursorOf(operator.number);
     operator.holder.add(part, rows);
     operator.rowCount += rows.size();
     workRows += rows.size();
@@ -202,9 +216,6 @@ final class StagePass {
     if (afterThresholds != null && queue.isEmpty()) {
       beginOthers(afterThresholds);
     }
-    if (isFinished()) {
-      inPlace.flush();
-    }
     return done;
   }
 
@@ -238,6 +249,7 @@ final class StagePass {
       return false;
     }
     boolean more = meter.enter(operator) && slice.getAsBoolean();
+    meter.haltFlooded();
     Overrun.Kind overrun = meter.leave(operator, more);
     if (overrun != null) {
       fuse = null;
@@ -250,6 +262,9 @@ final class StagePass {
 
   private void reviewHeld(BiFunction<Integer, Batch, Batch> review) {
     stage.downstream().forEach(next -> epoch.outbox(next).reviewHeld(review));
+    if (afterThresholds != null) {
+      epoch.outbox(stage.number()).reviewHeld(review);
+    }
     if (fuse != null) {
       fuse.reviewHeld(review);
     }
@@ -392,7 +407,13 @@ final class StagePass {
 
   private void show(List<ViewPlan> views, Batch changes) {
     for (ViewPlan view : views) {
-      view.derive(changes, rows -> shard.changed(view.id(), epoch.number, rows));
+      view.derive(
+          changes,
+          rows -> {
+            if (meter.mayShow(view, rows)) {
+              shard.changed(view.id(), epoch.number, rows);
+            }
+          });
       if (meter.isStopped(view)) {
         showHalt(view);
       }
@@ -411,8 +432,6 @@ final class StagePass {
       if (!wanted.isEmpty() && !halts.has(side.join())) {
         add(reader, side.part(), wanted);
       }
-    } else if (fuse == null && inlet instanceof Inlet.Rows kept) {
-      inPlace.add(kept, rows);
     } else if (fuse == null) {
       epoch.outbox(inlet.stage()).add(inlet, rows);
     } else {
@@ -436,7 +455,7 @@ final class StagePass {
           && partials.tryFold(matches, folder, section -> sendFolded(partials, section))) {
         workRows += matches.rowCount();
       } else {
-        send(inlet, matches.toBatch());
+        matches.forEachBatch(rows -> send(inlet, rows));
       }
     }
 

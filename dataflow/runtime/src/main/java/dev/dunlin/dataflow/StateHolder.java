@@ -98,9 +98,7 @@ class StateHolder implements Holder {
   @Override
   public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
     List<Integer> columns = operator.lineage().arcColumns();
-    // An earlier stage may have written a later epoch's kept rows in place.
-    Stores before =
-        operator.step() instanceof Step.Keep ? new Stores.Draft(parts, epoch - 1) : live(epoch);
+    Stores before = live(epoch);
     if (columns.size() == keyCount) {
       state.snapshot(before, arc, rows);
     } else {

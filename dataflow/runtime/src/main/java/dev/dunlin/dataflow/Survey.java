@@ -29,7 +29,15 @@ public record Survey(
     Map<Integer, Long> bytes,
     List<Join> joins,
     Optional<Values> values,
-    List<ThresholdStep> thresholds) {
+    List<ThresholdStep> thresholds,
+    ScanStep lastStep) {
+  /**
+   * An epoch in which scans have moved.
+   *
+   * @param load what that has added to the epoch's rows, as a share of what one pass may hold
+   */
+  public record ScanStep(long epoch, double load) {}
+
   /** A {@link Planner#moveThreshold} that would gain, and how many rows speak for it. */
   public record ThresholdStep(int operator, ThresholdOrder order, long leadRows) {}
 
@@ -68,6 +76,7 @@ public record Survey(
       HotValues hotValues,
       ThresholdAdvisor advisor,
       BusyJoins busyJoins,
+      ScanStep lastStep,
       boolean measure) {
     List<RelationId> passed =
         plan.fills().onTrial().stream()
@@ -84,7 +93,8 @@ public record Survey(
             new TreeMap<>(),
             new ArrayList<>(),
             hotValues.survey(plan),
-            advisor.survey(plan, operators));
+            advisor.survey(plan, operators),
+            lastStep);
     for (int number : halted.operators()) {
       if (halted.kindOf(number) == Overrun.Kind.BURST
           && halted.firstEpochOf(number) <= finished

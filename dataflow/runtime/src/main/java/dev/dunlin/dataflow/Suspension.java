@@ -22,12 +22,24 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   public static final String REMEDY =
       "CREATE OR REPLACE MATERIALIZED VIEW builds it again, and DROP removes it.";
 
-  /** The one reason that is not the query's fault. Such a view is built again with no statement. */
+  // Checkpoints hold a reason as its text, so these must keep their wording.
+
+  public static final String FLOOD = "more of its rows changed at once than fit in memory";
+  public static final String ABANDONED = "work that it needed was given up with a dropped view";
+  public static final String RECOVERY =
+      "a node stopped again and again in its replay, and then replayed only its tables";
+  public static final String UPGRADE = "an earlier release has built it, and it may be wrong";
+  public static final String REBUILD_FAILED = "it had to be built again, and that has failed so far";
+
+  /** What format 5 has for {@link #FLOOD}. */
   public static final String LARGE_CORRECTION =
       "a correction changed more of its rows at once than fit in memory";
 
+  private static final List<String> PASSING = List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE);
+  private static final List<String> DEFERRED = List.of(REBUILD_FAILED, LARGE_CORRECTION);
+
   private static final String REBUILD =
-      "It is built again by itself. If dunlin.queries shows no such build, " + REMEDY;
+      "It is built again by itself. Once dunlin.queries shows it as live, read it or subscribe anew.";
 
   /** The row that a halted view with these columns gives in place of its changes. */
   public static Batch sign(List<Type> types) {
@@ -47,12 +59,12 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
     return marks != null && IntStream.range(0, marks.length).anyMatch(row -> marks[row] == halted);
   }
 
-  /** For a subscriber who is given the sign, which can come before the reason is logged. */
+  /** For a subscriber who is given the sign, and hears of no reason. */
   public static SqlException halted(String view) {
     return new SqlException(
             SqlState.SUSPENDED,
-            "materialized view \"%s\" is suspended: its query has run away".formatted(view))
-        .withDetail("dunlin.queries has the reason. " + REMEDY);
+            "materialized view \"%s\" was suspended, and lacks its next changes".formatted(view))
+        .withDetail("Once dunlin.queries shows it as live, subscribe anew.");
   }
 
   /** What the view's readers are told. */
@@ -61,7 +73,17 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
             SqlState.SUSPENDED,
             "materialized view \"%s\" is suspended%s: %s"
                 .formatted(view, keepsRows ? " at version " + lastVersion : "", reason))
-        .withDetail(isForCorrection() ? REBUILD : REMEDY);
+        .withDetail(isPassing() || isDeferred() ? REBUILD : REMEDY);
+  }
+
+  /** Whether the query is not at fault. The view is built again at once, and reads wait for it. */
+  public boolean isPassing() {
+    return PASSING.contains(reason);
+  }
+
+  /** Whether the view is built again after a pause, and on its own. */
+  public boolean isDeferred() {
+    return DEFERRED.contains(reason);
   }
 
   public boolean isForCorrection() {

@@ -6,7 +6,7 @@ import dev.dunlin.core.Arc;
  * A feed that carries only its source's rows on an arc. The source's cursor moves the arc's end,
  * until after one turn the feed carries all rows, or none if it is {@code retiring}.
  *
- * @param start where the cursor was when the tap was made
+ * @param start where the cursor is when the tap begins
  */
 record Tap(Feed feed, long start, boolean retiring) {
   long end() {

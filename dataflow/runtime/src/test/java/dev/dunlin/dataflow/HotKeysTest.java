@@ -91,28 +91,6 @@ class HotKeysTest {
   }
 
   @Test
-  void aCorrectionOfManyKeptRowsIsMostlyStoredWhereThoseAre() {
-    CheckedRun few = new CheckedRun(1, 2);
-    few.buildSlowly(T);
-    // The run seldom watches a view with this number.
-    few.add(sql.view("SELECT t.id, t.b, u.s FROM t JOIN u ON u.id = t.a"));
-    few.change(U, new BatchBuilder(RandomPlans.TABLE_TYPES, 1).add(1, 1L, 0L, 1L, "old").build());
-    few.change(T, rows(80_000, 100));
-    few.finish();
-    long sent = few.cluster().sentRows();
-
-    few.change(
-        U,
-        new BatchBuilder(RandomPlans.TABLE_TYPES, 2)
-            .add(-1, 1L, 0L, 1L, "old")
-            .add(1, 1L, 0L, 1L, "new")
-            .build());
-    few.finish();
-
-    assertThat(few.cluster().sentRows() - sent).as("of 160,000 changes").isLessThan(40_000);
-  }
-
-  @Test
   void onlyTheRowsSinceTheSmallSideStoppedGrowingSpeakForCopies() {
     add(TOTALS);
     fillKeys();

@@ -4,7 +4,6 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
-import dev.dunlin.dataflow.ThresholdOrder;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.BuildOrder;
@@ -31,12 +30,6 @@ public final class Foreman {
   /** Any shard may have a hot key, so all are surveyed once in this many epochs. */
   private static final int ROUND_EPOCHS = 16;
 
-  /**
-   * Aggregates go behind a threshold in one epoch while their tables have fewer first slices than
-   * this.
-   */
-  private static final int SLICES_AT_ONCE = 8;
-
   private final Residents residents;
   private final BuildSettings settings;
   private final Memory memory;
@@ -46,6 +39,7 @@ public final class Foreman {
   private final Consumer<BuildOrder> log;
   private final Stride stride;
   private final HotRoots hotRoots;
+  private final Rebuilds rebuilds;
   private final OutdatedZones outdatedZones;
 
   /** Orders that would otherwise be logged again with each survey, until they govern. */
@@ -76,6 +70,7 @@ public final class Foreman {
 
     memory = environment.memory();
     stride = new Stride(settings, environment.hub());
+    rebuilds = new Rebuilds(environment.hub(), stride, log);
     hotRoots = new HotRoots(settings, shardCount);
     outdatedZones = new OutdatedZones(movesScans ? log : _ -> {});
   }
@@ -95,6 +90,9 @@ public final class Foreman {
     Plan plan = residents.ledger().rules().plan();
     if (movesScans) {
       stride.observe(plan, residents.ledger().current(), residents.finished());
+      if (answered.isEmpty()) {
+        rebuilds.advance(residents.ledger().rules(), residents.finished());
+      }
     }
     if (surveysOut == 0 && surveyed < residents.finished()) {
       surveyed = residents.finished();
@@ -113,7 +111,8 @@ public final class Foreman {
     residents.ownedWorkers().forEach(worker -> overruns.addAll(worker.overruns()));
     overruns.stream()
         .filter(overrun -> !answered.contains(overrun))
-        .forEach(overrun -> Runaways.after(overrun).ifPresent(log));
+        .map(Runaways::after)
+        .forEach(log);
     answered = overruns;
   }
 
@@ -138,21 +137,6 @@ public final class Foreman {
         .toList();
   }
 
-  /** A paced move would fall behind a first load, and then have all of its rows to move twice. */
-  private BuildOrder hastened(BuildOrder order, Map<RelationId, Long> sizes, Plan plan) {
-    if (order instanceof BuildOrder.MoveThreshold(int operator, ThresholdOrder step)
-        && step == ThresholdOrder.IN) {
-      Set<RelationId> tables = plan.tablesOfAggregate(operator);
-      if (!tables.isEmpty()
-          && tables.stream()
-              .allMatch(
-                  table -> sizes.getOrDefault(table, 0L) < SLICES_AT_ONCE * settings.sliceRows())) {
-        return new BuildOrder.MoveThreshold(operator, ThresholdOrder.IN_AT_ONCE);
-      }
-    }
-    return order;
-  }
-
   private void survey(int shardCount) {
     surveysOut = shardCount;
     surveys.clear();
@@ -172,7 +156,7 @@ public final class Foreman {
         new ArrayList<>(
             Runaways.find(surveys, plan, memory.swollenBytesMax(), !headroom.hasRoomForBuilds()));
     // An operator's next step has the same order as its last, so these are not held back.
-    hotRoots.orders(surveys).stream().map(order -> hastened(order, sizes, plan)).forEach(log);
+    hotRoots.orders(surveys).forEach(log);
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));
@@ -195,6 +179,7 @@ public final class Foreman {
     logged.clear();
     logged.addAll(orders);
     if (movesScans && stride.mayStep(headroom.isAnyTight())) {
+      stride.weigh(surveys.stream().map(Survey::lastStep).toList());
       stride.step(plan.scans(), sizes).forEach(log);
     }
     advance();

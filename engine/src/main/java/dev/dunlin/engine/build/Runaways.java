@@ -11,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -54,25 +53,25 @@ final class Runaways {
     return due.stream().sorted(Comparator.comparingLong(BuildOrder.Suspend::haltedAt)).toList();
   }
 
-  /** The suspension that must follow a halt by a meter. Abandoned views are gone already. */
-  static Optional<BuildOrder> after(Overrun overrun) {
-    Optional<BuildOrder.Cause> cause =
+  /** The suspension that must follow a halt. It does nothing if the views are gone by then. */
+  static BuildOrder after(Overrun overrun) {
+    BuildOrder.Cause cause =
         switch (overrun.kind()) {
-          case BURST -> Optional.of(BuildOrder.Cause.BURST);
-          case SLOW_EXPRESSION -> Optional.of(BuildOrder.Cause.SLOW_EXPRESSION);
-          case LONG_VALUES -> Optional.of(BuildOrder.Cause.LONG_VALUES);
-          case MANY_ROWS -> Optional.of(BuildOrder.Cause.MANY_ROWS);
-          case FALLS_BEHIND -> Optional.of(BuildOrder.Cause.FALLS_BEHIND);
-          case STOPPED_NODE -> Optional.of(BuildOrder.Cause.STOPPED_NODE);
-          case LARGE_CORRECTION -> Optional.of(BuildOrder.Cause.LARGE_CORRECTION);
-          case ABANDONED -> Optional.empty();
+          case BURST -> BuildOrder.Cause.BURST;
+          case SLOW_EXPRESSION -> BuildOrder.Cause.SLOW_EXPRESSION;
+          case LONG_VALUES -> BuildOrder.Cause.LONG_VALUES;
+          case MANY_ROWS -> BuildOrder.Cause.MANY_ROWS;
+          case FALLS_BEHIND -> BuildOrder.Cause.FALLS_BEHIND;
+          case STOPPED_NODE -> BuildOrder.Cause.STOPPED_NODE;
+          case ABANDONED -> BuildOrder.Cause.ABANDONED;
+          case FLOOD -> BuildOrder.Cause.FLOOD;
+          case RECOVERY -> BuildOrder.Cause.RECOVERY;
+          case UPGRADE -> BuildOrder.Cause.UPGRADE;
         };
-    return cause.map(why ->
-        switch (overrun) {
-          case Overrun.OfOperator halt ->
-              new BuildOrder.Suspend(halt.operator(), halt.epoch(), why);
-          case Overrun.OfView stop -> new BuildOrder.SuspendView(stop.view(), why);
-        });
+    return switch (overrun) {
+      case Overrun.OfOperator halt -> new BuildOrder.Suspend(halt.operator(), halt.epoch(), cause);
+      case Overrun.OfView stop -> new BuildOrder.SuspendView(stop.view(), cause);
+    };
   }
 
   static BuildOrder.Suspend running(int operator, BuildOrder.Cause cause) {

@@ -10,11 +10,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import dev.dunlin.dataflow.Survey;
+import java.util.Comparator;
 
 /**
  * Chooses the steps of all scans. Only one step is under way at a time, so at most every other
  * epoch has one, and fewer when epochs queue up. A step doubles while its epoch takes little longer
- * than the one before it, and halves when it takes much longer.
+ * than the one before it, and halves when it takes much longer. It also stays so small that its
+ * rows take a fraction of what a pass may hold.
  */
 final class Stride {
   private static final long EXTRA_MILLIS_MIN = 25;
@@ -38,6 +41,14 @@ final class Stride {
   /** A build goes on slowly even if the live views alone keep memory tight. */
   private static final long TIGHT_GAP_MILLIS = 1_000;
 
+  /** A step is to fill about this share of what a pass may hold, at most. */
+  private static final double LOAD_MAX = 1.0 / 3;
+
+  private static final double GROWTH_MAX = 8;
+
+  /** Nothing says beforehand how wide a table's rows are, or how many views take each. */
+  private static final double FIRST_ROWS = 32;
+
   private final BuildSettings settings;
   private final Loop clock;
 
@@ -51,6 +62,13 @@ final class Stride {
 
   /** Some steps are long however small they are, so they do not shrink for ever. */
   private double scaleMin = SCALE_MIN;
+
+  /** The most rows of a shard that the next step may take, going by their bytes. */
+  private double rowsMax = Double.POSITIVE_INFINITY;
+
+  private double lastRows;
+  private long weighedEpoch;
+  private boolean isCareful;
 
   private Map<Integer, Long> ends = Map.of();
   private List<BuildOrder.Move> unapplied = List.of();
@@ -96,21 +114,49 @@ final class Stride {
         && (!isMemoryTight || clock.nowMillis() - loggedAtMillis >= TIGHT_GAP_MILLIS);
   }
 
+  /**
+   * While it is careful, a scan starts with one row, and only the smallest moves. A join then has
+   * all of its small side before the large one comes, so that no row brings millions of others.
+   */
+  void setCareful(boolean careful) {
+    isCareful = careful;
+  }
+
+  /** Takes what the last step has cost some shards. */
+  void weigh(List<Survey.ScanStep> steps) {
+    steps.stream()
+        .filter(step -> step.epoch() > weighedEpoch)
+        .max(Comparator.comparingDouble(Survey.ScanStep::load))
+        .ifPresent(step -> {
+          weighedEpoch = step.epoch();
+          double fitting = step.load() > 0 ? lastRows * LOAD_MAX / step.load() : Double.MAX_VALUE;
+          // A few rows say little about many.
+          rowsMax = Math.max(1, Math.min(fitting, GROWTH_MAX * Math.max(1, lastRows)));
+        });
+  }
+
   /** The next step. {@code tableRows} are those of one shard. */
-  List<BuildOrder.Move> step(List<Scan> scans, Map<RelationId, Long> tableRows) {
+  List<BuildOrder.Move> step(List<Scan> all, Map<RelationId, Long> tableRows) {
+    List<Scan> scans =
+        isCareful
+            ? all.stream().min(Comparator.comparingLong(scan -> rowsOf(scan, tableRows))).stream().toList()
+            : all;
     boolean amplified = scans.stream().anyMatch(Scan::amplified);
     for (Scan scan : scans) {
       if (scan.end() > ends.getOrDefault(scan.operator(), 0L)) {
         scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : FIRST_SCALE);
         scaleMin = FIRST_SCALE;
+        rowsMax = isCareful ? 1 : Math.min(rowsMax, FIRST_ROWS);
       }
     }
     scale = Math.clamp(scale, amplified ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);
     scaleMin = Math.clamp(scale, scaleMin, SCALE_MIN);
     ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end));
-    unapplied = scans.stream().map(scan -> move(scan, tableRows)).toList();
+    lastRows = 0;
+    unapplied = scans.stream().map(scan -> move(scan, rowsOf(scan, tableRows))).toList();
     if (scans.isEmpty()) {
       scale = 1;
+      rowsMax = Double.POSITIVE_INFINITY;
     } else {
       loggedAfter = closed;
       loggedAtMillis = clock.nowMillis();
@@ -118,16 +164,20 @@ final class Stride {
     return unapplied;
   }
 
-  private BuildOrder.Move move(Scan scan, Map<RelationId, Long> tableRows) {
-    long rows =
-        scan.tables().stream()
-            .mapToLong(table -> tableRows.getOrDefault(table, 0L))
-            .max()
-            .orElse(0);
-    double share = scale * settings.sliceRows() / Math.max(1, rows);
-    if (settings.slices() > 1) {
-      share = 1.0 / settings.slices();
-    }
+  private static long rowsOf(Scan scan, Map<RelationId, Long> tableRows) {
+    return scan.tables().stream()
+        .mapToLong(table -> tableRows.getOrDefault(table, 0L))
+        .reduce(1, Math::max);
+  }
+
+  private BuildOrder.Move move(Scan scan, long rows) {
+    double share =
+        Math.min(
+            rowsMax / (double) rows,
+            settings.slices() > 1
+                ? 1.0 / settings.slices()
+                : scale * (double) settings.sliceRows() / (double) rows);
+    lastRows = Math.max(lastRows, Math.min(share, 1) * (double) rows);
     long length = (long) Math.ceil(Math.min(share, 1) * Scan.TURN);
     return new BuildOrder.Move(scan.operator(), Math.min(scan.end(), scan.cursor() + length));
   }

@@ -43,6 +43,9 @@ final class Outlet implements Subscription {
 
   private static final long BEHIND_BYTES_MAX = 64L << 20;
 
+  /** A halt's reason is logged within a few epochs, unless a failover has undone the halt. */
+  private static final long REASON_WAIT_MILLIS = 5_000;
+
   private final Relation relation;
   private final Batch noRows;
   private final Desk desk;
@@ -56,6 +59,7 @@ final class Outlet implements Subscription {
 
   private @Nullable CompletableFuture<Changes> reader;
   private @Nullable SqlException end;
+  private boolean isHalted;
   private long bytes;
   private long progressGapMillis;
   private long wokenAtMillis = Long.MIN_VALUE / 2;
@@ -127,7 +131,7 @@ final class Outlet implements Subscription {
 
   synchronized void add(
       long version, int queryVersion, Cause cause, @Nullable List<Tagged> rows, long rowBytes) {
-    if (end != null) {
+    if (end != null || isHalted) {
       return;
     }
     // Any later version says all that mere progress would have said.
@@ -210,10 +214,38 @@ final class Outlet implements Subscription {
       } else {
         Runnable pairing =
             Desk.completing(
-                waiting, () -> pair(version, rows.stream().map(Tagged::rows).toList(), true));
+                unlessHalted(waiting),
+                () -> pair(version, rows.stream().map(Tagged::rows).toList(), true));
         tasks.accept(pairing);
       }
     }
+  }
+
+  /** A result for a reader, who is to wait for the reason if it turns out that the view has halted. */
+  private CompletableFuture<Changes> unlessHalted(CompletableFuture<Changes> waiting) {
+    CompletableFuture<Changes> paired = new CompletableFuture<>();
+    var _ =
+        paired.whenComplete((changes, failure) -> {
+          if (failure == null) {
+            waiting.complete(changes);
+          } else if (failure instanceof SqlException error
+              && error.state().equals(SqlState.SUSPENDED)) {
+            awaitReason(waiting, error);
+          } else {
+            waiting.completeExceptionally(failure);
+          }
+        });
+    return paired;
+  }
+
+  /** The view may have run away, be built again or be dropped. Its feed then ends and says which. */
+  private synchronized void awaitReason(CompletableFuture<Changes> waiting, SqlException otherwise) {
+    isHalted = true;
+    versions.clear();
+    bytes = 0;
+    reader = waiting;
+    serve();
+    desk.hub.execute(() -> desk.hub.schedule(REASON_WAIT_MILLIS, () -> end(otherwise)));
   }
 
   private Changes progress(Version version) {
@@ -232,10 +264,10 @@ final class Outlet implements Subscription {
 
   private Changes pair(Version version, List<Batch> rows, boolean endsVersion) {
     if (rows.stream().anyMatch(Suspension::isSignIn)) {
-      SqlException reason =
-          version.cause() == Cause.SWITCH
-              ? differenceTooLarge(version.number())
-              : Suspension.halted(relation.name());
+      if (version.cause() != Cause.SWITCH) {
+        throw Suspension.halted(relation.name());
+      }
+      SqlException reason = differenceTooLarge(version.number());
       cutOff(reason);
       throw reason;
     }

@@ -38,12 +38,14 @@ final class ViewStates {
     return states;
   }
 
-  /** Whether a query reads a view that is being built again after a large correction. */
+  /** Whether a query reads a view that is being built again, or is about to be. */
   static boolean awaitsRebuild(Query query, Rules rules) {
     return Rels.relations(query.rows()).stream()
         .anyMatch(view ->
-            rules.plan().suspension(view).filter(Suspension::isForCorrection).isPresent()
-                && rules.building().stream().anyMatch(change -> change.replaces(view)));
+            rules.plan().suspension(view).filter(why ->
+                why.isPassing()
+                    || (why.isDeferred()
+                        && rules.building().stream().anyMatch(change -> change.replaces(view)))).isPresent());
   }
 
   static boolean readsSuspended(Query query, Rules rules) {

@@ -6,6 +6,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.dataflow.ThresholdOrder;
+import java.util.List;
 
 /**
  * What steers builds and runaways. Each is logged because of what some node happened to see, and
@@ -23,6 +24,9 @@ public sealed interface BuildOrder {
   byte THRESHOLD = 9;
   byte UNCOPYABLE = 16;
   byte SUSPEND_VIEW = 32;
+  byte REBUILD = 33;
+  byte RETRY = 34;
+  byte GIVE_UP = 35;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
@@ -63,7 +67,16 @@ public sealed interface BuildOrder {
   /** Suspends one view, whose operator goes on for others. */
   record SuspendView(RelationId view, Cause cause) implements BuildOrder {}
 
-  /** Why views are suspended. */
+  /** Builds again those of these views that are suspended, and the views over them. */
+  record Rebuild(List<RelationId> views) implements BuildOrder {}
+
+  /** Starts the build of this view over, if it is held up by a passing suspension. */
+  record Retry(RelationId view) implements BuildOrder {}
+
+  /** Ends such a build. The views that hold it up are suspended for this cause instead. */
+  record GiveUp(RelationId view, Cause cause) implements BuildOrder {}
+
+  /** Why views are suspended. Logs hold the places of these, so add only at the end. */
   enum Cause {
     BURST("a join, series or sliding window in it gave far too many rows at once", true),
     PAIRS("a join in it pairs each of its rows with thousands of others", true),
@@ -87,7 +100,16 @@ public sealed interface BuildOrder {
         false),
     NEW_ZONE_RULES(
         "the nodes now have other time zone rules than those that it was built under", false),
-    LARGE_CORRECTION(Suspension.LARGE_CORRECTION, false);
+    /** Only logs of format 5 have it. */
+    LARGE_CORRECTION(Suspension.LARGE_CORRECTION, false),
+    FLOOD(Suspension.FLOOD, false),
+    ABANDONED(Suspension.ABANDONED, false),
+    RECOVERY(Suspension.RECOVERY, false),
+    UPGRADE(Suspension.UPGRADE, false),
+    REBUILD_FAILED(Suspension.REBUILD_FAILED, false),
+    LARGE_STEPS(
+        "even the smallest step of its build changes more rows than fit in memory. Give its window functions a PARTITION BY, or its joins a key with fewer rows",
+        false);
 
     public final String reason;
     public final boolean keepsRows;
@@ -110,6 +132,9 @@ public sealed interface BuildOrder {
       case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());
       case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());
       case Starve _ -> out.writeByte(STARVE);
+      case Rebuild rebuild -> out.writeByte(REBUILD).writeList(rebuild.views(), RelationId::write);
+      case Retry retry -> out.writeByte(RETRY).writeInt(retry.view().number());
+      case GiveUp end -> out.writeByte(GIVE_UP).writeInt(end.view().number()).writeEnum(end.cause());
       case SuspendView one ->
           out.writeByte(SUSPEND_VIEW).writeInt(one.view().number()).writeEnum(one.cause());
       case Suspend suspend ->
@@ -132,6 +157,9 @@ public sealed interface BuildOrder {
       case PASS -> new Pass(new RelationId(in.readInt()));
       case CANCEL -> new Cancel(in.readLong());
       case STARVE -> new Starve();
+      case REBUILD -> new Rebuild(in.readList(RelationId::read));
+      case RETRY -> new Retry(new RelationId(in.readInt()));
+      case GIVE_UP -> new GiveUp(new RelationId(in.readInt()), in.readEnum(Cause.class));
       case SUSPEND_VIEW -> new SuspendView(new RelationId(in.readInt()), in.readEnum(Cause.class));
       case SUSPEND -> new Suspend(in.readInt(), in.readLong(), in.readEnum(Cause.class));
       default -> throw new MalformedException("unknown order for builds " + tag);

@@ -25,6 +25,8 @@ import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The views that are logged and not live yet. Of two changes that conflict, the one that was logged
@@ -37,7 +39,10 @@ final class ViewChanges {
   private final SequencedMap<Long, ViewChange> byTicket = new LinkedHashMap<>();
   private final List<BuildOrder.Move> moves = new ArrayList<>();
 
-  /** Whether this epoch's notices have suspended views for a large correction. */
+  /** The orders of this epoch that add views, which waits until its suspensions are all in. */
+  private final List<BuildOrder> repairs = new ArrayList<>();
+
+  /** Whether this epoch's notices have suspended views for a large correction, as in format 5. */
   private boolean isRebuildDue;
 
   ViewChanges(Planner planner, Rulebook.Listener listener) {
@@ -121,6 +126,7 @@ final class ViewChanges {
       case BuildOrder.SuspendView one ->
           planner.suspendView(
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));
+      case BuildOrder.Rebuild _, BuildOrder.Retry _, BuildOrder.GiveUp _ -> repairs.add(order);
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
         if (isWaiting(cancel.ticket())) {
@@ -150,19 +156,119 @@ final class ViewChanges {
    * small tables that is in the very epoch of their definition.
    */
   CatalogVersion endEpoch(CatalogVersion catalog, long version) {
-    CatalogVersion next = settle(catalog, version);
+    CatalogVersion next = catalog;
+    for (BuildOrder order : repairs) {
+      if (order instanceof BuildOrder.Rebuild(List<RelationId> views)) {
+        next = rebuild(views, next);
+      } else if (order instanceof BuildOrder.Retry(RelationId view)) {
+        retry(view, next);
+      } else if (order instanceof BuildOrder.GiveUp(RelationId view, BuildOrder.Cause cause)) {
+        giveUp(view, cause, version);
+      }
+    }
+    repairs.clear();
+    next = settle(next, version);
     if (isRebuildDue) {
       isRebuildDue = false;
-      next = settle(rebuild(next, version), version);
+      next = settle(rebuildAsInFormat5(next, version), version);
     }
     return next;
   }
 
   /**
-   * Builds again the views that a correction was too large for, as a replace with the same queries
-   * would. Every node decides it alike, so it needs no author.
+   * Builds views again, as a replace with the same queries would. Those over them that are
+   * suspended for good stay so.
    */
-  private CatalogVersion rebuild(CatalogVersion catalog, long version) {
+  private CatalogVersion rebuild(List<RelationId> views, CatalogVersion catalog) {
+    List<Relation.View> due = RebuildScope.of(views, catalog, planner);
+    if (due.isEmpty()) {
+      return catalog;
+    }
+    ViewChange change = ViewChange.again(due, catalog);
+    if (byTicket.values().stream().anyMatch(change::conflictsWith)) {
+      return catalog;
+    }
+    byTicket.put(rebuildTicket(change), change);
+    addAgain(change, catalog, planner::add);
+    return catalog.reserving(change.views().getLast());
+  }
+
+  /** No statement has a ticket below zero. */
+  private static long rebuildTicket(ViewChange change) {
+    return -1L - change.views().getFirst().id().number();
+  }
+
+  /** Plans a change's views. A rebuild leaves out those that cannot run, which stay suspended. */
+  private void addAgain(ViewChange change, CatalogVersion catalog, Consumer<Relation.View> add) {
+    if (!isWaiting(rebuildTicket(change))) {
+      change.views().forEach(view -> add.accept(change.prepare(view, catalog, planner)));
+      return;
+    }
+    for (int place = 0; place < change.views().size(); place++) {
+      Relation.View view = change.views().get(place);
+      Stream.concat(
+              planner.suspension(change.replaced().get(place).id()).stream()
+                  .filter(why -> !why.isPassing() && !why.isDeferred()),
+              Rels.relations(view.query()).stream()
+                  .flatMap(input -> planner.suspension(input).stream()))
+          .findFirst()
+          .ifPresentOrElse(
+              why -> planner.addSuspended(view, why),
+              () -> add.accept(change.prepare(view, catalog, planner)));
+    }
+  }
+
+  /** The ticket of the change that begins with this view, if a passing suspension holds it up. */
+  private Optional<Long> heldUp(RelationId first) {
+    return byTicket.entrySet().stream()
+        .filter(entry -> entry.getValue().views().getFirst().id().equals(first))
+        .filter(entry -> entry.getValue().views().stream().anyMatch(this::isPassinglySuspended))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private boolean isPassinglySuspended(Relation.View view) {
+    return planner.suspension(view.id()).filter(Suspension::isPassing).isPresent();
+  }
+
+  private void retry(RelationId first, CatalogVersion catalog) {
+    Long ticket = heldUp(first).orElse(null);
+    if (ticket == null) {
+      return;
+    }
+    ViewChange change = requireNonNull(byTicket.get(ticket));
+    List<RelationId> ids = change.views().stream().map(Relation::id).toList();
+    boolean isRebuild = ticket == rebuildTicket(change);
+    if (change.views().stream()
+        .flatMap(view -> Rels.relations(view.query()).stream())
+        .filter(input -> !ids.contains(input))
+        .flatMap(input -> planner.suspension(input).stream())
+        .anyMatch(why -> !isRebuild || why.isPassing())) {
+      // It stands in the way of its input's rebuild. Its author binds it again.
+      abandon(ticket, Violations.replaced(change.name()));
+      return;
+    }
+    Consumer<Relation.View> add =
+        ids.stream()
+                .flatMap(id -> planner.suspension(id).stream())
+                .anyMatch(why -> why.reason().equals(Suspension.FLOOD))
+            ? planner::addInSlices
+            : planner::add;
+    ids.reversed().forEach(planner::remove);
+    addAgain(change, catalog, add);
+  }
+
+  private void giveUp(RelationId first, BuildOrder.Cause cause, long version) {
+    heldUp(first).map(byTicket::get).stream()
+        .flatMap(change -> change.views().stream())
+        .filter(this::isPassinglySuspended)
+        .toList()
+        .forEach(view ->
+            planner.addSuspended(view, new Suspension(cause.reason, version - 1, version, false)));
+  }
+
+  /** What the logs of format 5 take to follow from a large correction, with no order. */
+  private CatalogVersion rebuildAsInFormat5(CatalogVersion catalog, long version) {
     SortedMap<RelationId, Relation.View> due = new TreeMap<>();
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.View view
@@ -178,8 +284,6 @@ final class ViewChanges {
     if (due.isEmpty() || readsSuspended) {
       return catalog;
     }
-
-    // No statement has a ticket below zero.
     ViewChange change = ViewChange.again(List.copyOf(due.values()), catalog);
     return byTicket.values().stream().anyMatch(change::conflictsWith)
         ? catalog
@@ -197,7 +301,16 @@ final class ViewChanges {
       ViewChange change = entry.getValue();
       Optional<Suspension> ranAway =
           change.views().stream().flatMap(view -> plan.suspension(view.id()).stream()).findFirst();
-      if (ranAway.isPresent() && !change.replaced().isEmpty()) {
+      if (change.views().stream().anyMatch(this::isPassinglySuspended)) {
+        // An order follows, to retry it or to give it up.
+        continue;
+      }
+      if (ticket == rebuildTicket(change)) {
+        if (change.views().stream()
+            .allMatch(view -> plan.suspension(view.id()).isPresent() || plan.isBuilt(view.id()))) {
+          next = switchOn(ticket, next, version);
+        }
+      } else if (ranAway.isPresent() && !change.replaced().isEmpty()) {
         abandon(ticket, ranAway(change, ranAway.get(), "The last query version goes on."));
       } else if (ranAway.isPresent()) {
         next = switchOn(ticket, next, version);
@@ -220,12 +333,11 @@ final class ViewChanges {
             .flatMap(view -> Rels.relations(view.query()).stream())
             .allMatch(input -> ids.contains(input) || planner.suspension(input).isEmpty());
     if (inputsLive
+        && change.views().stream().noneMatch(this::isPassinglySuspended)
         && ids.stream()
             .anyMatch(id -> planner.filtersLate(id) && planner.suspension(id).isPresent())) {
       ids.reversed().forEach(planner::remove);
-      change
-          .views()
-          .forEach(view -> planner.addFilteringFirst(change.prepare(view, catalog, planner)));
+      addAgain(change, catalog, planner::addFilteringFirst);
     }
   }
 

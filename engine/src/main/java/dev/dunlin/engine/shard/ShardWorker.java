@@ -124,7 +124,7 @@ public final class ShardWorker {
   private long firstOwnEpoch;
 
   private long offeredCut;
-  private volatile long recentBytesMax = Long.MAX_VALUE;
+  private volatile long recentBytesMax = Long.MAX_VALUE / 4;
 
   public ShardWorker(
       Shard shard,
@@ -233,6 +233,7 @@ public final class ShardWorker {
       firstOwnEpoch = Math.max(firstLive, firstFeedEpoch);
       sender.connect(next);
       catchUp.begin(firstLive);
+      flow.beginTerm(firstLive, firstFeedEpoch == Long.MAX_VALUE);
     });
   }
 
@@ -347,7 +348,10 @@ public final class ShardWorker {
 
   /** Every shard has this cut on disk, so none can need what was sent up to it. */
   public void safe(long cut) {
-    turns.submit(() -> sender.forgetThrough(cut));
+    turns.submit(() -> {
+      sender.forgetThrough(cut);
+      flow.safe(cut);
+    });
   }
 
   /**
@@ -541,6 +545,11 @@ public final class ShardWorker {
     @Override
     public Offload offload() {
       return chores;
+    }
+
+    @Override
+    public long recentBytesMax() {
+      return recentBytesMax;
     }
 
     @Override

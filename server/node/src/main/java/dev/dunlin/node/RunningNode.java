@@ -267,7 +267,7 @@ public final class RunningNode implements AutoCloseable {
     Workers workers =
         keep(
             new Workers(
-                options.cores(), new Suspects(options.directory().resolve("suspects")), guard));
+                options.cores(), options.directory(), guard));
     Switchboard links = connect(origin.address(), cluster, tls, memory, hub, sentry);
     Commentary commentary = new Commentary(() -> database().status(), hub);
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

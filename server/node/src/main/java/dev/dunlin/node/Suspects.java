@@ -1,10 +1,6 @@
 package dev.dunlin.node;
 
-import java.io.IOException;
-import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,29 +16,20 @@ import java.util.stream.Collectors;
  * written down beforehand, and struck out if the node survives it.
  */
 final class Suspects {
-  private static final System.Logger LOG = System.getLogger(Suspects.class.getName());
   private static final int STOPS_TO_BAR = 2;
 
   /** A node that has run for this long is not stopped by a replay. */
   private static final Duration MEMORY = Duration.ofMinutes(10);
 
-  private final Path file;
+  private final NumbersFile file;
   private final long startNanos = System.nanoTime();
   private final Set<Integer> barred;
-  private List<Integer> earlier = List.of();
-  private List<Integer> written;
+  private List<Integer> earlier;
   private boolean isFinal;
 
-  Suspects(Path file) {
-    this.file = file;
-    try {
-      if (Files.exists(file)) {
-        earlier = Files.readAllLines(file).stream().map(Integer::valueOf).toList();
-      }
-    } catch (IOException | NumberFormatException e) {
-      LOG.log(Level.WARNING, "ignoring " + file + ", which cannot be read: " + e);
-    }
-    written = earlier;
+  Suspects(Path path) {
+    file = new NumbersFile(path);
+    earlier = file.read();
     barred =
         earlier.stream()
             .filter(operator -> Collections.frequency(earlier, operator) >= STOPS_TO_BAR)
@@ -61,16 +48,8 @@ final class Suspects {
     }
     List<Integer> all = new ArrayList<>(earlier);
     all.addAll(operators);
-    if (isFinal || all.equals(written)) {
-      return;
-    }
-    written = all;
-    try {
-      Path draft = file.resolveSibling(file.getFileName() + ".new");
-      Files.write(draft, all.stream().map(String::valueOf).toList());
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      LOG.log(Level.WARNING, "could not write " + file + ": " + e);
+    if (!isFinal) {
+      file.write(all);
     }
   }
 

@@ -23,6 +23,7 @@ final class WorkerHost extends ThreadHost {
   private final long threadId = Thread.currentThread().threadId();
   private final long viewBytesMax;
   private final Suspects suspects;
+  private final FailedStarts failedStarts;
   private final AtomicInteger running = new AtomicInteger(NO_OPERATOR);
 
   /** All workers share it. */
@@ -39,11 +40,13 @@ final class WorkerHost extends ThreadHost {
       Background background,
       long viewBytesMax,
       Suspects suspects,
+      FailedStarts failedStarts,
       AtomicReference<List<Object>> stops) {
     super(memory, background);
     this.stops = stops;
     this.viewBytesMax = viewBytesMax;
     this.suspects = suspects;
+    this.failedStarts = failedStarts;
   }
 
   @Override
@@ -54,6 +57,26 @@ final class WorkerHost extends ThreadHost {
   @Override
   public long burstBytesMax() {
     return IS_METERING ? Math.min(viewBytesMax, BURST_BYTES_MAX) : viewBytesMax();
+  }
+
+  @Override
+  public long passBytesMax(long recentBytesMax) {
+    return IS_METERING ? recentBytesMax : viewBytesMax();
+  }
+
+  @Override
+  public boolean replaysTablesOnly() {
+    return failedStarts.replaysTablesOnly();
+  }
+
+  @Override
+  public void noteReplay() {
+    failedStarts.noteReplay();
+  }
+
+  @Override
+  public void noteRecovered() {
+    failedStarts.noteRecovered();
   }
 
   @Override
@@ -85,6 +108,9 @@ final class WorkerHost extends ThreadHost {
             || failure instanceof AssertionError
             || (failure instanceof RuntimeException
                 && !(failure instanceof NodeException || failure instanceof UncheckedIOException));
+    if (isOfCode) {
+      failedStarts.failed();
+    }
     if (isOfCode && running.get() != NO_OPERATOR) {
       suspects.blame(running.get());
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.nio.file.Path;
 
 /**
  * A node's threads for computing: one for each shard, up to three for each core, and a pool for
@@ -30,6 +31,7 @@ final class Workers implements AutoCloseable {
   private static final int GLUTTON_PART = 8;
 
   private static final double CROWDED_SHARE = 0.5;
+  private static final double NEARLY_FULL_SHARE = 0.8;
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   /**
@@ -42,14 +44,17 @@ final class Workers implements AutoCloseable {
   private final Guard guard;
   private final Background background;
   private final Suspects suspects;
+  private final FailedStarts failedStarts;
   private final List<WorkerHost> hosts = new CopyOnWriteArrayList<>();
   private final Watcher watcher;
   private final List<ExecutorService> forShards;
   private final ExecutorService forChores;
   private final ExecutorService forQueries;
 
-  Workers(int cores, Suspects suspects, Guard guard) {
-    this.suspects = suspects;
+  /** {@code directory} keeps what its next start should know of how it has ended. */
+  Workers(int cores, Path directory, Guard guard) {
+    suspects = new Suspects(directory.resolve("suspects"));
+    failedStarts = new FailedStarts(directory.resolve("failed-starts"));
     this.guard = guard;
     long heapBytes = Runtime.getRuntime().maxMemory();
     StatementMemory memory = new StatementMemory(heapBytes / STATEMENT_PART);
@@ -61,7 +66,7 @@ final class Workers implements AutoCloseable {
             () -> {
               WorkerHost host =
                   new WorkerHost(
-                      memory, background, heapBytes / VIEW_PART / cores, suspects, stops);
+                      memory, background, heapBytes / VIEW_PART / cores, suspects, failedStarts, stops);
               hosts.add(host);
               return host;
             });
@@ -86,6 +91,7 @@ final class Workers implements AutoCloseable {
         host -> host.glutton(runtime.maxMemory() / GLUTTON_PART).ifPresent(gluttons::add));
     suspects.suspect(
         !gluttons.isEmpty() && HeapWatch.usedShare() > CROWDED_SHARE ? gluttons : Set.of());
+    failedStarts.setCrowded(HeapWatch.usedShare() > NEARLY_FULL_SHARE);
     return PAUSE;
   }
 
@@ -124,5 +130,6 @@ final class Workers implements AutoCloseable {
     forQueries.shutdown();
     background.close();
     watcher.close();
+    failedStarts.close();
   }
 }

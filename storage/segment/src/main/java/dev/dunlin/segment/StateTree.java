@@ -210,11 +210,6 @@ public final class StateTree {
     hasNews = true;
   }
 
-  /** Encodes on this thread, for a writer that adds rows faster than they would be encoded. */
-  public void advanceAhead() {
-    encodeSome(Offload.NONE, () -> {});
-  }
-
   /** Gives each sealed cut's runs once, in order, when they are all encoded. */
   public List<Checkpoint> takeCheckpoints() {
     List<Checkpoint> taken = new ArrayList<>();

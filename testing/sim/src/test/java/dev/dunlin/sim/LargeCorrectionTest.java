@@ -94,7 +94,7 @@ class LargeCorrectionTest {
   }
 
   @Test
-  void aViewThatEveryNewRowFloodsIsNotBuiltAgain() {
+  void aViewThatJoinsATableWithItselfIsBuiltAgainToo() {
     console.define(
         database,
         VIEW.formatted(
@@ -102,10 +102,8 @@ class LargeCorrectionTest {
             "id, amount - total AS rest FROM pay JOIN (SELECT cur, sum(amount) AS total FROM pay GROUP BY 1) totals USING (cur)"));
     console.write(database, ++sequence, "INSERT INTO pay VALUES (-1, 0, 5)");
 
-    assertThat(console.outcome(console.startRead(database, "SELECT * FROM shares", 0)))
-        .isEqualTo(SqlState.SUSPENDED);
-    console.scheduler.runFor(5_000_000);
-    assertThat(queryVersion("shares")).isOne();
+    assertThat(countOnceBuilt("SELECT * FROM shares WHERE rest = 2 - %d".formatted(2 * ROWS + 5)))
+        .isEqualTo(ROWS);
   }
 
   /** A new join may start with a copy of the rates, and is then gathered by its key. */
@@ -117,6 +115,7 @@ class LargeCorrectionTest {
   private int countOnceBuilt(String query) {
     assertThat(console.outcome(console.startRead(database, query, 0)))
         .isEqualTo(SqlState.OUTDATED_PLAN);
+    console.awaitUntil(() -> database.viewStates().isEmpty());
     return console.countRows(database, query);
   }
 

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Sends a batch down many paths at once. Each path filters and projects it, and the paths to one
@@ -31,6 +32,9 @@ public final class Fanout<D> {
   /** The most rows that are matched at once, which keeps the row sets in the processor's cache. */
   private static final int CHUNK_ROWS = 2048;
 
+  /** A copy takes no further path once it has this many cells. */
+  private static final int COPIED_CELLS = 1 << 17;
+
   /** All the paths to one destination have columns that are held alike. */
   public record Path<D>(D destination, int operator, List<Term> conditions, List<Term> columns) {}
 
@@ -40,7 +44,7 @@ public final class Fanout<D> {
 
     /** The same, for a sink that may have no need for a copy of the rows. */
     default void acceptMatches(D destination, Matches matches) {
-      accept(destination, matches.toBatch());
+      matches.forEachBatch(rows -> accept(destination, rows));
     }
   }
 
@@ -49,7 +53,8 @@ public final class Fanout<D> {
     /** Counts a row once for each path that it takes. */
     int rowCount();
 
-    Batch toBatch();
+    /** Copies a few paths' rows at a time, since thousands of paths may take each row. */
+    void forEachBatch(Consumer<Batch> out);
 
     /** One for each path that has rows, without so many of its first columns. */
     List<Selection> selections(int skippedColumns);
@@ -240,10 +245,21 @@ public final class Fanout<D> {
     }
 
     @Override
-    public Batch toBatch() {
-      int[] firstTerms = termsByPath[paths.get(0)];
+    public void forEachBatch(Consumer<Batch> out) {
+      int width = termsByPath[paths.get(0)].length + 1;
+      for (int from = 0, to = 0; from < paths.size(); from = to) {
+        int size = 0;
+        while (to < paths.size() && size < Math.ceilDiv(COPIED_CELLS, width)) {
+          size += rowsByPath[paths.get(to++)].length;
+        }
+        out.accept(copy(from, to, size));
+      }
+    }
+
+    private Batch copy(int from, int to, int size) {
+      int[] firstTerms = termsByPath[paths.get(from)];
       List<Column> columns = new ArrayList<>(firstTerms.length);
-      if (paths.size() == 1 && rowCount == batch.size()) {
+      if (to - from == 1 && size == batch.size()) {
         for (int term : firstTerms) {
           columns.add(whole(term).column());
         }
@@ -251,14 +267,14 @@ public final class Fanout<D> {
       }
       for (int place = 0; place < firstTerms.length; place++) {
         ColumnFiller filler =
-            new ColumnFiller(terms[firstTerms[place]].expression().type().heldAsLong(), rowCount);
-        for (int at = 0; at < paths.size(); at++) {
+            new ColumnFiller(terms[firstTerms[place]].expression().type().heldAsLong(), size);
+        for (int at = from; at < to; at++) {
           fill(filler, termsByPath[paths.get(at)][place], rowsByPath[paths.get(at)]);
         }
         columns.add(filler.column());
       }
-      ColumnFiller filler = new ColumnFiller(true, rowCount);
-      for (int at = 0; at < paths.size(); at++) {
+      ColumnFiller filler = new ColumnFiller(true, size);
+      for (int at = from; at < to; at++) {
         int[] rows = rowsByPath[paths.get(at)];
         filler.gather(weights.column(), rows, 0, rows.length);
       }

@@ -255,7 +255,17 @@ public final class NodeProcess {
           public long viewBytesMax() {
             return bytes;
           }
+
+          @Override
+          public long passBytesMax(long recentBytesMax) {
+            return bytes;
+          }
         };
+  }
+
+  /** From now on its meters are these. */
+  public void setMeters(MeterHost host) {
+    meters = host;
   }
 
   /** Each task keeps its worker busy for this long, as on a slow machine. */

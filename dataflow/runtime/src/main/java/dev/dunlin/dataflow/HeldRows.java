@@ -1,0 +1,144 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Bounds the bytes that one {@link StagePass} holds. What a pass sends, and what it gives to
+ * subscribers, is whole in memory until the pass ends, and then again where it arrives. The bound
+ * is the same for writes, corrections, builds and moves: a share of the heap, beyond what the pass
+ * was given.
+ */
+final class HeldRows {
+  /** What a text or a decimal takes besides its characters, once each receiver has its own. */
+  private static final int OBJECT_BYTES = 32;
+
+  /** Weighing copies all rows, so at least this part of the bound is sent between two weighings. */
+  private static final int UNWEIGHED_PART = 4;
+
+  /** Writes have a far lower bound of their own, so a few views may always take all of theirs. */
+  private static final int TABLE_COPIES = 4;
+
+  /** Rows that go only once all these operators have halted. */
+  private record Load(List<Integer> targets, long bytes) {}
+
+  private final Epoch epoch;
+  private final Consumer<BiFunction<Integer, Batch, Batch>> waiting;
+  private final Map<RelationId, Long> shownByView = new HashMap<>(0);
+  private long bytesMax;
+  private long shownBytes;
+  private long weighedBytes;
+  private long unweighedBytes;
+
+  /** {@code waiting} shows the rows that have been sent and have not left, by lane. */
+  HeldRows(Epoch epoch, long bytesMax, Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
+    this.epoch = epoch;
+    this.bytesMax = bytesMax;
+    this.waiting = waiting;
+  }
+
+  /** It looks at every cell, since a sample would miss one huge text, or count it many times. */
+  static long bytesOf(Batch rows) {
+    long bytes = RowBytes.of(rows);
+    for (Column column : rows.columns()) {
+      bytes += column instanceof ObjectColumn ? (long) OBJECT_BYTES * rows.size() : 0;
+    }
+    return bytes;
+  }
+
+  /** Input is in memory already, and to pass it on needs no more than that. */
+  void allowFor(Running operator, Batch input) {
+    bytesMax += (operator.holder instanceof Holder.Table ? TABLE_COPIES : 1) * bytesOf(input);
+  }
+
+  void countSent(Batch rows) {
+    unweighedBytes += bytesOf(rows);
+  }
+
+  /** Counts changes for a view's subscribers, unless they are too many. */
+  boolean tryShow(RelationId view, Batch changes) {
+    long bytes = bytesOf(changes);
+    long own = shownByView.merge(view, bytes, Long::sum);
+    shownBytes += bytes;
+    // Past the bound, only the views with a small part in it go on.
+    return shownBytes <= bytesMax || own < bytesMax / UNWEIGHED_PART / shownByView.size();
+  }
+
+  /** Rows fold while they wait, so only a weighing can tell. */
+  boolean mayBeTooMany() {
+    return weighedBytes + unweighedBytes > bytesMax && unweighedBytes > bytesMax / UNWEIGHED_PART;
+  }
+
+  /** The operators that must halt so that the rest fits with room to spare, or none if all fits. */
+  List<Integer> weigh() {
+    weighedBytes = 0;
+    unweighedBytes = 0;
+    waiting.accept((_, rows) -> {
+      weighedBytes += bytesOf(rows);
+      return rows;
+    });
+    if (weighedBytes <= bytesMax) {
+      return List.of();
+    }
+    List<Integer> flooded = new ArrayList<>();
+    for (Load load : inOrderOfBlame(loads())) {
+      if (weighedBytes > bytesMax / 2) {
+        flooded.addAll(load.targets());
+        weighedBytes -= load.bytes();
+      }
+    }
+    return flooded;
+  }
+
+  /** The largest come first. But if builds hold most of the rows, they give way to live views. */
+  private List<Load> inOrderOfBlame(List<Load> loads) {
+    Comparator<Load> largest = Comparator.comparingLong(load -> -load.bytes());
+    long buildBytes = loads.stream().filter(this::isOfBuild).mapToLong(Load::bytes).sum();
+    return loads.stream()
+        .sorted(
+            buildBytes > weighedBytes / 2
+                ? Comparator.<Load, Boolean>comparing(load -> !isOfBuild(load))
+                    .thenComparing(largest)
+                : largest)
+        .toList();
+  }
+
+  private boolean isOfBuild(Load load) {
+    return load.targets().stream().allMatch(epoch::isBuilding);
+  }
+
+  private List<Load> loads() {
+    Map<List<Integer>, Long> bytes = new LinkedHashMap<>();
+    waiting.accept((lane, rows) -> {
+      if (lane == Halts.LANE) {
+        return rows;
+      }
+      if (Shuffle.hasLane(lane)) {
+        List<Feed> feeds = Shuffle.of(lane, epoch.plan.nodes()).feeds();
+        bytes.merge(feeds.stream().map(Feed::target).toList(), bytesOf(rows), Long::sum);
+      } else if (epoch.plan.inletsByLane().get(lane) instanceof Inlet.JoinSide side) {
+        bytes.merge(List.of(side.join()), bytesOf(rows), Long::sum);
+      } else {
+        Family.forEachMember(
+            rows,
+            _ -> true,
+            (member, own) ->
+                bytes.merge(
+                    List.of(member), bytesOf(own) + (long) Long.BYTES * own.size(), Long::sum));
+      }
+      return rows;
+    });
+    return bytes.entrySet().stream().map(load -> new Load(load.getKey(), load.getValue())).toList();
+  }
+}

@@ -1,0 +1,164 @@
+package dev.dunlin.engine.build;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.ViewChange;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings back the views that are suspended through no fault of their queries. All that it goes by
+ * is in the rules, so the next routing term goes on where it has stopped.
+ *
+ * <pre>
+ * a live view is suspended for a passing reason   all such views are built again, together
+ * a view that is building is                      its build starts over, in small steps
+ * that has happened three times                   a statement fails, and a rebuild is deferred
+ * a view's rebuild is deferred                    it is tried alone, after ever longer pauses
+ * </pre>
+ */
+final class Rebuilds {
+  private static final int RETRIES_MAX = 3;
+  private static final long FIRST_PAUSE_MILLIS = 1_000;
+  private static final long PAUSE_MILLIS_MAX = 300_000;
+
+  /** When a view may be built again, and the pause that comes before that. */
+  private record Due(long atMillis, long pauseMillis) {}
+
+  private final Loop clock;
+  private final Stride stride;
+  private final Consumer<BuildOrder> log;
+
+  /** By the origins of the views that have been tried, and are not back yet. */
+  private final Map<RelationId, Due> due = new HashMap<>();
+
+  /** By the first view of each build. */
+  private final Map<RelationId, Integer> retries = new HashMap<>();
+
+  /** The suspensions of building views that have had their order. */
+  private final Map<RelationId, Suspension> answered = new HashMap<>();
+
+  private @Nullable Rules reviewed;
+  private List<Relation.View> suspended = List.of();
+  private long lastSuspension;
+  private long orderedAtMillis;
+
+  Rebuilds(Loop clock, Stride stride, Consumer<BuildOrder> log) {
+    this.clock = clock;
+    this.stride = stride;
+    this.log = log;
+  }
+
+  /**
+   * To be called only while this node knows of no halt that lacks its suspension. A halt reaches
+   * every shard, so no halted operator is then left for a new view to share.
+   */
+  @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
+  void advance(Rules rules, long finished) {
+    if (rules != reviewed) {
+      review(rules);
+    }
+    if (finished >= lastSuspension) {
+      rules.building().forEach(change -> unblock(change, rules));
+      rebuild(rules);
+    }
+  }
+
+  private void review(Rules rules) {
+    reviewed = rules;
+    suspended = new ArrayList<>();
+    for (Relation relation : rules.catalog().relations()) {
+      Suspension why = rules.plan().suspension(relation.id()).orElse(null);
+      if (why != null && (why.isPassing() || why.isDeferred())) {
+        suspended.add((Relation.View) relation);
+        lastSuspension = Math.max(lastSuspension, why.since());
+      }
+    }
+    due.keySet().retainAll(suspended.stream().map(Relation::origin).collect(Collectors.toSet()));
+    Set<RelationId> builds = new HashSet<>();
+    for (ViewChange change : rules.building()) {
+      builds.add(change.views().getFirst().id());
+      holdUp(change, rules).ifPresent(why -> lastSuspension = Math.max(lastSuspension, why.since()));
+      suspended.removeIf(view -> change.replaces(view.id()));
+    }
+    retries.keySet().retainAll(builds);
+    answered.keySet().retainAll(builds);
+    stride.setCareful(!retries.isEmpty());
+  }
+
+  /** The latest passing suspension among the views of a build. */
+  private static Optional<Suspension> holdUp(ViewChange change, Rules rules) {
+    return change.views().stream()
+        .flatMap(view -> rules.plan().suspension(view.id()).stream())
+        .filter(Suspension::isPassing)
+        .max(Comparator.comparingLong(Suspension::since));
+  }
+
+  private void unblock(ViewChange change, Rules rules) {
+    RelationId build = change.views().getFirst().id();
+    Suspension why = holdUp(change, rules).orElse(null);
+    if (why == null || why.equals(answered.put(build, why))) {
+      return;
+    }
+    List<Suspension> before =
+        change.replaced().stream()
+            .flatMap(view -> rules.plan().suspension(view.id()).stream())
+            .filter(old -> old.isPassing() || old.isDeferred())
+            .toList();
+    if (why.reason().equals(Suspension.RECOVERY)) {
+      // The build may be what stopped the node. It is known to be once it has done so on its own.
+      boolean isAmongOthers = before.stream().anyMatch(Suspension::isPassing);
+      giveUp(build, isAmongOthers, BuildOrder.Cause.STOPPED_NODE);
+    } else if (retries.merge(build, 1, Integer::sum) > RETRIES_MAX) {
+      giveUp(build, !before.isEmpty(), BuildOrder.Cause.LARGE_STEPS);
+    } else {
+      log.accept(new BuildOrder.Retry(build));
+    }
+  }
+
+  private void giveUp(RelationId build, boolean defers, BuildOrder.Cause otherwise) {
+    log.accept(new BuildOrder.GiveUp(build, defers ? BuildOrder.Cause.REBUILD_FAILED : otherwise));
+  }
+
+  private void rebuild(Rules rules) {
+    if (suspended.isEmpty()) {
+      return;
+    }
+    long nowMillis = clock.nowMillis();
+    List<Relation.View> ready =
+        suspended.stream()
+            .filter(view -> due.getOrDefault(view.origin(), new Due(0, 0)).atMillis() <= nowMillis)
+            .toList();
+    List<Relation.View> chosen =
+        ready.stream()
+            .filter(view -> rules.plan().suspension(view.id()).orElseThrow().isPassing())
+            .toList();
+    if (chosen.isEmpty() && rules.building().isEmpty() && orderedAtMillis + FIRST_PAUSE_MILLIS <= nowMillis) {
+      chosen = ready.stream().limit(1).toList();
+    }
+    if (chosen.isEmpty()) {
+      return;
+    }
+    for (Relation.View view : chosen) {
+      Due last = due.get(view.origin());
+      long pauseMillis =
+          last == null ? FIRST_PAUSE_MILLIS : Math.min(PAUSE_MILLIS_MAX, 2 * last.pauseMillis());
+      due.put(view.origin(), new Due(nowMillis + pauseMillis, pauseMillis));
+    }
+    orderedAtMillis = nowMillis;
+    log.accept(new BuildOrder.Rebuild(chosen.stream().map(Relation::id).toList()));
+  }
+}
