@@ -120,7 +120,9 @@ final class Epoch {
           sentBytes += sections.stream().mapToLong(each -> HeldRows.bytesOf(each.rows())).sum();
         }
         shard.send(
-            Stage.routeInto(next), number, outbox == null ? List.of() : Bundles.pack(sections, plan));
+            Stage.routeInto(next),
+            number,
+            outbox == null ? List.of() : Bundles.pack(sections, plan));
       }
     }
     shard.stageFinished(stage.number(), number);

@@ -11,7 +11,8 @@ import java.util.SortedSet;
  * @param cursors for each operator that has taps, how far its scan has got
  * @param filling the operators that still lack some of their input, or of its columns
  * @param unready those of them that no live view reads
- * @param onTrial the views over a join that multiplies, until a whole epoch has left them unhalted
+ * @param onTrial the views that may yet halt in their builds, until a whole epoch has left them
+ *     unhalted
  */
 record Fills(
     Set<RelationId> largeTables,

@@ -10,8 +10,10 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
@@ -30,8 +32,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import dev.dunlin.core.meter.MeterHost;
-import dev.dunlin.plan.Relation;
 
 /**
  * Schedules one shard's stages. A plan with other operators or readers is a barrier: the shard
@@ -504,7 +504,8 @@ final class Flow implements ShardFlow {
       long bytesMax = MeterHost.current().passBytesMax(shard.recentBytesMax());
       lastStep =
           new Survey.ScanStep(
-              epoch.number, (double) Math.max(0, epoch.sentBytes - ordinaryBytes) / (double) bytesMax);
+              epoch.number,
+              (double) Math.max(0, epoch.sentBytes - ordinaryBytes) / (double) bytesMax);
     } else {
       ordinaryBytes = epoch.sentBytes;
     }

@@ -291,6 +291,11 @@ final class Graph implements Normaliser.Operators {
     endTrial(id);
   }
 
+  /** Says whether that is news. */
+  boolean beginTrial(RelationId view) {
+    return onTrial.add(view);
+  }
+
   /** Says whether the view was on trial. */
   boolean endTrial(RelationId view) {
     return onTrial.remove(view);

@@ -69,6 +69,11 @@ public interface Planner {
   /** Follows an order, unless the operator's rows are on their way. */
   void moveThreshold(int operator, ThresholdOrder order);
 
+  /**
+   * A view is not to count as built until a whole epoch with all its input has left it unhalted.
+   */
+  void putOnTrial(RelationId view);
+
   /** Ends the trial of a view that a {@link Survey} found to have passed. */
   void pass(RelationId view);
 

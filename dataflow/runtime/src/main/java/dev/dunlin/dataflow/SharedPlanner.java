@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.Arm;
@@ -25,7 +26,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.dunlin.core.Type;
 
 /** Builds the shared plan: each view is a stateless tail on a graph of shared operators. */
 public final class SharedPlanner implements Planner {
@@ -192,6 +192,13 @@ public final class SharedPlanner implements Planner {
               graph.aggregateMoves().addThreshold(operator, ThresholdMove.Phase.BOUNDED_GROUPS));
     }
     plan = null;
+  }
+
+  @Override
+  public void putOnTrial(RelationId view) {
+    if (suspension(view).isEmpty() && graph.beginTrial(view)) {
+      plan = null;
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.aggregate.SelectionFolder;
 import java.util.ArrayDeque;
@@ -17,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import dev.dunlin.dataflow.normal.Step;
 
 /** One stage's work on one epoch, on one shard. */
 final class StagePass {

@@ -29,7 +29,8 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   public static final String RECOVERY =
       "a node stopped again and again in its replay, and then replayed only its tables";
   public static final String UPGRADE = "an earlier release has built it, and it may be wrong";
-  public static final String REBUILD_FAILED = "it had to be built again, and that has failed so far";
+  public static final String REBUILD_FAILED =
+      "it had to be built again, and that has failed so far";
 
   /** What format 5 has for {@link #FLOOD}. */
   public static final String LARGE_CORRECTION =

@@ -91,7 +91,8 @@ final class Rebuilds {
     Set<RelationId> builds = new HashSet<>();
     for (ViewChange change : rules.building()) {
       builds.add(change.views().getFirst().id());
-      holdUp(change, rules).ifPresent(why -> lastSuspension = Math.max(lastSuspension, why.since()));
+      holdUp(change, rules)
+          .ifPresent(why -> lastSuspension = Math.max(lastSuspension, why.since()));
       suspended.removeIf(view -> change.replaces(view.id()));
     }
     retries.keySet().retainAll(builds);
@@ -146,7 +147,9 @@ final class Rebuilds {
         ready.stream()
             .filter(view -> rules.plan().suspension(view.id()).orElseThrow().isPassing())
             .toList();
-    if (chosen.isEmpty() && rules.building().isEmpty() && orderedAtMillis + FIRST_PAUSE_MILLIS <= nowMillis) {
+    if (chosen.isEmpty()
+        && rules.building().isEmpty()
+        && orderedAtMillis + FIRST_PAUSE_MILLIS <= nowMillis) {
       chosen = ready.stream().limit(1).toList();
     }
     if (chosen.isEmpty()) {

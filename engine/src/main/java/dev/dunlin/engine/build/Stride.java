@@ -4,14 +4,14 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Scan;
+import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.message.BuildOrder;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import dev.dunlin.dataflow.Survey;
-import java.util.Comparator;
 
 /**
  * Chooses the steps of all scans. Only one step is under way at a time, so at most every other
@@ -139,7 +139,8 @@ final class Stride {
   List<BuildOrder.Move> step(List<Scan> all, Map<RelationId, Long> tableRows) {
     List<Scan> scans =
         isCareful
-            ? all.stream().min(Comparator.comparingLong(scan -> rowsOf(scan, tableRows))).stream().toList()
+            ? all.stream().min(Comparator.comparingLong(scan -> rowsOf(scan, tableRows))).stream()
+                .toList()
             : all;
     boolean amplified = scans.stream().anyMatch(Scan::amplified);
     for (Scan scan : scans) {

@@ -221,7 +221,9 @@ final class Outlet implements Subscription {
     }
   }
 
-  /** A result for a reader, who is to wait for the reason if it turns out that the view has halted. */
+  /**
+   * A result for a reader, who is to wait for the reason if it turns out that the view has halted.
+   */
   private CompletableFuture<Changes> unlessHalted(CompletableFuture<Changes> waiting) {
     CompletableFuture<Changes> paired = new CompletableFuture<>();
     var _ =
@@ -238,8 +240,11 @@ final class Outlet implements Subscription {
     return paired;
   }
 
-  /** The view may have run away, be built again or be dropped. Its feed then ends and says which. */
-  private synchronized void awaitReason(CompletableFuture<Changes> waiting, SqlException otherwise) {
+  /**
+   * The view may have run away, be built again or be dropped. Its feed then ends and says which.
+   */
+  private synchronized void awaitReason(
+      CompletableFuture<Changes> waiting, SqlException otherwise) {
     isHalted = true;
     versions.clear();
     bytes = 0;

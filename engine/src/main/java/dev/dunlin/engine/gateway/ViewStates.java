@@ -42,10 +42,14 @@ final class ViewStates {
   static boolean awaitsRebuild(Query query, Rules rules) {
     return Rels.relations(query.rows()).stream()
         .anyMatch(view ->
-            rules.plan().suspension(view).filter(why ->
-                why.isPassing()
-                    || (why.isDeferred()
-                        && rules.building().stream().anyMatch(change -> change.replaces(view)))).isPresent());
+            rules
+                .plan()
+                .suspension(view)
+                .filter(why ->
+                    why.isPassing()
+                        || (why.isDeferred()
+                            && rules.building().stream().anyMatch(change -> change.replaces(view))))
+                .isPresent());
   }
 
   static boolean readsSuspended(Query query, Rules rules) {

@@ -134,7 +134,8 @@ public sealed interface BuildOrder {
       case Starve _ -> out.writeByte(STARVE);
       case Rebuild rebuild -> out.writeByte(REBUILD).writeList(rebuild.views(), RelationId::write);
       case Retry retry -> out.writeByte(RETRY).writeInt(retry.view().number());
-      case GiveUp end -> out.writeByte(GIVE_UP).writeInt(end.view().number()).writeEnum(end.cause());
+      case GiveUp end ->
+          out.writeByte(GIVE_UP).writeInt(end.view().number()).writeEnum(end.cause());
       case SuspendView one ->
           out.writeByte(SUSPEND_VIEW).writeInt(one.view().number()).writeEnum(one.cause());
       case Suspend suspend ->

@@ -26,7 +26,10 @@ final class RebuildScope {
       RelationId id = unvisited.pop();
       if (!due.containsKey(id)
           && catalog.find(id).orElse(null) instanceof Relation.View view
-          && planner.suspension(id).filter(why -> why.isPassing() || why.isDeferred()).isPresent()) {
+          && planner
+              .suspension(id)
+              .filter(why -> why.isPassing() || why.isDeferred())
+              .isPresent()) {
         for (Relation.View reader : Readers.withAllOver(view, catalog)) {
           due.put(reader.id(), reader);
           unvisited.addAll(Rels.relations(reader.query()));

@@ -12,6 +12,7 @@ import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -24,8 +25,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -190,6 +191,7 @@ final class ViewChanges {
     }
     byTicket.put(rebuildTicket(change), change);
     addAgain(change, catalog, planner::add);
+    change.views().forEach(view -> planner.putOnTrial(view.id()));
     return catalog.reserving(change.views().getLast());
   }
 
@@ -256,6 +258,7 @@ final class ViewChanges {
             : planner::add;
     ids.reversed().forEach(planner::remove);
     addAgain(change, catalog, add);
+    ids.forEach(planner::putOnTrial);
   }
 
   private void giveUp(RelationId first, BuildOrder.Cause cause, long version) {
@@ -321,6 +324,14 @@ final class ViewChanges {
         next = switchOn(ticket, next, version);
         listener.defined(ticket, version, true);
       }
+    }
+    if (catalog.level().isAtLeast(Level.V6)) {
+      // A build's last step may halt it like any other, so it must not go live in that epoch.
+      byTicket.values().stream()
+          .flatMap(change -> change.views().stream())
+          .map(Relation::id)
+          .filter(view -> !plan.isBuilt(view))
+          .forEach(planner::putOnTrial);
     }
     return next;
   }

@@ -2,6 +2,7 @@ package dev.dunlin.node;
 
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.StatementMemory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +15,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.nio.file.Path;
 
 /**
  * A node's threads for computing: one for each shard, up to three for each core, and a pool for
@@ -66,7 +66,12 @@ final class Workers implements AutoCloseable {
             () -> {
               WorkerHost host =
                   new WorkerHost(
-                      memory, background, heapBytes / VIEW_PART / cores, suspects, failedStarts, stops);
+                      memory,
+                      background,
+                      heapBytes / VIEW_PART / cores,
+                      suspects,
+                      failedStarts,
+                      stops);
               hosts.add(host);
               return host;
             });

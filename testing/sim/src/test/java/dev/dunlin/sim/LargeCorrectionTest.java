@@ -115,7 +115,6 @@ class LargeCorrectionTest {
   private int countOnceBuilt(String query) {
     assertThat(console.outcome(console.startRead(database, query, 0)))
         .isEqualTo(SqlState.OUTDATED_PLAN);
-    console.awaitUntil(() -> database.viewStates().isEmpty());
     return console.countRows(database, query);
   }
 
