@@ -12,6 +12,9 @@ public final class Marks {
   public static final byte VALUE = 0;
   public static final byte NULL = 1;
 
+  /** The message of a write that has lost a race for a row. */
+  public static final String CONFLICT = "could not serialize access due to concurrent update";
+
   private static final int FIRST_ERROR = 2;
   private static final String TOO_MANY_COPIES = "a join gives too many copies of one row";
 
@@ -61,6 +64,7 @@ public final class Marks {
     {SqlState.SUSPENDED, "the view is being suspended, because its query has run away"},
     {SqlState.INVALID_BUCKETS, "invalid argument to width_bucket"},
     {SqlState.LIMIT_EXCEEDED, "a series is too long"},
+    {SqlState.OUTDATED_PLAN, CONFLICT},
   };
 
   private static final byte HALTED = error(SqlState.SUSPENDED);

@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
@@ -11,7 +12,7 @@ import java.util.stream.IntStream;
 /** Judges a {@link Mutation.CompareAndSet}. Tables are given in their stored form. */
 public final class Conflicts {
   private static final String SERIALIZATION_FAILURE = "40001";
-  private static final String MESSAGE = "could not serialize access due to concurrent update";
+  private static final String MESSAGE = Marks.CONFLICT;
 
   private Conflicts() {}
 

@@ -44,7 +44,10 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
                   update.newRow(),
                   table);
           case Mutation.Delete delete ->
-              matching(stored.lookup(rows).stored(), delete.condition()).negate();
+              AddedColumns.first(
+                      matching(beside(stored.lookup(rows), delete.arguments()), delete.condition()),
+                      delete.width())
+                  .negate();
         },
         Optional.empty());
   }

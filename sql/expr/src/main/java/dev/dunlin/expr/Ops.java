@@ -57,6 +57,9 @@ public final class Ops {
   /** Its BIGINT argument, which is a count of a scalar subquery's rows, or an error if above 1. */
   public static final String AT_MOST_ONE = "at_most_one";
 
+  /** True if its BOOLEAN argument is, and otherwise the error of a row that has changed. */
+  public static final String UNCHANGED = "require_unchanged";
+
   /** The point on the ring of a key whose cells are its arguments, as a BIGINT. */
   public static final String KEY_HASH = "key_hash";
 

@@ -81,13 +81,14 @@ final class WriteBinder {
     if (node.UPDATE() == null) {
       Statement.Verb verb = node.DELETE() != null ? Statement.Verb.DELETE : Statement.Verb.TRUNCATE;
       Optional<Batch> revised =
-          keys.flatMap(pinned -> RevisedDeletes.of(search.condition(), pinned, table));
+          keys.flatMap(pinned -> RevisedDeletes.of(search.ownCondition(), pinned, table));
       if (revised.isPresent()) {
         return write(verb, new Mutation.Put(revised.get()), WrittenRows.of(revised.get()));
       }
-      WrittenRows rows =
-          keys.map(WrittenRows::of).orElseGet(() -> WrittenRows.of(search.rows(), table));
-      return write(verb, new Mutation.Delete(rows.known(), search.condition()), rows);
+      Expr condition = search.condition();
+      WrittenRows rows = rowsOf(search, keys);
+      return write(
+          verb, new Mutation.Delete(rows.known(), condition, search.argumentCount()), rows);
     }
     List<Expr> newRow =
         newRow(
@@ -96,12 +97,15 @@ final class WriteBinder {
             search::lower,
             Ops.identity(table.types()),
             (place, value) -> isPinnedTo(keys, place, value));
-    WrittenRows rows =
-        keys.filter(_ -> !search.hasArguments())
-            .map(WrittenRows::of)
-            .orElseGet(() -> WrittenRows.of(search.rows(), table));
-    return write(
-        Statement.Verb.UPDATE, new Mutation.Update(rows.known(), search.condition(), newRow), rows);
+    Expr condition = search.condition();
+    WrittenRows rows = rowsOf(search, keys);
+    return write(Statement.Verb.UPDATE, new Mutation.Update(rows.known(), condition, newRow), rows);
+  }
+
+  private WrittenRows rowsOf(RowSearch search, Optional<Batch> keys) {
+    return keys.filter(_ -> search.argumentCount() == 0)
+        .map(WrittenRows::of)
+        .orElseGet(() -> WrittenRows.of(search.rows(), table));
   }
 
   private Statement write(Statement.Verb verb, Mutation mutation, WrittenRows rows) {

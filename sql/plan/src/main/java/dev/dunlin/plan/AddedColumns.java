@@ -60,14 +60,15 @@ public final class AddedColumns {
                     ? leaf.shifted(added)
                     : leaf);
     return switch (mutation) {
-      case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _, Mutation.Delete _ ->
-          mutation.withRows(rows);
+      case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _ -> mutation.withRows(rows);
+      case Mutation.Delete delete ->
+          new Mutation.Delete(rows, overBoth.apply(delete.condition()), delete.argumentCount());
       case Mutation.CompareAndSet change ->
           Mutation.CompareAndSet.of(filled, change.expectations(), fit(change.read(), table));
       case Mutation.Update update ->
           new Mutation.Update(
               rows,
-              update.condition(),
+              overBoth.apply(update.condition()),
               Lists.concat(update.newRow().stream().map(overBoth).toList(), kept));
       case Mutation.Upsert upsert ->
           new Mutation.Upsert(

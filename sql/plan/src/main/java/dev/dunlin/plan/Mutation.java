@@ -83,12 +83,24 @@ public sealed interface Mutation {
   /**
    * Each stored row with one of these keys for which {@code condition} is true becomes {@code
    * newRow}. After the table's columns, {@code rows} may have values that were read from elsewhere
-   * for each key. {@code newRow} is over the stored row's columns followed by those.
+   * for each key. Both are over the stored row's columns followed by those.
    */
   record Update(Batch rows, Expr condition, List<Expr> newRow) implements Mutation {}
 
-  /** Deletes each stored row with one of these keys for which {@code condition} is true. */
-  record Delete(Batch rows, Expr condition) implements Mutation {}
+  /**
+   * Deletes each stored row with one of these keys for which {@code condition} is true. As in an
+   * {@link Update}, that is over the stored row and then the values that follow in {@code rows}.
+   */
+  record Delete(Batch rows, Expr condition, int argumentCount) implements Mutation {
+    public Delete(Batch rows, Expr condition) {
+      this(rows, condition, 0);
+    }
+
+    @Override
+    public int width() {
+      return rows.width() - argumentCount;
+    }
+  }
 
   /**
    * A {@link Put} of each row whose key still has the row that was read, and an error for any
@@ -175,8 +187,8 @@ public sealed interface Mutation {
   }
 
   /**
-   * The values that each row of an {@link Update}, a partial {@link Put} or a {@link Sourced}
-   * brings.
+   * The values that each row of an {@link Update}, a {@link Delete}, a partial {@link Put} or a
+   * {@link Sourced} brings.
    */
   default List<Column> arguments() {
     return rows().columns().subList(width(), rows().width());
@@ -191,7 +203,7 @@ public sealed interface Mutation {
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());
-      case Delete delete -> new Delete(others, delete.condition());
+      case Delete delete -> new Delete(others, delete.condition(), delete.argumentCount());
     };
   }
 }

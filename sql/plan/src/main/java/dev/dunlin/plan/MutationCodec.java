@@ -19,6 +19,7 @@ public final class MutationCodec {
   private static final byte MERGED_PUT = 8;
   private static final byte SOURCED_WINS_TIES = 9;
   private static final byte COMPARE_AND_SET = 16;
+  private static final byte JOINED_DELETE = 24;
 
   private MutationCodec() {}
 
@@ -46,7 +47,12 @@ public final class MutationCodec {
         ExprCodec.write(update.condition(), out.writeByte(UPDATE));
         RelCodec.writeExpressions(update.newRow(), out);
       }
-      case Mutation.Delete delete -> ExprCodec.write(delete.condition(), out.writeByte(DELETE));
+      case Mutation.Delete delete ->
+          ExprCodec.write(
+              delete.condition(),
+              delete.argumentCount() == 0
+                  ? out.writeByte(DELETE)
+                  : out.writeByte(JOINED_DELETE).writeInt(delete.argumentCount()));
     }
   }
 
@@ -64,6 +70,10 @@ public final class MutationCodec {
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case UPDATE -> new Mutation.Update(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case DELETE -> new Mutation.Delete(rows, ExprCodec.read(in));
+      case JOINED_DELETE -> {
+        int argumentCount = in.readInt();
+        yield new Mutation.Delete(rows, ExprCodec.read(in), argumentCount);
+      }
       default -> throw new MalformedException("unknown kind of mutation " + tag);
     };
   }

@@ -79,7 +79,8 @@ public final class RowIds {
                   Ops.identity(TYPES),
                   update.newRow().stream().map(value -> value.shifted(WIDTH)).toList()));
       case Mutation.Delete delete ->
-          new Mutation.Delete(delete.rows(), delete.condition().shifted(WIDTH));
+          new Mutation.Delete(
+              delete.rows(), delete.condition().shifted(WIDTH), delete.argumentCount());
     };
   }
 

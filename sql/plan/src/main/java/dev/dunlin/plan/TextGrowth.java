@@ -57,7 +57,8 @@ public final class TextGrowth {
       case Mutation.Put _, Mutation.Sourced _, Mutation.Insert _, Mutation.CompareAndSet _ ->
           mutation;
       case Mutation.Delete delete ->
-          new Mutation.Delete(delete.rows(), growth.value(delete.condition()));
+          new Mutation.Delete(
+              delete.rows(), growth.value(delete.condition()), delete.argumentCount());
       case Mutation.Update update ->
           new Mutation.Update(
               update.rows(), growth.value(update.condition()), growth.values(update.newRow()));

@@ -10,6 +10,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Catalog;
@@ -154,8 +155,22 @@ record Writes(Session session, Reads reads) {
     return new Query(query.rows(), query.fields(), allTie, query.offset(), query.limit());
   }
 
+  /**
+   * A write that rests on a search fails if a row has changed since, in a way that its owner cannot
+   * judge. It then searches again, unless that has used up its name.
+   */
   Result write(Statement.Write write) throws IOException {
     session.transaction().checkWritable(write.verb().name());
+    for (int attempt = 0; ; attempt++) {
+      Optional<Result> result = tryWrite(write);
+      if (result.isPresent()) {
+        return result.get();
+      }
+      Catalogs.awaitChange(session, attempt);
+    }
+  }
+
+  private Optional<Result> tryWrite(Statement.Write write) throws IOException {
     Mutation mutation = write.mutation();
     if (write.rows().isPresent()) {
       try {
@@ -165,20 +180,34 @@ record Writes(Session session, Reads reads) {
         if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
           throw error;
         }
-        return Result.done(tag(write.verb(), new PagedWrite(this, write).run()));
+        return Optional.of(Result.done(tag(write.verb(), new PagedWrite(this, write).run())));
       }
     }
-    Database.Saved saved =
-        save(
-            write.table(),
-            mutation,
-            write.returning().isPresent(),
-            write.rows().map(_ -> Database.Stretch.WHOLE));
+    boolean mayTryAgain =
+        write.rows().isPresent()
+            && (session.deferred().isDeferring() || session.versions().nextWriteId().isEmpty());
+    Database.Saved saved;
+    try {
+      saved =
+          save(
+              write.table(),
+              mutation,
+              write.returning().isPresent(),
+              write.rows().map(_ -> Database.Stretch.WHOLE));
+    } catch (SqlException error) {
+      if (mayTryAgain
+          && Conflicts.isConflict(error)
+          && error.state().equals(SqlState.OUTDATED_PLAN)) {
+        return Optional.empty();
+      }
+      throw error;
+    }
     String tag = tag(write.verb(), saved.rowCount());
-    return write
-        .returning()
-        .map(returning -> new Result(reads.heldAnyway(returned(returning, saved)), tag, false))
-        .orElseGet(() -> Result.done(tag));
+    return Optional.of(
+        write
+            .returning()
+            .map(returning -> new Result(reads.heldAnyway(returned(returning, saved)), tag, false))
+            .orElseGet(() -> Result.done(tag)));
   }
 
   /**

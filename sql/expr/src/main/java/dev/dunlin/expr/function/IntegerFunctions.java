@@ -37,6 +37,14 @@ final class IntegerFunctions {
       table.define("~", type).returns(type, row -> ~row.whole(0)).neverFails();
     }
     table.define(Ops.AT_MOST_ONE, Type.BIGINT).returns(Type.BIGINT, row -> atMostOne(row.whole(0)));
+    table.define(Ops.UNCHANGED, Type.BOOLEAN).returns(Type.BOOLEAN, row -> unchanged(row.whole(0)));
+  }
+
+  private static long unchanged(long isSame) {
+    if (isSame == 0) {
+      throw Marks.exception(Marks.error(SqlState.OUTDATED_PLAN));
+    }
+    return isSame;
   }
 
   private static long atMostOne(long count) {

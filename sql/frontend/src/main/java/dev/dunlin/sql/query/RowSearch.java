@@ -13,12 +13,17 @@ import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.JoinTree;
 import dev.dunlin.sql.relational.Symbols;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * How an UPDATE or a DELETE finds its rows. The owner of a key has only that key's row. So whatever
- * else the statement reads, by FROM, USING or a subquery, is read first, along with the keys.
+ * else the statement reads, by FROM, USING or a subquery, is read first, along with the keys, and
+ * is sent to the owner as <em>arguments</em>.
  */
 public final class RowSearch {
   private final Relation.Table table;
@@ -29,10 +34,9 @@ public final class RowSearch {
   private final Scope scope;
   private final JoinTree tree;
   private final List<Expr> where;
-  private final List<Expr> checked;
 
-  /** What the new rows need from elsewhere. */
-  private final List<Expr> arguments = new ArrayList<>();
+  /** What the owners need from elsewhere: each symbol, with the value that the read gives it. */
+  private final SequencedMap<Expr, Expr> arguments = new LinkedHashMap<>();
 
   public RowSearch(Relation.Table table, Range stored, WriteContext node, Binding binding) {
     this.table = table;
@@ -50,40 +54,80 @@ public final class RowSearch {
     tree = all.tree();
     scope = Scope.EMPTY.with(all.ranges(), all.columns());
     where = new ExpressionBinder(binding, scope, "WHERE").conjuncts(node.where());
-    checked = where.stream().filter(scan::covers).toList();
   }
 
   public Scope scope() {
     return scope;
   }
 
-  /** What the owner of each key checks, against the row as it is by then. */
+  /**
+   * What the owner of each key checks, against the row as it is by then. As in PostgreSQL, the
+   * joined values stay as they were read. An owner cannot run a subquery again, so it fails the
+   * statement if a column has changed that one was computed from. Call it once, after {@link
+   * #lower} and before {@link #rows}.
+   */
   public Expr condition() {
-    return Ops.and(scan.lower(checked));
+    Set<Expr> mustStay =
+        new LinkedHashSet<>(columns.stream().filter(symbols::isReadBySubquery).toList());
+    List<Expr> checked = new ArrayList<>();
+    for (Expr part : where) {
+      if (mayLeaveOutSubquery(part)) {
+        mustStay.addAll(Symbols.in(part));
+      } else if (scan.covers(part) || Symbols.in(part).stream().anyMatch(this::mayChange)) {
+        checked.add(part);
+      }
+    }
+    List<Expr> same = new ArrayList<>();
+    for (Expr column : mustStay.stream().filter(this::mayChange).toList()) {
+      Expr read = symbols.fresh(column.type());
+      arguments.put(read, column);
+      same.add(Calls.apply(Ops.NOT_DISTINCT, column, read));
+    }
+    if (!same.isEmpty()) {
+      checked.add(Calls.apply(Ops.UNCHANGED, Ops.and(same)));
+    }
+    return Ops.and(checked.stream().map(this::lower).toList());
+  }
+
+  /** The part of the condition that reads nothing but the row. */
+  public Expr ownCondition() {
+    return Ops.and(scan.lower(where.stream().filter(scan::covers).toList()));
+  }
+
+  private boolean mayChange(Expr symbol) {
+    return columns.contains(symbol) && !table.primaryKey().contains(columns.indexOf(symbol));
+  }
+
+  /** Such a subquery may fail for a row that does not need it, so it cannot be an argument. */
+  private boolean mayLeaveOutSubquery(Expr part) {
+    return part instanceof Expr.Call call
+        && symbols.hasSubquery(call)
+        && (List.of(Ops.AND, Ops.OR, Ops.CASE, Ops.COALESCE, Ops.IN).contains(call.function())
+            || call.arguments().stream().anyMatch(this::mayLeaveOutSubquery));
   }
 
   /** The only keys that can match, if those are known without a read. */
   public Optional<Batch> pinnedKeys() {
     return table.key().isPresent()
-            && checked.size() == where.size()
+            && where.stream().allMatch(scan::covers)
             && tree instanceof JoinTree.Leaf
-        ? Pins.of(condition(), table.primaryKey(), table.types())
+        ? Pins.of(ownCondition(), table.primaryKey(), table.types())
         : Optional.empty();
   }
 
-  /** A value of the new row, over the stored row and then the arguments, which it may add to. */
+  /** A value over the stored row and then the arguments, which it may add to. */
   public Expr lower(Expr value) {
     for (Expr symbol : Symbols.in(value)) {
-      if (!columns.contains(symbol) && !arguments.contains(symbol)) {
-        arguments.add(symbol);
+      if (!columns.contains(symbol)) {
+        arguments.putIfAbsent(symbol, symbol);
       }
     }
-    List<Expr> held = Lists.concat(columns, arguments);
+    List<Expr> held = Lists.concat(columns, List.copyOf(arguments.keySet()));
     return Flow.of(symbols, new Rel.Values(Ops.types(held), List.of()), held).lower(value);
   }
 
-  public boolean hasArguments() {
-    return !arguments.isEmpty();
+  public int argumentCount() {
+    return arguments.size();
   }
 
   /** The read that gives the mutation's rows: the keys that match, each with its arguments. */
@@ -93,7 +137,7 @@ public final class RowSearch {
       Expr column = columns.get(place);
       row.add(table.primaryKey().contains(place) ? column : new Expr.Literal(column.type(), null));
     }
-    row.addAll(arguments);
+    row.addAll(arguments.values());
     List<Expr> filters = new ArrayList<>(where);
     return tree.plan(symbols, filters).filter(filters).project(row);
   }

@@ -41,7 +41,13 @@ final class Subqueries {
   private final Block block;
 
   private Subqueries(ExpressionBinder binder, QueryContext query) {
-    this(binder, QueryBinder.bind(query, binder.scope, binder.binding).settled(binder.binding));
+    this(
+        binder,
+        binder
+            .binding
+            .symbols()
+            .inSubquery(() ->
+                QueryBinder.bind(query, binder.scope, binder.binding).settled(binder.binding)));
   }
 
   private Subqueries(ExpressionBinder binder, Block block) {
@@ -70,6 +76,7 @@ final class Subqueries {
       List<Expr> value,
       Function<List<Expr>, Expr> test) {
     Subqueries subquery = new Subqueries(binder, query);
+    value.forEach(subquery.symbols::feedsSubquery);
     List<Expr> row = new ArrayList<>(Outputs.typed(subquery.block.outputs(), binder.binding));
     if (row.size() != value.size()) {
       throw Errors.at(

@@ -9,6 +9,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.sql.syntax.Errors;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class Symbols {
   private final IdentityHashMap<Expr, Reference> references = new IdentityHashMap<>();
   private final Map<Rel, List<Expr>> standIns = new HashMap<>();
   private int count;
+  private final Set<Expr> readBySubqueries = new HashSet<>();
+  private int subqueryDepth;
 
   public Complexity complexity() {
     return complexity;
@@ -62,9 +65,28 @@ public final class Symbols {
     return symbol;
   }
 
+  /** Binds a subquery, and notes the columns that it names. */
+  public <T> T inSubquery(Supplier<T> binding) {
+    subqueryDepth++;
+    try {
+      return binding.get();
+    } finally {
+      subqueryDepth--;
+    }
+  }
+
+  /** Notes that the symbol of some subquery is computed from this. */
+  public void feedsSubquery(Expr value) {
+    readBySubqueries.addAll(in(value));
+  }
+
+  public boolean isReadBySubquery(Expr symbol) {
+    return readBySubqueries.contains(symbol);
+  }
+
   /**
-   * Rows that stand in for the distinct values of some symbols of an outer query. The join to that
-   * query puts the real ones in their place.
+   * * Rows that stand in for the distinct values of some symbols of an outer query. The join to
+   * that query puts the real ones in their place.
    */
   public Rel standIn(List<Expr> outer) {
     Rel rows = new Rel.Scan(new RelationId(-1 - standIns.size()), Ops.types(outer));
@@ -95,6 +117,9 @@ public final class Symbols {
 
   /** An equal expression, which remembers how and where it was written for an error's sake. */
   public Expr reference(Expr column, Supplier<String> name, int position) {
+    if (subqueryDepth > 0) {
+      feedsSubquery(column);
+    }
     return column.mapLeaves(leaf -> {
       if (!(leaf instanceof Expr.Input(int index, Type type))) {
         return leaf;

@@ -1,0 +1,110 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.sql.Binder;
+import dev.dunlin.sql.Sql;
+import dev.dunlin.sql.Statement;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The whole condition of a write holds for the row that it changes, whoever else writes. */
+class GuardedWritesTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private static final int CLIENTS = 6;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET n = t.n - v.amount FROM (VALUES (1, 80)) v (id, amount) WHERE t.id = v.id AND t.n >= v.amount",
+        "UPDATE t SET n = n - 80 WHERE id = 1 AND n >= (SELECT fee FROM fees)",
+        "UPDATE t SET n = n - 80 WHERE id = 1 AND EXISTS (SELECT FROM fees WHERE fee <= t.n)",
+        "UPDATE t SET n = n - 80 WHERE n >= ALL (SELECT fee FROM fees)",
+        "UPDATE t SET n = n - 80 WHERE n = 0 OR n >= (SELECT fee FROM fees)",
+        "BEGIN; UPDATE t SET n = n - fee FROM fees WHERE n >= fee; COMMIT"
+      })
+  void aGuardedDebitHasOneWinner(String debit) throws Exception {
+    for (String key : List.of("PRIMARY KEY", "")) {
+      assertThat(race(key, Collections.nCopies(CLIENTS, debit))).containsExactly("20");
+    }
+  }
+
+  @Test
+  void aNewValueFromASubqueryLosesNoUpdate() throws Exception {
+    String credit =
+        "UPDATE t SET n = (SELECT min(g) FROM generate_series(0, 200) g WHERE g > t.n) WHERE id = 1";
+    assertThat(race("PRIMARY KEY", Collections.nCopies(CLIENTS, credit))).containsExactly("106");
+  }
+
+  @Test
+  void aDeleteLeavesARowThatNoLongerMatchesItsJoin() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      createTables(db, "PRIMARY KEY");
+      Database database = CLUSTER.nodes().database(0);
+      Statement.Write delete =
+          (Statement.Write)
+              Binder.bind(
+                  Sql.parse("DELETE FROM t USING fees WHERE n >= fee").getFirst(),
+                  database::catalog);
+      Batch found = database.read(delete.rows().orElseThrow(), 0, false).join().rows();
+      Database.Write write =
+          new Database.Write(
+              Optional.empty(), delete.table(), delete.mutation().withRows(found), false);
+      run(db, "ALTER TABLE t ADD COLUMN more INT DEFAULT 0");
+      run(db, "UPDATE t SET n = 79");
+      assertThat(database.write(write).join().rowCount()).isZero();
+      run(db, "UPDATE t SET n = 81");
+      assertThat(database.write(write).join().rowCount()).isOne();
+    }
+  }
+
+  private static void createTables(Connection db, String key) throws SQLException {
+    run(db, "DROP TABLE IF EXISTS t, fees");
+    run(db, "CREATE TABLE t (id INT %s, n INT); CREATE TABLE fees (fee INT)".formatted(key));
+    run(db, "INSERT INTO t VALUES (1, 100); INSERT INTO fees VALUES (80)");
+  }
+
+  private static List<String> race(String key, List<String> writes) throws Exception {
+    try (Connection db = CLUSTER.connect(0);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      createTables(db, key);
+      CyclicBarrier start = new CyclicBarrier(writes.size());
+      List<Future<?>> clients = new ArrayList<>();
+      for (String write : writes) {
+        Connection client = CLUSTER.connect(clients.size() % 3);
+        clients.add(
+            threads.submit(() -> {
+              try (client) {
+                start.await();
+                run(client, write);
+              } catch (SQLException refused) {
+                assertThat(write).as(refused.toString()).startsWith("BEGIN");
+                assertThat(refused.getSQLState()).isEqualTo("40001");
+              }
+              return null;
+            }));
+      }
+      for (Future<?> client : clients) {
+        client.get();
+      }
+      return rows(db, "SELECT n FROM t");
+    }
+  }
+}
