@@ -33,6 +33,11 @@ public record WriteId(String producer, long sequence) {
     return dated.matches() ? OptionalLong.of(Long.parseLong(dated.group(1))) : OptionalLong.empty();
   }
 
+  /** Its place on the ring. */
+  public long hash() {
+    return Hashing.combine(Hashing.word(producer), sequence);
+  }
+
   public void write(WireWriter out) {
     out.writeString(producer).writeLong(sequence);
   }

@@ -17,6 +17,7 @@ import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.overlay.Grid;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +90,7 @@ final class Requests {
       case Message.Try trial -> requireOwned(trial.shard());
       case Message.Reserve reserve -> requireOwned(reserve.shard());
       case Message.AppendIn append -> {
-        requireOwned(append.release().shard());
+        requireOwned(append.reservation().shard());
         byte[] command = append.command().array();
         require(command.length > 0 && Command.isOfPiece(command), "it holds no piece of a write");
         require(
@@ -97,6 +98,12 @@ final class Requests {
             "nobody has reserved its epoch");
       }
       case Message.Release release -> requireOwned(release.shard());
+      case Message.Conclude conclude -> {
+        requireOwned(conclude.release().shard());
+        require(
+            Command.decode(conclude.command().array()) instanceof Command.Decide,
+            "it holds no decision");
+      }
       case Message.Ask ask ->
           require(grid.contains(ask.gateway()), "its sender is not in the grid");
       case Message.AskOne one -> {
@@ -121,17 +128,25 @@ final class Requests {
       }
       case Message.Reserve reserve ->
           run.reply(
-              reserve.gateway(), new Message.Reserved(reserve.ticket(), closer.reserve(reserve)));
+              reserve.gateway(),
+              new Message.Reserved(reserve.ticket(), reserve.shard(), closer.reserve(reserve)));
       case Message.AppendIn append -> {
-        closer.release(append.release());
-        closer.appendIn(append.release().shard(), append.epoch(), append.command().array());
+        closer.appendIn(append);
+        run.queueTurn();
+      }
+      case Message.Conclude conclude -> {
+        closer.append(conclude.release().shard(), conclude.command().array());
+        closer.release(conclude.release());
         run.queueTurn();
       }
       case Message.Release release -> {
         closer.release(release);
         run.queueTurn();
       }
-      case Message.Try trial -> when(() -> epochs.canJudge(trial.shard()), () -> tryOut(trial));
+      case Message.Try trial -> {
+        long epoch = epochs.openEpoch(trial.shard());
+        when(() -> epochs.canJudge(trial.shard(), epoch), () -> tryOut(trial));
+      }
       case Message.Ask ask
           when ask.question() instanceof Question.Notes
               || ask.question() instanceof Question.Sessions ->
@@ -153,6 +168,7 @@ final class Requests {
 
   /** Hands on what has been kept for shards that can take it now. */
   void advance() {
+    gateway.decided(residents.ledger());
     List<Held> waiting = List.copyOf(held);
     held.clear();
     waiting.forEach(each -> when(each.isDue(), each.task()));
@@ -167,9 +183,15 @@ final class Requests {
   }
 
   private void tryOut(Message.Try trial) {
-    residents
-        .worker(trial.shard())
-        .tryOut(trial.ticket(), trial.command().array(), epochs.clockMicros() + TRIAL_LEAD_MICROS);
+    Resident resident = residents.resident(trial.shard());
+    Ledger ledger = residents.ledger();
+    resident
+        .worker()
+        .tryOut(
+            trial.ticket(),
+            trial.command().array(),
+            epochs.clockMicros() + TRIAL_LEAD_MICROS,
+            ledger.rulesAt(Math.min(resident.closed() + 1, ledger.current())).orElseThrow());
   }
 
   private void sendNote(Message.Ask ask) {

@@ -78,6 +78,22 @@ public interface Database {
     return write(write);
   }
 
+  /**
+   * Saves all of some writes in one version, or none of them, whatever fails meanwhile. The answer
+   * has only their version and their count.
+   */
+  CompletableFuture<Saved> commit(Commit commit, Caller caller);
+
+  /**
+   * Begins a try of the transaction with this name, after which no earlier try can be committed.
+   * Gives what has been saved under the name, if anything has. With a token that was used before it
+   * only asks, and fails with {@code 40003} if a later try is under way.
+   */
+  CompletableFuture<Optional<Receipt>> claim(WriteId name, long token);
+
+  /** The heap that this node has, which sets the size of a {@link Commit}. */
+  Memory memory();
+
   /** Whom {@link #write(Write)} writes for. */
   default Caller caller() {
     return Caller.staying(tenure());
@@ -171,8 +187,8 @@ public interface Database {
    *
    * @param searched where its keys were looked for, if a repeat could find others. Each shard there
    *     logs it, even with no rows, and so knows a repeat
-   * @param inOneEpoch whether its rows should all get one position. They do if they fit in one
-   *     piece for each shard, and no fault comes between
+   * @param inOneEpoch whether its rows are to be saved at one position or not at all. They are, if
+   *     they are within {@link Memory#wholeWriteBytesMax}
    */
   record Write(
       Optional<WriteId> id,
@@ -189,6 +205,27 @@ public interface Database {
       return mutation.rows().isEmpty() && searched.isEmpty();
     }
   }
+
+  /**
+   * Writes to be saved together. They have no ids, and no two of them share a key.
+   *
+   * @param isTrial whether they are only to be tried
+   */
+  record Commit(List<Write> writes, Optional<Naming> naming, boolean isTrial) {}
+
+  /**
+   * What a commit registers as it is saved. It fails with {@code 40003} if the name has a
+   * description.
+   *
+   * @param token that of the {@link #claim} which must still be the name's latest, if any
+   */
+  record Naming(WriteId name, OptionalLong token, Bytes description) {}
+
+  /**
+   * {@code version} is that of the commit, or 0 if the name was only {@linkplain #register
+   * registered}.
+   */
+  record Receipt(long version, Bytes description) {}
 
   /** The part of the ring from one hash through another, made of whole shards. */
   record Stretch(long first, long last) {

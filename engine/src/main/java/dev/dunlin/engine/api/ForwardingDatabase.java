@@ -12,6 +12,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -81,6 +82,21 @@ public abstract class ForwardingDatabase implements Database {
   @Override
   public CompletableFuture<Saved> write(Write write, Caller caller) {
     return inner.write(write, caller);
+  }
+
+  @Override
+  public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+    return inner.commit(commit, caller);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Receipt>> claim(WriteId name, long token) {
+    return inner.claim(name, token);
+  }
+
+  @Override
+  public Memory memory() {
+    return inner.memory();
   }
 
   @Override

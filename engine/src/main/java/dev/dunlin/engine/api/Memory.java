@@ -71,6 +71,15 @@ public record Memory(
     return heapBytes / 128;
   }
 
+  /** One write that is saved whole must fit in one epoch, with all that views make of it. */
+  public long wholeWriteBytesMax() {
+    return Math.min(64L << 20, heapBytes / 16);
+  }
+
+  public long wholeWriteRowsMax() {
+    return Math.min(1 << 18, heapBytes / 8192);
+  }
+
   /** What shards have answered to reads and snapshots, as it will be once decoded. */
   public long answerBytesMax() {
     return heapBytes / 6;

@@ -55,8 +55,13 @@ public final class Closer {
     }
   }
 
+  public void appendIn(Message.AppendIn append) {
+    reservations.moveTo(append.reservation(), append.epoch());
+    appendIn(append.reservation().shard(), append.epoch(), append.command().array());
+  }
+
   /** Logs a piece of a write in this epoch, or at once if that has closed. */
-  public void appendIn(ShardId shard, long epoch, byte[] piece) {
+  private void appendIn(ShardId shard, long epoch, byte[] piece) {
     if (epoch > log.openEpoch(shard)) {
       reservations.keepUntil(shard, epoch, piece);
       pace.wantAtOnce(epoch - 1);

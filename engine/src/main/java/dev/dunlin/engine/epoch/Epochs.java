@@ -152,9 +152,20 @@ public final class Epochs {
     return replay != null && replay.isConnected(shard);
   }
 
-  /** Whether a shard's tables have every saved write, so that it can judge a trial. */
-  public boolean canJudge(ShardId shard) {
-    return replay != null && replay.hasAllSaved(shard);
+  public long openEpoch(ShardId shard) {
+    return log.openEpoch(shard);
+  }
+
+  /**
+   * Whether a shard can judge a trial that came while this epoch was open in its log. It must have
+   * got to that epoch, since a commit is acknowledged at the barrier, before its shards apply it,
+   * and since the write may have been bound by that epoch's catalog.
+   */
+  public boolean canJudge(ShardId shard, long epoch) {
+    return replay != null
+        && replay.hasAllSaved(shard)
+        && ledger.current() >= epoch
+        && residents.resident(shard).closed() + 1 >= epoch;
   }
 
   public boolean isBehindWithCheckpoints() {

@@ -7,6 +7,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.resident.Step;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
@@ -14,6 +15,7 @@ import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -128,7 +130,15 @@ final class Replay {
           if (epoch - resident.finished() > (isTight ? TIGHT_LEAD_EPOCHS_MAX : LEAD_EPOCHS_MAX)) {
             return;
           }
-          resident.close(rules, ledger.isCut(epoch));
+          List<Long> winners = List.of();
+          if (resident.hasPrepares()) {
+            if (ledger.current() == epoch) {
+              // Only the epoch's own barrier says which of them count.
+              return;
+            }
+            winners = ledger.winnersOf(epoch).orElseThrow();
+          }
+          resident.close(rules, new Step.Close(epoch, ledger.isCut(epoch), winners));
         }
       }
       log.pop(id);

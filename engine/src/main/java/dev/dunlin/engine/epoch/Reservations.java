@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Keeps epochs open for the writes that must land in one, under one roster. While such a write is
- * on trial, each of its shards promises to close no epoch from some number on. The gateway takes
- * the highest number, and a shard that is not there yet keeps its piece until it is.
+ * Keeps epochs open for the writes that must land in one, under one roster. Each shard of such a
+ * write promises to close no epoch from some number on. The gateway takes the highest number, and a
+ * shard that is not there yet keeps its piece until it is.
  *
- * <p>No promise to clients rests on this: the positions in a write's answer show whether it worked.
+ * <p>No promise to clients rests on this: an attempt that misses its epoch saves nothing.
  */
 final class Reservations {
   /** A gateway that fails takes a new roster, so this only keeps a bug from stopping epochs. */
@@ -58,6 +58,13 @@ final class Reservations {
           new Key(request.shard(), request.ticket()),
           new Promise(epoch, nowMillis + KEPT_MILLIS_MAX));
     }
+  }
+
+  /** The write has chosen its epoch, which cannot begin until the earlier ones have closed. */
+  void moveTo(Message.Reserve request, long epoch) {
+    promises.computeIfPresent(
+        new Key(request.shard(), request.ticket()),
+        (_, promise) -> new Promise(epoch, promise.endsAtMillis()));
   }
 
   /** A release may pass its request on the way, which then counts as a late copy. */

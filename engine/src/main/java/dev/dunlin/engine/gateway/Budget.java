@@ -115,7 +115,7 @@ final class Budget {
 
   /** A write that passes its trial is sent at once, so it counts from the trial's start. */
   void startTrial(PendingWrite write) {
-    long count = Math.min(TRIAL_ROWS_MAX, write.split.hashes().size());
+    long count = Math.min(TRIAL_ROWS_MAX, write.rowCount());
     onTrial.put(write, count);
     rows += count;
   }

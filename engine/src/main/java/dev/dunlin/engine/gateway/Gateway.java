@@ -15,6 +15,7 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.LocalSessions;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.StagedNames;
 import dev.dunlin.engine.api.Subscription;
@@ -25,6 +26,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rulebook;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.membership.Sentry;
@@ -40,6 +42,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -202,10 +205,40 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+    return request(result -> {
+      checkRoomForWrite();
+      List<SplitWrite> splits = new ArrayList<>();
+      for (Write write : commit.writes()) {
+        WriteId id = name();
+        splits.add(SplitWrite.of(StoredWrites.of(write, id), id));
+      }
+      boolean onlyDeletes =
+          !splits.isEmpty()
+              && commit.writes().stream().allMatch(write -> write.mutation().onlyDeletes());
+      PendingWrite pending =
+          new PendingWrite(
+              splits, commit.naming(), commit.isTrial(), onlyDeletes, caller, desk, result);
+      startIn(caller.tenure(), result, () -> writes.start(pending));
+    });
+  }
+
+  @Override
+  public CompletableFuture<Optional<Receipt>> claim(WriteId name, long token) {
+    return request(
+        result -> desk.hub.execute(() -> writes.registrations.claim(name, token, result)));
+  }
+
+  @Override
+  public Memory memory() {
+    return desk.memory;
+  }
+
+  @Override
   public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
     return request(result -> {
       checkRoomForWrite();
-      desk.hub.execute(() -> writes.register(id, description, result));
+      desk.hub.execute(() -> writes.registrations.register(id, description, result));
     });
   }
 
@@ -456,6 +489,11 @@ public final class Gateway implements Database {
       if (!hadRoom && gathers.hasRoom()) {
         reads.advance();
       }
+    }
+
+    /** The ledger may have taken more barriers, which settle commits. */
+    public void decided(Ledger ledger) {
+      writes.decided(ledger);
     }
 
     /** A feed's changes of one epoch have come from every shard. */

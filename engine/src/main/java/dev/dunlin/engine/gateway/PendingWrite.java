@@ -3,53 +3,58 @@ package dev.dunlin.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Column;
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
-import dev.dunlin.core.ShardId;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
-import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.overlay.Ring;
-import dev.dunlin.plan.AddedColumns;
-import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A write on its way, with the answers that have come so far. */
+/** A write or a commit on its way, with the answers that have come so far. */
 final class PendingWrite {
   /**
    * A write goes from QUEUED through TRYING, if it needs a trial, to SAVING. Until then nothing of
-   * it is logged. If it fails its trial, it is REFUSING until that is logged.
+   * it is logged. If it fails its trial, it is REFUSING until that is logged. One that must be
+   * whole is COMMITTING in place of SAVING, and goes back to TRYING whenever an {@link Attempt} is
+   * lost.
    */
   enum Phase {
     QUEUED,
     TRYING,
     REFUSING,
-    SAVING
+    SAVING,
+    COMMITTING
   }
 
   /** The errors that leave open whether rows were saved, the vaguest last. */
   private static final List<String> DOUBTS =
       List.of(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN);
 
-  final SplitWrite split;
+  /** One for each of a commit's writes. */
+  final List<SplitWrite> splits;
+
+  final Optional<Database.Naming> naming;
+
+  /** Whether it ends with its trial. */
+  final boolean isTrial;
+
+  /** Whether it is saved by an {@link Attempt}. */
+  final boolean isWhole;
+
   final CompletableFuture<Database.Saved> result;
   final long bytes;
   final boolean onlyDeletes;
@@ -76,19 +81,16 @@ final class PendingWrite {
    */
   final Map<Strand, OptionalLong> open = new LinkedHashMap<>();
 
-  /** From the start of its trial, if it is to land in one epoch. */
-  @Nullable Booking booking;
+  /** While it is COMMITTING. */
+  @Nullable Attempt attempt;
+
+  /** The epoch of its first attempt. */
+  long firstEpoch = Long.MAX_VALUE;
 
   private List<Strand> unsettled;
-  private final long[] positions;
-  private final List<Batch> returned = new ArrayList<>();
+  private final Map<WriteId, Tally> tallies = new LinkedHashMap<>();
   private @Nullable SqlException rejection;
-  private boolean hasSavedRows;
-  private long rowCount;
-  private long version;
-
-  /** The last position at which a searched shard logged it, and changed no row. */
-  private long idleVersion;
+  private long wonEpoch;
 
   /** This is the costly part of a write, so it runs on the client's thread. */
   PendingWrite(
@@ -97,25 +99,56 @@ final class PendingWrite {
       Caller caller,
       Desk desk,
       CompletableFuture<Database.Saved> result) {
+    this(List.of(split), Optional.empty(), false, onlyDeletes, caller, desk, result);
+  }
+
+  PendingWrite(
+      List<SplitWrite> splits,
+      Optional<Database.Naming> naming,
+      boolean isTrial,
+      boolean onlyDeletes,
+      Caller caller,
+      Desk desk,
+      CompletableFuture<Database.Saved> result) {
     this.caller = caller;
-    this.split = split;
+    this.splits = splits;
+    this.naming = naming;
+    this.isTrial = isTrial;
     this.onlyDeletes = onlyDeletes;
     this.result = result;
-    positions = new long[split.hashes().size()];
-    int[] rows = split.rowsToSend();
-    // Nothing can stop a slow expression once its write is logged.
-    boolean mayBeSlow =
-        rows.length > 0
-            && split.request().mutation().expressions().stream().anyMatch(OpenEnded::isIn);
-    // Even one row of a commit must give way to a commit that has passed its trial.
+    Ring ring = desk.place().ring();
+    unsettled = new ArrayList<>();
+    for (SplitWrite split : splits) {
+      tallies.put(split.id(), new Tally(split));
+      unsettled.addAll(split.strands(split.rowsToSend(), 0, Database.Stretch.WHOLE, ring));
+    }
+    // One row is whole by itself.
+    isWhole =
+        naming.isPresent()
+            || (rowCount() > 1 && splits.stream().allMatch(split -> split.request().inOneEpoch()));
     needsTrial =
-        mayBeSlow
-            || (rows.length > (split.request().mutation() instanceof Mutation.CompareAndSet ? 0 : 1)
-                && (split.mayBeRejected()
-                    || split.request().inOneEpoch()
-                    || StoredWrites.mayBeTooOld(split.request(), desk.clockMicros)));
-    unsettled = split.strands(rows, 0, Database.Stretch.WHOLE, desk.place().ring());
-    bytes = unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum();
+        isTrial || isWhole || splits.stream().anyMatch(split -> split.needsTrial(desk.clockMicros));
+    bytes =
+        unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum()
+            + naming.map(given -> given.description().array().length).orElse(0);
+  }
+
+  int rowCount() {
+    return splits.stream().mapToInt(split -> split.hashes().size()).sum();
+  }
+
+  List<RelationId> tables() {
+    return splits.stream().map(split -> split.request().table().id()).toList();
+  }
+
+  /** Whether some of it may be saved, or may yet be. */
+  boolean isInDoubt() {
+    return mayBeLogged || (attempt != null && attempt.isDeciding());
+  }
+
+  void won(long epoch, List<Attempt.Answer> answers) {
+    wonEpoch = epoch;
+    answers.forEach(answer -> applied(answer.strand(), answer.applied()));
   }
 
   /** Starts a phase, or starts it again. Shards may have split since the strands were made. */
@@ -141,51 +174,23 @@ final class PendingWrite {
 
   /** Whether its rows could take the place of ones that were saved after it began. */
   boolean mayOverwrite() {
-    return switch (split.request().mutation()) {
-      case Mutation.Update _, Mutation.Delete _, Mutation.Upsert _ -> true;
-      case Mutation.Put _ -> split.request().table().key().isPresent();
-      case Mutation.Insert _, Mutation.CompareAndSet _, Mutation.Sourced _ -> false;
-    };
+    return splits.stream().anyMatch(SplitWrite::mayOverwrite);
   }
 
   /** Whether it is on trial, or has passed or failed and has heard nothing since. */
   boolean restsOnTrial() {
     return phase == Phase.TRYING
+        || phase == Phase.COMMITTING
         || (phase == Phase.REFUSING && open.size() == unsettled.size())
-        || (phase == Phase.SAVING && needsTrial && !hasSavedRows && rejection == null);
+        || (phase == Phase.SAVING && needsTrial && !hasSavedRows() && rejection == null);
   }
 
-  /** An outcome from before a split has the rows of other shards too. */
   void applied(Strand strand, Outcome.Applied applied) {
-    int[] rows = strand.advance(applied.to());
-    for (int row : rows) {
-      positions[row] = applied.position();
-    }
-    boolean isSearch = split.request().searched().isPresent();
-    if (isSearch && applied.touched().filter(hashes -> hashes.size() == 0).isPresent()) {
-      idleVersion = Math.max(idleVersion, applied.position());
-      return;
-    }
-    hasSavedRows = true;
-    version = rows.length == 0 && !isSearch ? version : Math.max(version, applied.position());
-    if (applied.touched().isEmpty()) {
-      rowCount += rows.length;
-      return;
-    }
-    long[] hashes = applied.touched().get().values();
-    int[] own =
-        IntStream.range(0, hashes.length).filter(row -> strand.shard.holds(hashes[row])).toArray();
-    rowCount += own.length;
-    applied.returned().ifPresent(all -> returned.add(widened(all.gather(own, 0, own.length))));
+    requireNonNull(tallies.get(strand.write.id())).applied(strand, applied);
   }
 
-  /** A repeat gets the rows of the first try, and the table may have gained columns since. */
-  private Batch widened(Batch rows) {
-    Relation.Table table = split.request().table();
-    // The ids of a keyless table's rows are not returned, so any values can stand in for them.
-    List<Column> ids = Collections.nCopies(RowIds.widthIn(table), new LongColumn(rows.weights()));
-    return RowIds.hide(
-        AddedColumns.fit(rows.withColumns(Lists.concat(ids, rows.columns())), table), table);
+  private boolean hasSavedRows() {
+    return tallies.values().stream().anyMatch(Tally::hasSavedRows);
   }
 
   void rejected(SqlException error) {
@@ -195,8 +200,9 @@ final class PendingWrite {
   }
 
   /** What to log for a strand, once the write has failed its trial. */
-  Command refusal(NodeId gateway, long ticket, ShardId shard) {
-    return new Command.Refusal(gateway, ticket, split.id(), shard, requireNonNull(rejection));
+  Command refusal(NodeId gateway, long ticket, Strand strand) {
+    return new Command.Refusal(
+        gateway, ticket, strand.write.id(), strand.shard.id(), requireNonNull(rejection));
   }
 
   /**
@@ -208,22 +214,19 @@ final class PendingWrite {
     if (error == null) {
       result.complete(saved());
     } else {
-      boolean isInDoubt = hasSavedRows || (mayBeUnheard && DOUBTS.contains(error.state()));
+      boolean isInDoubt = hasSavedRows() || (mayBeUnheard && DOUBTS.contains(error.state()));
       result.completeExceptionally(isInDoubt ? Violations.inPart(error) : error);
     }
   }
 
   private Database.Saved saved() {
-    Relation.Table table = split.request().table();
-    split
-        .firstRows()
-        .ifPresent(first -> Arrays.setAll(positions, row -> positions[(int) first.values()[row]]));
-    return new Database.Saved(
-        hasSavedRows ? version : idleVersion,
-        rowCount,
-        new LongColumn(positions),
-        returned.isEmpty()
-            ? RowIds.hide(Batch.empty(table.types()), table)
-            : Batch.concat(returned));
+    List<Database.Saved> each = tallies.values().stream().map(Tally::saved).toList();
+    return each.size() == 1
+        ? each.getFirst()
+        : new Database.Saved(
+            wonEpoch,
+            each.stream().mapToLong(Database.Saved::rowCount).sum(),
+            new LongColumn(new long[0]),
+            Batch.empty(List.of()));
   }
 }

@@ -1,9 +1,9 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.Hashing;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
@@ -11,15 +11,25 @@ import dev.dunlin.overlay.Ring;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
  * Has the names of writes logged on their home shards, which follow from the names' hashes. It
  * changes no row, so one that is given up may safely land later.
  */
 final class Registrations {
+  /** Makes the command for a ticket and a home shard. */
+  private interface Request extends BiFunction<Long, ShardId, Command> {}
+
   private record Pending(
-      WriteId id, Bytes description, CompletableFuture<Bytes> result, long sinceMillis) {}
+      WriteId id,
+      Request request,
+      Consumer<Optional<Database.Receipt>> answer,
+      CompletableFuture<?> result,
+      long sinceMillis) {}
 
   private final Desk desk;
   private final Map<Long, Pending> byTicket = new LinkedHashMap<>();
@@ -28,9 +38,33 @@ final class Registrations {
     this.desk = desk;
   }
 
-  void start(WriteId id, Bytes description, CompletableFuture<Bytes> result) {
+  static ShardId homeOf(WriteId name, Ring ring) {
+    return ring.roster().shards().get(ring.indexOf(name.hash())).id();
+  }
+
+  void register(WriteId id, Bytes description, CompletableFuture<Bytes> result) {
+    start(
+        id,
+        (ticket, home) -> new Command.Register(desk.place().self(), ticket, id, home, description),
+        first -> result.complete(first.orElseThrow().description()),
+        result);
+  }
+
+  void claim(WriteId id, long token, CompletableFuture<Optional<Database.Receipt>> result) {
+    start(
+        id,
+        (ticket, home) -> new Command.Claim(desk.place().self(), ticket, id, home, token),
+        result::complete,
+        result);
+  }
+
+  private void start(
+      WriteId id,
+      Request request,
+      Consumer<Optional<Database.Receipt>> answer,
+      CompletableFuture<?> result) {
     long ticket = desk.newTicket();
-    Pending pending = new Pending(id, description, result, desk.nowMillis());
+    Pending pending = new Pending(id, request, answer, result, desk.nowMillis());
     byTicket.put(ticket, pending);
     send(ticket, pending);
   }
@@ -42,10 +76,20 @@ final class Registrations {
   /** Ignores an answer that is not for one of these. */
   void answered(Message.Written written) {
     Pending pending = byTicket.remove(written.ticket());
-    if (pending != null && written.outcome() instanceof Outcome.Registered first) {
-      pending.result().complete(first.description());
-    } else if (pending != null) {
-      pending.result().completeExceptionally(((Outcome.Rejected) written.outcome()).error());
+    if (pending == null) {
+      return;
+    }
+    switch (written.outcome()) {
+      case Outcome.Registered first ->
+          pending.answer().accept(Optional.of(new Database.Receipt(0, first.description())));
+      case Outcome.Committed first ->
+          pending
+              .answer()
+              .accept(Optional.of(new Database.Receipt(first.position(), first.description())));
+      case Outcome.Passed _ -> pending.answer().accept(Optional.empty());
+      case Outcome.Rejected rejected -> pending.result().completeExceptionally(rejected.error());
+      case Outcome.Applied _, Outcome.Prepared _, Outcome.Postponed _ ->
+          throw new IllegalStateException("a name is no piece of a write");
     }
   }
 
@@ -60,15 +104,11 @@ final class Registrations {
 
   private void send(long ticket, Pending pending) {
     Cluster cluster = desk.cluster();
-    if (cluster == null) {
-      return;
+    if (cluster != null) {
+      ShardId home = homeOf(pending.id(), desk.place().ring());
+      cluster.sendToOwner(
+          home,
+          new Message.Append(home, new Bytes(pending.request().apply(ticket, home).encode())));
     }
-    WriteId id = pending.id();
-    Ring ring = desk.place().ring();
-    long hash = Hashing.combine(Hashing.word(id.producer()), id.sequence());
-    ShardId home = ring.roster().shards().get(ring.indexOf(hash)).id();
-    Command command =
-        new Command.Register(desk.place().self(), ticket, id, home, pending.description());
-    cluster.sendToOwner(home, new Message.Append(home, new Bytes(command.encode())));
   }
 }

@@ -12,6 +12,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Failures;
+import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
@@ -43,7 +44,10 @@ record SplitWrite(
     Batch rows = mutation.rows();
     // Only the owner knows the whole of a row that is merged.
     boolean isPartial = mutation instanceof Mutation.Put put && put.isPartial();
-    Violations.checkCells(write.table(), rows, findsItsKeys(mutation) || isPartial);
+    Violations.checkCells(
+        write.table(),
+        mutation instanceof Mutation.CompareAndSet change ? change.puts() : rows,
+        findsItsKeys(mutation) || isPartial);
     List<Column> key = rows.columns(write.table().primaryKey());
     return new SplitWrite(
         write,
@@ -153,8 +157,27 @@ record SplitWrite(
     return new LongColumn(Arrays.stream(first).asLongStream().toArray());
   }
 
+  /** Whether it must be tried before any piece of it is logged. */
+  boolean needsTrial(long clockMicros) {
+    // Nothing can stop a slow expression once its write is logged.
+    boolean mayBeSlow =
+        hashes.size() > 0 && request.mutation().expressions().stream().anyMatch(OpenEnded::isIn);
+    return mayBeSlow
+        || (hashes.size() > 1
+            && (mayBeRejected() || StoredWrites.mayBeTooOld(request, clockMicros)));
+  }
+
+  /** Whether its rows could take the place of ones that were saved after it began. */
+  boolean mayOverwrite() {
+    return switch (request.mutation()) {
+      case Mutation.Update _, Mutation.Delete _, Mutation.Upsert _ -> true;
+      case Mutation.Put _ -> request.table().key().isPresent();
+      case Mutation.Insert _, Mutation.CompareAndSet _, Mutation.Sourced _ -> false;
+    };
+  }
+
   /** Whether a shard could reject some of its rows. */
-  boolean mayBeRejected() {
+  private boolean mayBeRejected() {
     return switch (request.mutation()) {
       case Mutation.Put put -> put.isPartial();
       case Mutation.Sourced _ -> false;

@@ -30,7 +30,7 @@ final class Strand {
   record Piece(long ticket, int to, int rowCount, Bytes command) {}
 
   final Shard shard;
-  private final SplitWrite write;
+  final SplitWrite write;
 
   /** Rows of the client's batch, by their places. */
   private final int[] rows;
@@ -49,7 +49,7 @@ final class Strand {
   }
 
   /** One that goes its own way from here. */
-  private Strand copy() {
+  Strand copy() {
     Strand copy = new Strand(write, shard, rows, from);
     copy.doneCount = doneCount;
     copy.pieces.putAll(pieces);

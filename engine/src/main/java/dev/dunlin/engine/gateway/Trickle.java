@@ -35,6 +35,6 @@ final class Trickle {
   }
 
   private static int rowsOf(PendingWrite write) {
-    return Math.max(1, write.split.hashes().size());
+    return Math.max(1, write.rowCount());
   }
 }

@@ -3,19 +3,18 @@ package dev.dunlin.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.epoch.Sizing;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Admits writes, sends their pieces to the owners, and tells each client saved, refused or unknown.
@@ -42,7 +40,7 @@ final class Writes {
 
   private final Desk desk;
   private final Budget budget;
-  private final Registrations registrations;
+  final Registrations registrations;
   private final Shedding shedding = new Shedding();
   private final Trickle trickle = new Trickle();
   private final Stalls stalls = new Stalls();
@@ -50,7 +48,9 @@ final class Writes {
   private final Deque<PendingWrite> queued = new ArrayDeque<>();
   private final Deque<Paused> paused = new ArrayDeque<>();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
-  private final Map<Long, Booking> bookings = new HashMap<>();
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final Attempt.Listener endings = new Endings();
+  private long reviewedEpoch;
   private long heldBytes;
 
   Writes(Desk desk) {
@@ -106,12 +106,11 @@ final class Writes {
    * order it might change.
    */
   private boolean passesBacklog(PendingWrite write, Cluster cluster) {
-    RelationId table = write.split.request().table().id();
     return trickle.fits(write, cluster.finished(), desk.nowMillis())
         && (!hasRoom(cluster) || cluster.isBehindWithCheckpoints())
-        && (cluster.finishedFor(List.of(table)) > cluster.finished() || awaitsCheckpoint(cluster))
+        && (cluster.finishedFor(write.tables()) > cluster.finished() || awaitsCheckpoint(cluster))
         && !write.isOrphan(false)
-        && pending.stream().noneMatch(other -> other.split.request().table().id().equals(table));
+        && pending.stream().allMatch(other -> Collections.disjoint(other.tables(), write.tables()));
   }
 
   /** A large correction stays in memory after its version, until the next checkpoint has it. */
@@ -123,10 +122,6 @@ final class Writes {
     return !cluster.isShortOf(Shortage.RECENT) && budget.hasRoom(cluster.bytesCausedByRow());
   }
 
-  void register(WriteId id, Bytes description, CompletableFuture<Bytes> result) {
-    registrations.start(id, description, result);
-  }
-
   /** Pieces keep their names, so one that was logged before is not applied again. */
   void resend() {
     stalls.resumed(requireNonNull(desk.cluster()).versionWithAllSaved());
@@ -136,6 +131,10 @@ final class Writes {
     for (PendingWrite write : List.copyOf(pending)) {
       write.movedAtMillis = desk.nowMillis();
       write.mayBeUnheard = write.mayBeLogged;
+      if (write.attempt != null && write.attempt.isDeciding()) {
+        // Its barrier settles it, under any roster.
+        continue;
+      }
       if (write.isOrphan(true)) {
         dropOrphan(write);
       } else if (write.phase != PendingWrite.Phase.QUEUED) {
@@ -150,7 +149,7 @@ final class Writes {
     for (PendingWrite write : List.copyOf(pending)) {
       fail(
           write,
-          write.mayBeLogged
+          write.isInDoubt()
               ? Violations.unknownOutcome("this node was out of the cluster")
               : Desk.wasOut());
     }
@@ -172,13 +171,29 @@ final class Writes {
   }
 
   void reserved(Message.Reserved reserved) {
-    Booking booking = bookings.get(reserved.ticket());
-    if (booking != null) {
-      booking.reserved(reserved.epoch());
+    Attempt attempt = attempts.get(reserved.ticket());
+    if (attempt != null) {
+      attempt.reserved(reserved);
+    }
+  }
+
+  /** The ledger may have taken more barriers. */
+  void decided(Ledger ledger) {
+    if (ledger.current() > reviewedEpoch) {
+      reviewedEpoch = ledger.current();
+      attempts.values().stream()
+          .filter(Attempt::isDeciding)
+          .toList()
+          .forEach(attempt -> attempt.review(ledger));
     }
   }
 
   void written(Message.Written written) {
+    Attempt attempt = attempts.get(written.ticket());
+    if (attempt != null) {
+      attempt.answered(written);
+      return;
+    }
     Sent answered = sent.remove(written.ticket());
     if (answered == null) {
       registrations.answered(written);
@@ -187,7 +202,8 @@ final class Writes {
     PendingWrite write = answered.write();
     write.movedAtMillis = desk.nowMillis();
     switch (written.outcome()) {
-      case Outcome.Registered _ -> throw new IllegalStateException("a piece is no registration");
+      case Outcome.Registered _, Outcome.Committed _, Outcome.Prepared _, Outcome.Postponed _ ->
+          throw new IllegalStateException("no answer to a plain piece: " + written);
       case Outcome.Passed _ -> passed(write, answered.strand());
       case Outcome.Applied applied -> applied(answered, applied);
       case Outcome.Rejected rejected -> {
@@ -208,7 +224,7 @@ final class Writes {
       if (hasWaitedTooLong(desk, write.movedAtMillis)) {
         fail(
             write,
-            write.mayBeLogged
+            write.isInDoubt()
                 ? Violations.unknownOutcome("the cluster did not answer")
                 : desk.outage());
       } else if (write.phase == PendingWrite.Phase.QUEUED
@@ -269,23 +285,13 @@ final class Writes {
     if (phase == PendingWrite.Phase.TRYING) {
       budget.startTrial(write);
     }
-    if (phase != PendingWrite.Phase.SAVING) {
-      cancelBooking(write);
-    }
-    if (phase == PendingWrite.Phase.TRYING && write.split.request().inOneEpoch()) {
-      Booking booking = new Booking(desk);
-      write.booking = booking;
-      bookings.put(booking.ticket, booking);
-      write.open.keySet().forEach(strand -> booking.reserve(strand.shard.id()));
-    }
-    List.copyOf(write.open.keySet()).forEach(strand -> send(write, strand));
-  }
-
-  private void cancelBooking(PendingWrite write) {
-    if (write.booking != null) {
-      bookings.remove(write.booking.ticket);
-      write.booking.cancel();
-      write.booking = null;
+    if (phase == PendingWrite.Phase.COMMITTING) {
+      write.attempt = new Attempt(write, desk, budget, attempts, endings);
+      write.attempt.start();
+    } else if (write.open.isEmpty()) {
+      endPhase(write);
+    } else {
+      List.copyOf(write.open.keySet()).forEach(strand -> send(write, strand));
     }
   }
 
@@ -314,40 +320,56 @@ final class Writes {
   }
 
   private void rejected(PendingWrite write, Strand strand, SqlException error) {
-    write.rejected(error);
+    if (write.phase == PendingWrite.Phase.TRYING
+        || error.state().equals(SqlState.UNDEFINED_TABLE)) {
+      refuse(write, error);
+    } else {
+      write.rejected(error);
+      close(write, strand);
+    }
+  }
+
+  private void refuse(PendingWrite write, SqlException error) {
     if (error.state().equals(SqlState.UNDEFINED_TABLE)) {
       // No copy of it matters now, and one that some shards saved must not keep it unknown for
       // ever.
       fail(write, error);
-    } else if (write.phase == PendingWrite.Phase.TRYING) {
+    } else {
       // A trial leaves no trace, and an earlier copy of the write may have passed its own. So the
       // client is told no only once every shard has logged that no copy will be applied.
+      write.rejected(error);
       begin(write, PendingWrite.Phase.REFUSING);
-    } else {
-      close(write, strand);
     }
   }
 
   private void close(PendingWrite write, Strand strand) {
     write.open.remove(strand);
-    if (!write.open.isEmpty()) {
-      return;
+    if (write.open.isEmpty()) {
+      endPhase(write);
     }
-    if (write.phase == PendingWrite.Phase.TRYING && write.isOrphan(false)) {
+  }
+
+  private void endPhase(PendingWrite write) {
+    if (write.phase != PendingWrite.Phase.TRYING || write.isTrial) {
+      finish(write);
+    } else if (write.isOrphan(false)) {
       dropOrphan(write);
-    } else if (write.phase == PendingWrite.Phase.TRYING) {
-      begin(write, PendingWrite.Phase.SAVING);
     } else {
-      forget(write);
-      write.finish();
+      begin(write, write.isWhole ? PendingWrite.Phase.COMMITTING : PendingWrite.Phase.SAVING);
     }
+  }
+
+  private void finish(PendingWrite write) {
+    withdraw(write);
+    forget(write);
+    write.finish();
   }
 
   private void send(PendingWrite write, Strand strand) {
     ShardId shard = strand.shard.id();
     if (write.phase == PendingWrite.Phase.REFUSING) {
       long ticket = desk.newTicket();
-      Bytes refusal = new Bytes(write.refusal(desk.place().self(), ticket, shard).encode());
+      Bytes refusal = new Bytes(write.refusal(desk.place().self(), ticket, strand).encode());
       transmit(write, strand, ticket, Optional.empty(), new Message.Append(shard, refusal));
       return;
     }
@@ -362,9 +384,7 @@ final class Writes {
           strand,
           piece.ticket(),
           Optional.of(piece),
-          write.booking == null
-              ? new Message.Append(shard, piece.command())
-              : write.booking.append(shard, piece.command()));
+          new Message.Append(shard, piece.command()));
     }
   }
 
@@ -378,7 +398,7 @@ final class Writes {
     sent.put(ticket, new Sent(write, strand, toSave, desk.nowMillis()));
     toSave.ifPresent(budget::take);
     toSave.ifPresent(
-        taken -> budget.noteRows(write.split.request().table().id(), taken.rowCount()));
+        taken -> budget.noteRows(strand.write.request().table().id(), taken.rowCount()));
     Cluster cluster = desk.cluster();
     if (cluster != null) {
       cluster.sendToOwner(strand.shard.id(), message);
@@ -387,6 +407,10 @@ final class Writes {
 
   private void withdraw(PendingWrite write) {
     budget.endTrial(write);
+    if (write.attempt != null) {
+      write.attempt.close();
+      write.attempt = null;
+    }
     for (OptionalLong ticket : write.open.values()) {
       Sent unanswered = ticket.isPresent() ? sent.remove(ticket.getAsLong()) : null;
       if (unanswered != null) {
@@ -418,7 +442,6 @@ final class Writes {
   }
 
   private void forget(PendingWrite write) {
-    cancelBooking(write);
     pending.remove(write);
     heldBytes -= write.bytes;
   }
@@ -445,5 +468,33 @@ final class Writes {
     return new SqlException(
             SqlState.OVERLOADED, "the cluster is overloaded, and the write was not saved")
         .withDetail("Send it again later.");
+  }
+
+  private final class Endings implements Attempt.Listener {
+    @Override
+    public void won(PendingWrite write, long epoch, List<Attempt.Answer> answers) {
+      write.won(epoch, answers);
+      finish(write);
+    }
+
+    @Override
+    public void lost(PendingWrite write) {
+      begin(write, PendingWrite.Phase.TRYING);
+    }
+
+    @Override
+    public void rejected(PendingWrite write, SqlException error) {
+      refuse(write, error);
+    }
+
+    @Override
+    public void orphaned(PendingWrite write) {
+      dropOrphan(write);
+    }
+
+    @Override
+    public void missed(PendingWrite write) {
+      fail(write, Violations.unknownOutcome("this node has missed its version"));
+    }
   }
 }

@@ -16,7 +16,12 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.MutationCodec;
 import dev.dunlin.plan.access.User;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * What a shard's log holds. Commands are logged first and judged afterwards, the same way on every
@@ -35,6 +40,9 @@ public sealed interface Command {
   byte FORMAT_4_FORGET = 21;
   byte FORGET = 23;
   byte REGISTER = 40;
+  byte CLAIM = 41;
+  byte PREPARE = 42;
+  byte DECIDE = 43;
   byte UPGRADE = 60;
 
   /** A command that settles one piece of a write, unless an earlier one has. Its shard answers. */
@@ -120,6 +128,86 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Tells the home shard of a name that a new try of its transaction begins. No earlier try can be
+   * committed from then on. The same token again only asks how things stand.
+   */
+  record Claim(NodeId gateway, long ticket, WriteId id, ShardId shard, long token)
+      implements OfPiece {
+    @Override
+    public int from() {
+      return Register.PLACE;
+    }
+  }
+
+  /**
+   * A piece that is applied at the close of {@code epoch}, if that epoch's barrier lets its attempt
+   * win. Otherwise, and if it is logged in any other epoch, it leaves no trace.
+   *
+   * @param token the {@link Claim} that its name must still have, if any
+   * @param piece a {@link Write} or a {@link Register}
+   */
+  record Prepare(long ticket, long attempt, long epoch, OptionalLong token, OfPiece piece)
+      implements OfPiece {
+    /** Wraps a piece that is encoded already. */
+    public static Bytes encode(
+        long ticket, long attempt, long epoch, OptionalLong token, byte[] piece) {
+      WireWriter out = new WireWriter(piece.length + 64);
+      out.writeByte(PREPARE).writeLong(ticket).writeLong(attempt).writeLong(epoch);
+      out.writeBoolean(token.isPresent());
+      token.ifPresent(out::writeLong);
+      return new Bytes(out.writeRaw(piece, 0, piece.length).toBytes());
+    }
+
+    @Override
+    public NodeId gateway() {
+      return piece.gateway();
+    }
+
+    @Override
+    public WriteId id() {
+      return piece.id();
+    }
+
+    @Override
+    public int from() {
+      return piece.from();
+    }
+
+    @Override
+    public ShardId shard() {
+      return piece.shard();
+    }
+  }
+
+  /**
+   * Every {@link Prepare} of an attempt has passed. It travels as a notice does, and counts only in
+   * the epoch of those.
+   *
+   * @param since the epoch of the write's first attempt. The oldest goes first, so none starves
+   * @param rivals the attempts that had prepared one of its keys before it
+   */
+  record Decide(long attempt, long since, List<Long> rivals) implements Command {
+    /** The attempts that one barrier's notices commit. No two of them share a key. */
+    public static List<Long> winners(List<Bytes> notices) {
+      List<Decide> byAge =
+          notices.stream()
+              .filter(notice -> notice.array()[0] == DECIDE)
+              .map(notice -> (Decide) decode(notice.array()))
+              .sorted(Comparator.comparingLong(Decide::since))
+              .toList();
+      Set<Long> winners = new LinkedHashSet<>();
+      Set<Long> beaten = new HashSet<>();
+      for (Decide next : byAge) {
+        if (!beaten.contains(next.attempt) && next.rivals.stream().noneMatch(winners::contains)) {
+          winners.add(next.attempt);
+          beaten.addAll(next.rivals);
+        }
+      }
+      return List.copyOf(winners);
+    }
+  }
+
   /** A write has failed its trial. Once this is logged, no copy of it can start on this shard. */
   record Refusal(NodeId gateway, long ticket, WriteId id, ShardId shard, SqlException error)
       implements OfPiece {
@@ -182,7 +270,14 @@ public sealed interface Command {
   }
 
   static boolean isOfPiece(byte[] encoded) {
-    return encoded[0] == WRITE || encoded[0] == REFUSAL || encoded[0] == REGISTER;
+    return switch (encoded[0]) {
+      case WRITE, REFUSAL, REGISTER, CLAIM, PREPARE -> true;
+      default -> false;
+    };
+  }
+
+  static boolean isPrepare(byte[] encoded) {
+    return encoded[0] == PREPARE;
   }
 
   static boolean isTick(byte[] encoded) {
@@ -226,6 +321,19 @@ public sealed interface Command {
         register.id().write(out);
         out.writeInt(register.shard().number()).writeBytes(register.description().array());
       }
+      case Claim claim -> {
+        out.writeByte(CLAIM).writeInt(claim.gateway().number()).writeLong(claim.ticket());
+        claim.id().write(out);
+        out.writeInt(claim.shard().number()).writeLong(claim.token());
+      }
+      case Prepare(long ticket, long attempt, long epoch, OptionalLong token, OfPiece piece) -> {
+        return Prepare.encode(ticket, attempt, epoch, token, piece.encode()).array();
+      }
+      case Decide decide ->
+          out.writeByte(DECIDE)
+              .writeLong(decide.attempt())
+              .writeLong(decide.since())
+              .writeList(decide.rivals(), (rival, to) -> to.writeLong(rival));
       case Define define ->
           DefinitionCodec.write(
               define.definition(),
@@ -256,7 +364,18 @@ public sealed interface Command {
   }
 
   static Command decode(byte[] encoded) {
-    WireReader in = new WireReader(encoded);
+    return read(new WireReader(encoded));
+  }
+
+  private static OfPiece readPrepared(WireReader in) {
+    byte tag = in.fork().readByte();
+    if (tag != WRITE && tag != REGISTER) {
+      throw new MalformedException("a command of kind " + tag + " cannot be prepared");
+    }
+    return (OfPiece) read(in);
+  }
+
+  private static Command read(WireReader in) {
     byte tag = in.readByte();
     return switch (tag) {
       case WRITE ->
@@ -284,6 +403,21 @@ public sealed interface Command {
               WriteId.read(in),
               new ShardId(in.readInt()),
               new Bytes(in.readBytes()));
+      case CLAIM ->
+          new Claim(
+              new NodeId(in.readInt()),
+              in.readLong(),
+              WriteId.read(in),
+              new ShardId(in.readInt()),
+              in.readLong());
+      case PREPARE ->
+          new Prepare(
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(),
+              readPrepared(in));
+      case DECIDE -> new Decide(in.readLong(), in.readLong(), in.readList(WireReader::readLong));
       case DEFINE -> new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
       case FORGET -> new Forget(in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()));
       case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE);

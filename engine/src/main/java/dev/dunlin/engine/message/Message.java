@@ -23,17 +23,22 @@ public sealed interface Message {
   /** Say whether this {@link Command.Write} would be rejected, and change nothing. */
   record Try(ShardId shard, long ticket, Bytes command) implements Message {}
 
-  /** Keep an epoch open for a piece of a write, until an AppendIn or a Release of this ticket. */
+  /** Keep an epoch open for a write, until a Conclude or a Release of this ticket. */
   record Reserve(ShardId shard, NodeId gateway, long ticket) implements Message {}
 
-  /** Log this {@link Command.Write} in an epoch that is no earlier than the one reserved. */
-  record AppendIn(Release release, long epoch, Bytes command) implements Message {}
+  /**
+   * Log this {@link Command.Prepare} in an epoch, and keep that one open in place of an earlier.
+   */
+  record AppendIn(Reserve reservation, long epoch, Bytes command) implements Message {}
+
+  /** Log this {@link Command.Decide}, and only then end the reservation. */
+  record Conclude(Release release, Bytes command) implements Message {}
 
   /** Ends that Reserve, even if it has yet to come. */
   record Release(ShardId shard, NodeId gateway, long ticket) implements Message {}
 
   /** Answers a Reserve: the shard closes no epoch from this one on. */
-  record Reserved(long ticket, long epoch) implements Reply {}
+  record Reserved(long ticket, ShardId shard, long epoch) implements Reply {}
 
   /** Goes to every shard, which answers once it has finished {@code version}. */
   record Ask(NodeId gateway, long ticket, long version, Question question) implements Message {}
@@ -64,18 +69,20 @@ public sealed interface Message {
               .writeInt(trial.shard().number())
               .writeLong(trial.ticket())
               .writeBytes(trial.command().array());
-      case Reserve reserve ->
-          out.writeByte(8)
-              .writeInt(reserve.shard().number())
-              .writeInt(reserve.gateway().number())
-              .writeLong(reserve.ticket());
+      case Reserve reserve -> writeReserve(reserve, out.writeByte(8));
       case AppendIn append ->
-          writeRelease(append.release(), out.writeByte(9))
+          writeReserve(append.reservation(), out.writeByte(9))
               .writeLong(append.epoch())
               .writeBytes(append.command().array());
+      case Conclude conclude ->
+          writeRelease(conclude.release(), out.writeByte(12))
+              .writeBytes(conclude.command().array());
       case Release release -> writeRelease(release, out.writeByte(10));
       case Reserved reserved ->
-          out.writeByte(11).writeLong(reserved.ticket()).writeLong(reserved.epoch());
+          out.writeByte(11)
+              .writeLong(reserved.ticket())
+              .writeInt(reserved.shard().number())
+              .writeLong(reserved.epoch());
       case Ask ask ->
           ask.question()
               .write(
@@ -118,12 +125,23 @@ public sealed interface Message {
         }
         yield new AskOne(shard, readAsk(in));
       }
-      case 8 -> new Reserve(new ShardId(in.readInt()), new NodeId(in.readInt()), in.readLong());
-      case 9 -> new AppendIn(readRelease(in), in.readLong(), new Bytes(in.readBytes()));
+      case 8 -> readReserve(in);
+      case 9 -> new AppendIn(readReserve(in), in.readLong(), new Bytes(in.readBytes()));
       case 10 -> readRelease(in);
-      case 11 -> new Reserved(in.readLong(), in.readLong());
+      case 11 -> new Reserved(in.readLong(), new ShardId(in.readInt()), in.readLong());
+      case 12 -> new Conclude(readRelease(in), new Bytes(in.readBytes()));
       default -> throw new MalformedException("unknown message " + tag);
     };
+  }
+
+  private static WireWriter writeReserve(Reserve reserve, WireWriter out) {
+    return out.writeInt(reserve.shard().number())
+        .writeInt(reserve.gateway().number())
+        .writeLong(reserve.ticket());
+  }
+
+  private static Reserve readReserve(WireReader in) {
+    return new Reserve(new ShardId(in.readInt()), new NodeId(in.readInt()), in.readLong());
   }
 
   private static WireWriter writeRelease(Release release, WireWriter out) {

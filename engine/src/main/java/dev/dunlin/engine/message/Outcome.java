@@ -32,6 +32,20 @@ public sealed interface Outcome {
   /** What the first {@link Command.Register} of a name said. */
   record Registered(Bytes description) implements Outcome {}
 
+  /** The same for one that was saved together with a commit's rows. */
+  record Committed(long position, Bytes description) implements Outcome {}
+
+  /**
+   * A {@link Command.Prepare} has passed.
+   *
+   * @param outcome what the piece comes to if its attempt wins
+   * @param rivals the other attempts of the epoch that have prepared one of its keys
+   */
+  record Prepared(Outcome outcome, List<Long> rivals) implements Outcome {}
+
+  /** The piece has left no trace, and its write is to start over from its trial. */
+  record Postponed() implements Outcome {}
+
   default void write(WireWriter out) {
     switch (this) {
       case Applied applied -> {
@@ -43,6 +57,17 @@ public sealed interface Outcome {
       }
       case Rejected rejected -> rejected.error().write(out.writeByte(2));
       case Passed _ -> out.writeByte(3);
+      case Committed committed ->
+          out.writeByte(5)
+              .writeLong(committed.position())
+              .writeBytes(committed.description().array());
+      case Prepared prepared ->
+          prepared
+              .outcome()
+              .write(
+                  out.writeByte(6)
+                      .writeList(prepared.rivals(), (rival, to) -> to.writeLong(rival)));
+      case Postponed _ -> out.writeByte(7);
       case Registered registered -> out.writeByte(4).writeBytes(registered.description().array());
     }
   }
@@ -59,6 +84,12 @@ public sealed interface Outcome {
       case 2 -> new Rejected(SqlException.read(in));
       case 3 -> new Passed();
       case 4 -> new Registered(new Bytes(in.readBytes()));
+      case 5 -> new Committed(in.readLong(), new Bytes(in.readBytes()));
+      case 6 -> {
+        List<Long> rivals = in.readList(WireReader::readLong);
+        yield new Prepared(read(in), rivals);
+      }
+      case 7 -> new Postponed();
       default -> throw new MalformedException("unknown outcome " + tag);
     };
   }

@@ -43,6 +43,7 @@ public final class Resident {
   long loadTarget;
   boolean hasCaughtUp;
   private boolean hasRun;
+  private boolean hasPrepares;
   private int inputsTaken;
   private long closed;
   private long finished;
@@ -73,6 +74,11 @@ public final class Resident {
     return inputsTaken;
   }
 
+  /** Whether one of those is a {@link Command.Prepare}. */
+  public boolean hasPrepares() {
+    return hasPrepares;
+  }
+
   public long finished() {
     return finished;
   }
@@ -91,6 +97,7 @@ public final class Resident {
   public void take(byte[] command, Rules rules, boolean replayed) {
     hasRun = true;
     inputsTaken++;
+    hasPrepares |= Command.isPrepare(command);
     tap.took(this, new Step.Input(closed + 1, new Bytes(command)));
     if (Command.isOfPiece(command)) {
       worker.apply(command, closed + 1, rules, replayed);
@@ -103,11 +110,12 @@ public final class Resident {
     }
   }
 
-  public void close(Rules rules, boolean isCut) {
+  public void close(Rules rules, Step.Close close) {
     hasRun = true;
     inputsTaken = 0;
-    worker.close(++closed, rules, isCut);
-    tap.took(this, new Step.Close(closed, isCut));
+    hasPrepares = false;
+    worker.close(++closed, rules, close.isCut(), close.winners());
+    tap.took(this, close);
   }
 
   /** Takes a route's rows. Those that are sent again for a finished epoch may lack some. */

@@ -18,8 +18,8 @@ public sealed interface Step {
   /** A committed input of the log. */
   record Input(long epoch, Bytes command) implements Step {}
 
-  /** The end of an epoch's inputs. */
-  record Close(long epoch, boolean isCut) implements Step {}
+  /** The end of an epoch's inputs, with the attempts whose prepared pieces are to be applied. */
+  record Close(long epoch, boolean isCut, List<Long> winners) implements Step {}
 
   /** All rows of one route and epoch that are for this shard. */
   record Delivery(long epoch, int route, List<Section> sections) implements Step {}
@@ -45,7 +45,10 @@ public sealed interface Step {
     out.writeLong(epoch());
     switch (this) {
       case Input input -> out.writeByte(0).writeBytes(input.command().array());
-      case Close close -> out.writeByte(1).writeBoolean(close.isCut());
+      case Close close ->
+          out.writeByte(1)
+              .writeBoolean(close.isCut())
+              .writeList(close.winners(), (winner, list) -> list.writeLong(winner));
       case Delivery delivery ->
           out.writeByte(2)
               .writeInt(delivery.route())
@@ -62,7 +65,7 @@ public sealed interface Step {
     byte tag = in.readByte();
     return switch (tag) {
       case 0 -> new Input(epoch, new Bytes(in.readBytes()));
-      case 1 -> new Close(epoch, in.readBoolean());
+      case 1 -> new Close(epoch, in.readBoolean(), in.readList(WireReader::readLong));
       case 2 -> new Delivery(epoch, in.readInt(), SectionCodec.readAll(in));
       case 3 -> new Barrier(epoch, in.readList(list -> new Bytes(list.readBytes())));
       case 4 -> new Finish(epoch);

@@ -51,6 +51,9 @@ public final class Ledger {
   private long current = 1;
   private long safeCut;
 
+  /** The notices of earlier epochs are not kept. */
+  private long noticesFrom;
+
   public Ledger(Rulebook.Listener listener, long recapBytesMin) {
     this.recapBytesMin = recapBytesMin;
     this.listener = listener;
@@ -100,6 +103,14 @@ public final class Ledger {
     return Optional.ofNullable(rulesFrom.floorEntry(epoch)).map(era -> era.getValue().rules());
   }
 
+  /** The attempts that a closed epoch has committed, unless it is well behind the safe cut. */
+  public Optional<List<Long>> winnersOf(long epoch) {
+    check(epoch < current, "the barrier of epoch %d is not known in epoch %d", epoch, current);
+    return epoch < noticesFrom
+        ? Optional.empty()
+        : Optional.of(Command.Decide.winners(noticesOf(epoch)));
+  }
+
   public boolean isCut(long epoch) {
     return cuts.contains(epoch);
   }
@@ -119,6 +130,7 @@ public final class Ledger {
     for (Bytes encoded : notices) {
       switch (Command.decode(encoded.array())) {
         case Command.Cut _ -> cuts.add(current);
+        case Command.Decide _ -> {}
         case Command.Notice notice -> {
           changes.add(notice);
           if (Rulebook.isLasting(notice)) {
@@ -199,6 +211,7 @@ public final class Ledger {
     lastingBytes = other.lastingBytes;
     lastLastingEpoch = other.lastLastingEpoch;
     current = other.current;
+    noticesFrom = other.noticesFrom;
     safeCut = Math.max(safeCut, other.safeCut);
   }
 
@@ -298,6 +311,7 @@ public final class Ledger {
       rulesFrom.headMap(governing).clear();
     }
     noticesByEpoch.headMap(epoch).clear();
+    noticesFrom = Math.max(noticesFrom, epoch);
     recapsByEpoch.headMap(epoch).clear();
     cuts.headSet(epoch).clear();
   }

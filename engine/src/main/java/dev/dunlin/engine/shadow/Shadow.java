@@ -199,7 +199,7 @@ final class Shadow {
           readiness.tookWrite();
         }
       } else if (step instanceof Step.Close close) {
-        resident.close(rules, close.isCut());
+        resident.close(rules, close);
       }
       steps.popLogged();
     }

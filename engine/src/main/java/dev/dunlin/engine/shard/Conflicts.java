@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -35,6 +36,14 @@ public final class Conflicts {
     return new SqlException(SERIALIZATION_FAILURE, MESSAGE)
         .withDetail(
             "A row of \"%s\" has changed since the transaction read it.".formatted(table.name()));
+  }
+
+  /** For a try of a named transaction that a later one has voided. */
+  public static SqlException takenOver() {
+    return new SqlException(
+            SqlState.OUTCOME_UNKNOWN,
+            "this try was not saved, because another try under the same name has taken its place")
+        .withDetail("To learn how that one has ended, send it again under its name.");
   }
 
   /** As in an UPDATE, a row that keeps its event time may be changed until it has expired. */

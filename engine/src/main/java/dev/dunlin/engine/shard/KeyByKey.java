@@ -38,14 +38,36 @@ final class KeyByKey {
     Batch all = write.mutation().rows();
     Batch rows = write.shard().equals(shard.id()) ? all : within(all, shard::holds);
     if (rows.isEmpty()) {
-      return new Outcome.Applied(
-          epoch, write.to(), Optional.of(new LongColumn(new long[0])), Optional.empty());
+      return untouched(epoch);
     }
     apply(rows, table.judgeFor(rows), epoch);
     if (error != null) {
       return new Outcome.Rejected(all.size() == 1 ? error : Violations.inPart(error));
     }
-    Batch touched = Batch.concat(puts);
+    return applied(rows, Batch.concat(puts), epoch);
+  }
+
+  /**
+   * What {@link #apply} would give on the shard that the piece was sent to. Throws if a key fails.
+   */
+  Outcome foresee(long epoch) {
+    Batch rows = write.mutation().rows();
+    return rows.isEmpty()
+        ? untouched(epoch)
+        : applied(
+            rows, table.judgeFor(rows).effectsOf(write.mutation(), clockMicros).puts(), epoch);
+  }
+
+  long[] keyHashes() {
+    return hashes(write.mutation().rows());
+  }
+
+  private Outcome untouched(long epoch) {
+    return new Outcome.Applied(
+        epoch, write.to(), Optional.of(new LongColumn(new long[0])), Optional.empty());
+  }
+
+  private Outcome applied(Batch rows, Batch touched, long epoch) {
     return new Outcome.Applied(
         epoch,
         write.to(),

@@ -20,9 +20,12 @@ import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,14 @@ final class Producers {
   /** Both halves of a shard keep all outcomes. A gateway takes from them what is the half's own. */
   static final Layout LAYOUT =
       Layout.keyed(List.of(1, 2)).withPlacement(Placement.everywhere()).withTime(0);
+
+  /**
+   * A longer outcome takes several rows, since the sweep that forgets them goes by a count of rows.
+   * Each starts with a tag that no outcome has, and its offset.
+   */
+  private static final int CHUNK_BYTES = 4096;
+
+  private static final byte CHUNK = 127;
 
   private record Piece(int from, Bytes encodedOutcome) {
     Outcome outcome() {
@@ -80,8 +91,7 @@ final class Producers {
     // The oldest are forgotten first, so what follows a remembered piece has not been forgotten.
     // A registration proves nothing: format 4 had none, so it may be younger than the pieces.
     if (!forgotten.mayInclude(id)
-        || pieces.stream()
-            .anyMatch(piece -> piece.from() != Command.Register.PLACE && piece.from() < from)) {
+        || pieces.stream().anyMatch(piece -> piece.from() >= 0 && piece.from() < from)) {
       return null;
     }
     return new Outcome.Rejected(
@@ -96,9 +106,48 @@ final class Producers {
   void remember(WriteId id, int from, long epoch, Outcome outcome) {
     WireWriter out = new WireWriter(32);
     outcome.write(out);
-    Piece piece = new Piece(from, new Bytes(out.toBytes()));
-    open.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(piece);
-    changes.add(1, epoch, id.producer(), id.sequence(), (long) from, piece.encodedOutcome());
+    byte[] encoded = out.toBytes();
+    open.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(new Piece(from, new Bytes(encoded)));
+    for (int at = 0; at < encoded.length; at += CHUNK_BYTES) {
+      byte[] cell =
+          encoded.length <= CHUNK_BYTES
+              ? encoded
+              : new WireWriter(CHUNK_BYTES + 8)
+                  .writeByte(CHUNK)
+                  .writeInt(at)
+                  .writeRaw(encoded, at, Math.min(CHUNK_BYTES, encoded.length - at))
+                  .toBytes();
+      changes.add(1, epoch, id.producer(), id.sequence(), (long) from, new Bytes(cell));
+    }
+  }
+
+  /**
+   * Makes a new token the name's latest. Each is kept as a piece, one place below the last, so that
+   * a late copy of an old one is known.
+   */
+  void claim(WriteId name, long token, long epoch) {
+    List<Piece> claims = claimsOf(name);
+    if (claims.stream().noneMatch(claim -> claim.outcome().equals(claimed(token)))) {
+      int last = claims.isEmpty() ? Command.Register.PLACE : claims.getFirst().from();
+      remember(name, last - 1, epoch, claimed(token));
+    }
+  }
+
+  boolean isClaimedBy(WriteId name, long token) {
+    List<Piece> claims = claimsOf(name);
+    return !claims.isEmpty() && claims.getFirst().outcome().equals(claimed(token));
+  }
+
+  /** The latest comes first. */
+  private List<Piece> claimsOf(WriteId name) {
+    return piecesOf(name).stream()
+        .filter(piece -> piece.from() < Command.Register.PLACE)
+        .sorted(Comparator.comparingInt(Piece::from))
+        .toList();
+  }
+
+  private static Outcome claimed(long token) {
+    return new Outcome.Registered(new Bytes(WireWriter.encode(out -> out.writeLong(token))));
   }
 
   /** No remembered piece is of an earlier epoch. */
@@ -149,6 +198,7 @@ final class Producers {
 
   private List<Piece> piecesOf(WriteId id) {
     List<Piece> pieces = new ArrayList<>(open.getOrDefault(id, List.of()));
+    Map<Integer, SortedMap<Integer, byte[]>> chunked = new TreeMap<>();
     stored
         .latest()
         .get(
@@ -159,13 +209,26 @@ final class Producers {
             rows -> {
               for (int row = 0; row < rows.size(); row++) {
                 if (longs(rows, 0)[row] > forgotten.through()) {
-                  pieces.add(
-                      new Piece(
-                          (int) longs(rows, 3)[row],
-                          (Bytes) requireNonNull(rows.column(4).cell(row))));
+                  int from = (int) longs(rows, 3)[row];
+                  Bytes cell = (Bytes) requireNonNull(rows.column(4).cell(row));
+                  WireReader in = new WireReader(cell.array());
+                  if (in.readByte() == CHUNK) {
+                    chunked
+                        .computeIfAbsent(from, _ -> new TreeMap<>())
+                        .put(in.readInt(), in.readRaw(in.remaining()));
+                  } else {
+                    pieces.add(new Piece(from, cell));
+                  }
                 }
               }
             });
+    chunked.forEach((from, chunks) ->
+        pieces.add(
+            new Piece(
+                from,
+                new Bytes(
+                    WireWriter.encode(out ->
+                        chunks.values().forEach(chunk -> out.writeRaw(chunk, 0, chunk.length)))))));
     return pieces;
   }
 

@@ -21,7 +21,6 @@ import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
-import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rules;
@@ -246,11 +245,16 @@ public final class ShardWorker {
       if (!(readable(command) instanceof Command.OfPiece write)) {
         return;
       }
-      Outcome outcome = tables.apply(write, epoch, rules.catalog());
       // A half cannot speak for the whole. Its gateway will ask each half again.
-      if (!replayed && write.shard().equals(shard.id())) {
-        reply(write.gateway(), new Message.Written(write.ticket(), outcome));
-      }
+      boolean isAwaited = !replayed && write.shard().equals(shard.id());
+      tables.take(
+          write,
+          epoch,
+          rules.catalog(),
+          isAwaited
+              ? Optional.of(
+                  outcome -> reply(write.gateway(), new Message.Written(write.ticket(), outcome)))
+              : Optional.empty());
     });
   }
 
@@ -265,15 +269,12 @@ public final class ShardWorker {
     return tables.expiryPlan();
   }
 
-  public void tryOut(long ticket, byte[] command, long clockMicros) {
+  public void tryOut(long ticket, byte[] command, long clockMicros, Rules rules) {
     turns.submit(() -> {
       if (readable(command) instanceof Command.Write write) {
         reply(
             write.gateway(),
-            new Message.Written(
-                ticket,
-                TrialMeter.tryOut(
-                    write.mutation().rows().size(), () -> tables.tryOut(write, clockMicros))));
+            new Message.Written(ticket, tables.tryOut(write, clockMicros, rules.catalog())));
       }
     });
   }
@@ -288,9 +289,10 @@ public final class ShardWorker {
     turns.submit(() -> history.forgetThrough(through));
   }
 
-  /** Ends an epoch's inputs, and starts its operators. */
-  public void close(long epoch, Rules rules, boolean isCut) {
+  /** Ends an epoch's inputs with the commits that have won, and starts its operators. */
+  public void close(long epoch, Rules rules, boolean isCut, List<Long> winners) {
     turns.submit(() -> {
+      tables.commit(winners, epoch, rules.catalog());
       rulesOfOpenEpochs.put(epoch, rules);
       enterNextEpoch(epoch);
       if (isCut) {

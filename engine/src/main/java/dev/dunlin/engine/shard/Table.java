@@ -61,11 +61,6 @@ final class Table {
     return rows;
   }
 
-  /** Whether it has all the columns of a mutation. */
-  boolean knows(Mutation mutation) {
-    return mutation.width() <= definition.fields().size();
-  }
-
   /** Reads what the keys of some rows hold. The judge serves for each key until that is changed. */
   Judge judgeFor(Batch mutated) {
     Batch keys = KnownRows.distinctKeys(mutated, definition.primaryKey());

@@ -34,11 +34,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
   private final Map<RelationId, Table> tables = new TreeMap<>();
-  private final Intents intents = new Intents();
+
   private final Shard shard;
   private final StateTree state;
   private final SourcePlaces sourcePlaces;
@@ -46,6 +47,7 @@ final class Tables {
   /** The weights of its rows add up to the shard's clock. */
   private final RowSet clock;
 
+  private PreparedPieces prepared = new PreparedPieces();
   private Producers producers;
   private EpochDates dates;
   private CatalogVersion followed = CatalogVersion.EMPTY;
@@ -81,30 +83,121 @@ final class Tables {
     }
   }
 
-  Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
-    intents.release(command.id());
-    Outcome outcome = producers.earlier(command.id(), command.from());
-    if (outcome == null) {
-      outcome =
-          switch (command) {
-            case Command.Register register -> register(register, epoch);
-            case Command.Write write when write.report() == Command.Report.EARLIER_OUTCOME ->
-                new Outcome.Rejected(neverSaved());
-            case Command.Write write -> applyNew(write, epoch, catalog);
-            case Command.Refusal refusal -> new Outcome.Rejected(refusal.error());
-          };
-      // Rejections are remembered too: a late copy must not succeed after the client was told no.
-      producers.remember(command.id(), command.from(), epoch, outcome);
+  /** Takes a piece from the log. If somebody waits for it, {@code answer} hears by the close. */
+  void take(
+      Command.OfPiece command,
+      long epoch,
+      CatalogVersion catalog,
+      Optional<Consumer<Outcome>> answer) {
+    if (command instanceof Command.Prepare prepare) {
+      boolean isInTime = prepare.epoch() == epoch;
+      if (isInTime) {
+        prepared.add(prepare, answer.isPresent());
+      }
+      answer.ifPresent(to ->
+          to.accept(
+              isInTime && prepared.knowsAllKeys()
+                  ? judge(prepare, catalog)
+                  : new Outcome.Postponed()));
+    } else {
+      prepared.inTurn(
+          command,
+          () -> {
+            Outcome outcome = apply(command, epoch, catalog);
+            answer.ifPresent(to -> to.accept(outcome));
+          });
     }
+  }
+
+  /** Applies the prepared pieces of these attempts, and drops the others. Call before the close. */
+  void commit(List<Long> winners, long epoch, CatalogVersion catalog) {
+    if (prepared.isEmpty()) {
+      return;
+    }
+    prepared.finish(
+        winners,
+        piece -> {
+          if (!(piece instanceof Command.Register receipt)) {
+            var _ = apply(piece, epoch, catalog);
+          } else if (producers.earlier(receipt.id(), receipt.from()) == null) {
+            producers.remember(
+                receipt.id(),
+                receipt.from(),
+                epoch,
+                new Outcome.Committed(epoch, receipt.description()));
+          }
+        });
+    prepared = new PreparedPieces();
+  }
+
+  Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
+    Outcome outcome = producers.earlier(command.id(), command.from());
+    if (outcome != null) {
+      return outcome;
+    }
+    if (command instanceof Command.Claim claim) {
+      return orRejected(() -> {
+        requireReached(claim.id(), epoch);
+        producers.claim(claim.id(), claim.token(), epoch);
+        requireClaim(claim.id(), claim.token());
+        return new Outcome.Passed();
+      });
+    }
+    outcome =
+        switch (command) {
+          case Command.Register register ->
+              orRejected(() -> {
+                requireReached(register.id(), epoch);
+                return new Outcome.Registered(register.description());
+              });
+          case Command.Write write when write.report() == Command.Report.EARLIER_OUTCOME ->
+              new Outcome.Rejected(neverSaved());
+          case Command.Write write -> applyNew(write, epoch, catalog);
+          case Command.Refusal refusal -> new Outcome.Rejected(refusal.error());
+          case Command.Claim _, Command.Prepare _ ->
+              throw new IllegalArgumentException("it settles no piece: " + command);
+        };
+    // Rejections are remembered too: a late copy must not succeed after the client was told no.
+    producers.remember(command.id(), command.from(), epoch, outcome);
     return outcome;
   }
 
-  private static Outcome register(Command.Register register, long epoch) {
+  /** Says what a prepared piece will come to if its attempt wins, and changes no row. */
+  private Outcome judge(Command.Prepare prepare, CatalogVersion catalog) {
+    Outcome earlier = producers.earlier(prepare.id(), prepare.from());
+    if (earlier instanceof Outcome.Rejected) {
+      return earlier;
+    }
+    return orRejected(() -> {
+      requireReached(prepare.id(), prepare.epoch());
+      if (prepare.piece() instanceof Command.Write write) {
+        KeyByKey piece = new KeyByKey(table(write.table(), catalog), write, clockMicros);
+        return new Outcome.Prepared(
+            earlier != null
+                ? earlier
+                : TrialMeter.tryOut(
+                    write.mutation().rows().size(), () -> piece.foresee(prepare.epoch())),
+            prepared.rivalsOf(prepare, piece.keyHashes()));
+      }
+      if (earlier != null) {
+        throw Conflicts.takenOver();
+      }
+      prepare.token().ifPresent(token -> requireClaim(prepare.id(), token));
+      return new Outcome.Prepared(new Outcome.Passed(), prepared.rivalsOf(prepare, new long[0]));
+    });
+  }
+
+  private void requireClaim(WriteId name, long token) {
+    if (!producers.isClaimedBy(name, token)) {
+      throw Conflicts.takenOver();
+    }
+  }
+
+  private static Outcome orRejected(Supplier<Outcome> work) {
     try {
-      requireReached(register.id(), epoch);
-      return new Outcome.Registered(register.description());
-    } catch (SqlException error) {
-      return new Outcome.Rejected(error);
+      return work.get();
+    } catch (RuntimeException failure) {
+      return new Outcome.Rejected(SqlException.of(failure));
     }
   }
 
@@ -146,25 +239,27 @@ final class Tables {
   }
 
   /** Whether a write would be rejected if it were applied now. */
-  Outcome tryOut(Command.Write write, long atMicros) {
+  Outcome tryOut(Command.Write write, long atMicros, CatalogVersion catalog) {
     // Once its first piece is settled, a trial could only find the write's own rows in the way.
     Outcome earlier = producers.earlier(write.id(), 0);
-    Table table = followed.find(write.table()).isPresent() ? table(write.table(), followed) : null;
-    if (earlier == null && table != null && table.knows(write.mutation())) {
-      Judge judge = table.judgeFor(write.mutation().rows());
-      try {
-        var _ = judge.effectsOf(write.mutation(), Math.max(atMicros, clockMicros));
-        if (write.mutation() instanceof Mutation.CompareAndSet change) {
-          intents.claim(write.id(), change, table.definition());
-        }
-      } catch (RuntimeException failure) {
-        return new Outcome.Rejected(SqlException.of(failure));
-      }
+    if (earlier != null) {
+      return earlier instanceof Outcome.Rejected ? earlier : new Outcome.Passed();
     }
-    return earlier instanceof Outcome.Rejected ? earlier : new Outcome.Passed();
+    return orRejected(() ->
+        TrialMeter.tryOut(
+            write.mutation().rows().size(),
+            () -> {
+              Judge judge = table(write.table(), catalog).judgeFor(write.mutation().rows());
+              var _ = judge.effectsOf(write.mutation(), Math.max(atMicros, clockMicros));
+              return new Outcome.Passed();
+            }));
   }
 
   void tick(Command.Tick tick, long epoch, CatalogVersion catalog) {
+    prepared.inTurn(tick, () -> applyTick(tick, epoch, catalog));
+  }
+
+  private void applyTick(Command.Tick tick, long epoch, CatalogVersion catalog) {
     follow(catalog);
     long stepMicros = tick.time().correct(clockMicros) - clockMicros;
     if (stepMicros != 0) {
@@ -181,7 +276,7 @@ final class Tables {
   }
 
   void forgetOutcomes(Command.Forget forget, long epoch) {
-    producers.forget(forget, epoch);
+    prepared.inTurn(forget, () -> producers.forget(forget, epoch));
   }
 
   /** The shard has kept changes of an epoch for subscribers. */
@@ -197,7 +292,7 @@ final class Tables {
   /** Ends an epoch's inputs, and gives the changes of each table that had any. */
   Map<RelationId, Batch> close(long epoch, CatalogVersion catalog) {
     follow(catalog);
-    intents.closed(epoch);
+
     sourcePlaces.close(epoch);
     if (producers.close(epoch)) {
       needsDate(epoch);

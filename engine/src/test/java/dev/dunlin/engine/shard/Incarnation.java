@@ -100,7 +100,7 @@ final class Incarnation implements ShardWorker.Hub {
         worker.apply(command, epoch, rules(epoch), false);
       }
     } else {
-      worker.close(++closed, rules(epoch), ledger.isCut(epoch));
+      worker.close(++closed, rules(epoch), ledger.isCut(epoch), List.of());
       inputsTaken = 0;
     }
     return true;

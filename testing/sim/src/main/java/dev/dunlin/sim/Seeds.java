@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import dev.dunlin.sim.client.Workload;
 import dev.dunlin.sim.fault.Fault;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 /** Runs a range of seeds on all cores. */
 public final class Seeds {
   private static final String USAGE =
-      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring] [--trace]\nkinds: "
+      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking] [--trace]\nkinds: "
           + List.of(Fault.values());
   private static final String FAULTS = "--faults=";
   private static final int LINE_CHARS_MAX = 400;
@@ -35,13 +36,15 @@ public final class Seeds {
     List<Long> numbers = new ArrayList<>();
     Optional<List<Fault>> kinds = Optional.empty();
     Optional<Consumer<String>> trace = Optional.empty();
-    boolean expiring = false;
+    Optional<Workload.Mix> clients = Optional.empty();
     try {
       for (String argument : arguments) {
         if (argument.equals("--trace")) {
           trace = Optional.of(System.out::println);
         } else if (argument.equals("--expiring")) {
-          expiring = true;
+          clients = Optional.of(Workload.Mix.EXPIRING);
+        } else if (argument.equals("--banking")) {
+          clients = Optional.of(Workload.Mix.BANKING);
         } else if (argument.startsWith(FAULTS)) {
           kinds = Optional.of(parseKinds(argument.substring(FAULTS.length())));
         } else {
@@ -57,7 +60,7 @@ public final class Seeds {
     }
     long count = numbers.size() == 2 ? numbers.getLast() : 1;
     Seeds seeds =
-        run(numbers.getFirst(), count, new Simulation.Options(kinds, trace, expiring), System.out);
+        run(numbers.getFirst(), count, new Simulation.Options(kinds, trace, clients), System.out);
     seeds.report(count, System.out);
     System.exit(seeds.failures.isEmpty() ? 0 : 1);
   }

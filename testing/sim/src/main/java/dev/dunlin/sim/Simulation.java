@@ -46,11 +46,14 @@ public final class Simulation {
    *
    * @param kinds the faults to draw from. If absent, the seed chooses them
    * @param trace hears of faults, rosters and the nodes' log lines. It does not change the run
-   * @param expiring whether the clients are those of tables with a retention
+   * @param clients if absent, the seed chooses a light or a heavy load
    */
   public record Options(
-      Optional<List<Fault>> kinds, Optional<Consumer<String>> trace, boolean expiring) {
-    public static final Options DEFAULT = new Options(Optional.empty(), Optional.empty(), false);
+      Optional<List<Fault>> kinds,
+      Optional<Consumer<String>> trace,
+      Optional<Workload.Mix> clients) {
+    public static final Options DEFAULT =
+        new Options(Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   private final SplittableRandom random;
@@ -63,7 +66,7 @@ public final class Simulation {
     boolean isLight = random.nextInt(8) > 0;
     eventsMax = isLight ? LIGHT_EVENTS_MAX : HEAVY_EVENTS_MAX;
     Workload.Mix usual = isLight ? Workload.Mix.LIGHT : Workload.Mix.HEAVY;
-    Workload.Mix mix = options.expiring() ? Workload.Mix.EXPIRING : usual;
+    Workload.Mix mix = options.clients().orElse(usual);
     stage = new Stage(Layout.draw(random), mix, random.split(), options.trace());
     kinds = options.kinds().orElse(drawKinds(random.split()));
     if (seed % 2 != 0) {

@@ -3,6 +3,7 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.SqlState;
+import dev.dunlin.sim.client.Workload;
 import dev.dunlin.sim.fault.Fault;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -43,7 +44,9 @@ class SimulationTest {
 
   @Test
   void revisionsAndRetentionKeepThePromises() {
-    Simulation.Options options = new Simulation.Options(Optional.empty(), Optional.empty(), true);
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.EXPIRING));
     Seeds seeds = Seeds.run(0, SEEDS / 5, options, System.out);
 
     assertThat(seeds.failures()).isEmpty();
@@ -53,6 +56,24 @@ class SimulationTest {
             "rows expired",
             "tables altered",
             "calls failed with " + SqlState.CHECK_VIOLATION);
+  }
+
+  @Test
+  void commitsAcrossTablesAreWholeAndCountOnce() {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.BANKING));
+    Seeds seeds = Seeds.run(0, SEEDS / 4, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies())
+        .containsKeys(
+            "transfers by a commit",
+            "transfers by one statement",
+            "receipts found",
+            "totals of the bank",
+            "calls failed with 40001",
+            "calls failed with " + SqlState.OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Memory;
@@ -200,6 +201,21 @@ class TroubledClusterTest {
     public CompletableFuture<Saved> write(Write write) {
       writeSizes.add(write.mutation().rows().size());
       return CompletableFuture.failedFuture(new SqlException("40003", "no answer"));
+    }
+
+    @Override
+    public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+      return write(commit.writes().getFirst());
+    }
+
+    @Override
+    public CompletableFuture<Optional<Receipt>> claim(WriteId name, long token) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Memory memory() {
+      return new Memory(1L << 30, () -> false);
     }
 
     @Override

@@ -95,7 +95,9 @@ final class DiskAudit {
   }
 
   private void note(Command command, String file, long epoch) {
-    if (command instanceof Command.Write write) {
+    if (command instanceof Command.Prepare prepare) {
+      note(prepare.piece(), file, epoch);
+    } else if (command instanceof Command.Write write) {
       filesWithWrites.add(file);
       writes
           .computeIfAbsent(new Logged(write.id(), epoch), _ -> new ArrayList<>())

@@ -20,6 +20,8 @@ public enum Invariant {
   WRITES_REPORT_THEIR_ROWS,
   /** A write that is sent again gets the answer that it got first. */
   REPEATS_GET_FIRST_POSITIONS,
+  /** A write that is to be saved whole has all its rows at one position, whatever has failed. */
+  WHOLE_WRITES_HAVE_ONE_POSITION,
   /** A write that breaks a constraint is refused, and a refused write changes nothing. */
   REFUSED_WRITES_NEVER_SHOW,
   /** When a write is acknowledged, each of its rows is synced on three disks. */

@@ -54,7 +54,7 @@ final class Sending {
     this.draft = draft;
     this.ended = ended;
     boolean returning = !(draft.mutation() instanceof Mutation.Put);
-    // Reserving an epoch must break no promise, whatever faults come between.
+    // Being saved whole must break no other promise, whatever faults come between.
     boolean inOneEpoch = id.sequence() % 3 == 0;
     write =
         new Database.Write(
@@ -145,6 +145,9 @@ final class Sending {
             .map(row -> row.pick(table.primaryKey()))
             .toList();
     users.checker.saved(id, table, keys, answer);
+    Invariant.WHOLE_WRITES_HAVE_ONE_POSITION.require(
+        !write.inOneEpoch() || Arrays.stream(answer.positions().values()).distinct().count() == 1,
+        () -> "%s got %s".formatted(this, describe(answer)));
     requireRows(answer);
     addToHistory(keys, answer);
     end();

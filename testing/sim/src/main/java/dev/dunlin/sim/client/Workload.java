@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** All the clients of a run. */
 public final class Workload {
@@ -31,6 +32,7 @@ public final class Workload {
   private final Set<RelationId> followed = new HashSet<>();
 
   private final List<Archive> archives = new ArrayList<>();
+  private @Nullable Bank bank;
 
   /** Which clients a run has. */
   public enum Mix {
@@ -38,7 +40,9 @@ public final class Workload {
     LIGHT,
     HEAVY,
     /** Only those of tables with a retention, while one machine has the wrong year. */
-    EXPIRING
+    EXPIRING,
+    /** Only tellers, whose commits span two tables. */
+    BANKING
   }
 
   /** Starts the clients. */
@@ -49,6 +53,13 @@ public final class Workload {
     followersMax = isLight ? 3 : 10;
     users = new Users(scheduler, cluster, checker, random);
     founder = new Definer(users);
+    if (mix == Mix.BANKING) {
+      users.hasViewSpecs = false;
+      bank = new Bank(users);
+      users.repeat(random.nextLong(20_000, 120_000), bank::act);
+      users.repeat(100_000, bank::look);
+      return;
+    }
     if (mix == Mix.EXPIRING) {
       users.hasViewSpecs = false;
       users
@@ -129,6 +140,10 @@ public final class Workload {
 
   /** Reads every relation, each on some node of a healthy cluster. */
   public void audit(Invariant invariant) {
+    if (bank != null) {
+      bank.audit(invariant);
+      return;
+    }
     if (!archives.isEmpty()) {
       archives.forEach(archive -> archive.audit(invariant));
       return;

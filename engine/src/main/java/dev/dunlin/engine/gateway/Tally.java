@@ -1,0 +1,85 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Adds up the outcomes of the pieces of one table's write. */
+final class Tally {
+  private final SplitWrite split;
+  private final long[] positions;
+  private final List<Batch> returned = new ArrayList<>();
+  private boolean hasSavedRows;
+  private long rowCount;
+  private long version;
+
+  /** The last position at which a searched shard logged it, and changed no row. */
+  private long idleVersion;
+
+  Tally(SplitWrite split) {
+    this.split = split;
+    positions = new long[split.hashes().size()];
+  }
+
+  boolean hasSavedRows() {
+    return hasSavedRows;
+  }
+
+  /** An outcome from before a split has the rows of other shards too. */
+  void applied(Strand strand, Outcome.Applied applied) {
+    int[] rows = strand.advance(applied.to());
+    for (int row : rows) {
+      positions[row] = applied.position();
+    }
+    boolean isSearch = split.request().searched().isPresent();
+    if (isSearch && applied.touched().filter(hashes -> hashes.size() == 0).isPresent()) {
+      idleVersion = Math.max(idleVersion, applied.position());
+      return;
+    }
+    hasSavedRows = true;
+    version = rows.length == 0 && !isSearch ? version : Math.max(version, applied.position());
+    if (applied.touched().isEmpty()) {
+      rowCount += rows.length;
+      return;
+    }
+    long[] hashes = applied.touched().get().values();
+    int[] own =
+        IntStream.range(0, hashes.length).filter(row -> strand.shard.holds(hashes[row])).toArray();
+    rowCount += own.length;
+    applied.returned().ifPresent(all -> returned.add(widened(all.gather(own, 0, own.length))));
+  }
+
+  /** A repeat gets the rows of the first try, and the table may have gained columns since. */
+  private Batch widened(Batch rows) {
+    Relation.Table table = split.request().table();
+    // The ids of a keyless table's rows are not returned, so any values can stand in for them.
+    List<Column> ids = Collections.nCopies(RowIds.widthIn(table), new LongColumn(rows.weights()));
+    return RowIds.hide(
+        AddedColumns.fit(rows.withColumns(Lists.concat(ids, rows.columns())), table), table);
+  }
+
+  Database.Saved saved() {
+    Relation.Table table = split.request().table();
+    split
+        .firstRows()
+        .ifPresent(first -> Arrays.setAll(positions, row -> positions[(int) first.values()[row]]));
+    return new Database.Saved(
+        hasSavedRows ? version : idleVersion,
+        rowCount,
+        new LongColumn(positions),
+        returned.isEmpty()
+            ? RowIds.hide(Batch.empty(table.types()), table)
+            : Batch.concat(returned));
+  }
+}

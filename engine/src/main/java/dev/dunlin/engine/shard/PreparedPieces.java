@@ -1,0 +1,96 @@
+package dev.dunlin.engine.shard;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.Command;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The {@link Command.Prepare}s of a shard's open epoch, and the inputs that wait behind them.
+ *
+ * <p>A prepared piece must do at the epoch's close just what its shard has promised. So whatever
+ * could change that waits until then: writes to its table or under its name, the clock, and
+ * forgetting. What waits follows from the log alone, and not from any verdict, so both halves of a
+ * shard keep the order that it did.
+ */
+final class PreparedPieces {
+  private final List<Command.Prepare> prepares = new ArrayList<>();
+  private final Set<RelationId> tables = new HashSet<>();
+  private final Set<WriteId> names = new HashSet<>();
+  private final List<Runnable> waiting = new ArrayList<>();
+  private final LongObjectHashMap<List<Long>> attemptsByKey = new LongObjectHashMap<>();
+  private boolean knowsAllKeys = true;
+
+  /** The keys of one that is not {@code judged} stay unknown. */
+  void add(Command.Prepare prepare, boolean judged) {
+    prepares.add(prepare);
+    names.add(prepare.id());
+    if (prepare.piece() instanceof Command.Write write) {
+      tables.add(write.table());
+    }
+    knowsAllKeys &= judged;
+  }
+
+  /** If not, a further piece could have a rival that nobody would name. */
+  boolean knowsAllKeys() {
+    return knowsAllKeys;
+  }
+
+  /** Notes the hashes of the keys of a piece that has passed, and says who else wants one. */
+  List<Long> rivalsOf(Command.Prepare prepare, long[] keyHashes) {
+    List<Long> alone = List.of(prepare.attempt());
+    Set<Long> rivals = new TreeSet<>();
+    // Two tries under one name are rivals even where they share no row.
+    want(prepare.id().hash(), alone, rivals);
+    if (prepare.piece() instanceof Command.Write write) {
+      for (long hash : keyHashes) {
+        want(Hashing.combine(hash, write.table().number()), alone, rivals);
+      }
+    }
+    rivals.remove(prepare.attempt());
+    return List.copyOf(rivals);
+  }
+
+  private void want(long key, List<Long> alone, Set<Long> rivals) {
+    List<Long> earlier = attemptsByKey.put(key, alone);
+    if (earlier != null) {
+      rivals.addAll(earlier);
+      attemptsByKey.put(key, earlier.containsAll(alone) ? earlier : Lists.concat(earlier, alone));
+    }
+  }
+
+  /** Runs the work of a logged input now, or at the close if it could change a prepared piece. */
+  void inTurn(Command command, Runnable work) {
+    if (!prepares.isEmpty()
+        && (!(command instanceof Command.OfPiece piece)
+            || names.contains(piece.id())
+            || (piece instanceof Command.Write write && tables.contains(write.table())))) {
+      waiting.add(work);
+    } else {
+      work.run();
+    }
+  }
+
+  /** Gives the pieces of the winning attempts, and then runs what has waited. */
+  void finish(List<Long> winners, Consumer<Command.OfPiece> apply) {
+    Set<Long> won = new HashSet<>(winners);
+    for (Command.Prepare prepare : prepares) {
+      if (won.contains(prepare.attempt())) {
+        apply.accept(prepare.piece());
+      }
+    }
+    waiting.forEach(Runnable::run);
+  }
+
+  boolean isEmpty() {
+    return prepares.isEmpty();
+  }
+}
