@@ -50,6 +50,8 @@ launch() {
       options+=("-XX:AOTCache=$cache" -XX:+AOTCompileEagerly)
     fi
   fi
+  # With no locale, as under cron, the JVM would read arguments and file names as ASCII.
+  if [[ $(locale charmap 2>/dev/null) == ANSI_X3.4-1968 ]]; then export LC_ALL=C.UTF-8; fi
   read -r -a extra <<<"${DUNLIN_JAVA_OPTIONS:-}"
   exec "$JAVA_HOME/bin/java" "${options[@]}" ${extra[@]+"${extra[@]}"} -jar "$jars/dunlin.jar" "$@"
 }

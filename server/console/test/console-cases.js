@@ -222,6 +222,41 @@ async function middle(element) {
   return [box.x + box.width / 2, box.y + box.height / 2];
 }
 
+visit("a write that was undone is not shown as done, nor a SET that does not last", "sql", async (page) => {
+  await sql("CREATE TABLE undone (id INT PRIMARY KEY)");
+  await run(page, "INSERT INTO undone VALUES (1); SELECT * FROM typo");
+  await page.getByText("INSERT 0 1: undone").waitFor();
+  await run(page, "SET timezone = 'Asia/Tokyo'");
+  await page.getByText("SET: it does not last").waitFor();
+  await run(page, "BEGIN; INSERT INTO undone VALUES (2)");
+  await page.getByText("INSERT 0 1: undone").waitFor();
+  assert.deepEqual(await sql("TABLE undone"), []);
+});
+
+visit("a write that the browser sends twice counts once", "sql", async (page) => {
+  await sql("CREATE TABLE resent (id INT PRIMARY KEY, n INT); INSERT INTO resent VALUES (1, 0)");
+  await page.route("**/v1/sql?*=false", async (route) => {
+    await route.fetch();
+    await route.continue();
+  });
+  await run(page, "SELECT 1; UPDATE resent SET n = n + 100");
+  await page.locator(".failure, .done").waitFor();
+  assert.deepEqual(await sql("SELECT n FROM resent"), [[100]]);
+});
+
+visit("Enter on a relation, or Stop, does not make the draft run", "sql", async (page) => {
+  await editorOf(page).fill("DELETE FROM payments");
+  await page.getByRole("row", { name: /^spend/ }).press("Enter");
+  await page.getByRole("button", { name: "Stop" }).click();
+  await page.getByRole("button", { name: "Run selection" }).click();
+  await page.getByRole("cell", { name: "kiosk" }).waitFor();
+  await sql("CREATE TABLE made_elsewhere (id INT)");
+  await page.getByRole("cell", { name: "made_elsewhere" }).waitFor();
+  await run(page, "SELECT repeat('9', 200)::numeric");
+  const cell = page.getByRole("cell", { name: /^9{200}$/ });
+  assert.ok(await cell.evaluate((element) => element.scrollWidth <= element.clientWidth));
+});
+
 visit("an error shows its line and a mark", "sql", async (page) => {
   await run(page, "SELECT 1;\nSELECT\n  id,\n  '🐦🐦',\n  shop,\n  amount,, id\nFROM payments");
   assert.equal(await page.locator(".place").innerText(), "line 6, column 10:   amount,, id");

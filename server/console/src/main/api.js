@@ -21,15 +21,19 @@ export const toCell = (value) => (value === null || typeof value === "string" ? 
 /** A page that was opened with a password in its address may not fetch a relative one. @param {string} path */
 export const address = (path) => location.origin + location.pathname + path;
 
+// A browser sends a POST again by itself if its connection breaks. The node knows such a copy by its mark.
+const PAGE_ID = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+let lastMark = 0;
+
 /**
  * @param {string} sql
- * @param {{params?: unknown[], readOnly?: boolean, signal?: AbortSignal}} options
+ * @param {{params?: unknown[], readOnly?: boolean, once?: boolean, signal?: AbortSignal}} options
  * @returns {Promise<Answer>}
  */
-export async function run(sql, { params = [], readOnly = true, signal } = {}) {
+export async function run(sql, { params = [], readOnly = true, once = false, signal } = {}) {
   const response = await fetch(address(`v1/sql?default_transaction_read_only=${readOnly}`), {
     method: "POST",
-    headers: { "Content-Type": "application/json" },
+    headers: { "Content-Type": "application/json", ...(once ? { "Dunlin-Once": `${PAGE_ID}:${++lastMark}` } : {}) },
     body: JSON.stringify({ sql, params }),
     signal,
   });

@@ -70,7 +70,12 @@ export function listing({ fields, key, text, empty, sortBy, onPick }) {
     const element = rows.get(key(item)) ?? html("tr", { tabindex: 0 });
     element.classList.toggle("picked", key(item) === picked);
     element.onclick = () => pick(item);
-    element.onkeydown = (event) => event.key === "Enter" && pick(item);
+    element.onkeydown = (event) => {
+      if (event.key !== "Enter") return;
+      // A pick may move the focus to the editor, where this key would replace the selection.
+      event.preventDefault();
+      pick(item);
+    };
     refresh(
       element,
       ...fields.map(({ kind, cell, value }) => html("td", kind ?? "", cell ? cell(item) : `${value(item)}`)),

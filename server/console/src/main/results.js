@@ -3,7 +3,7 @@ import { address, parseExactly, repeat, run, toCell } from "./api.js";
 import { badge, html, show } from "./dom.js";
 import { counted, millis } from "./format.js";
 import { LiveRows } from "./live-rows.js";
-import { startsWithQuery } from "./statement.js";
+import { mayChange, startsWithQuery } from "./statement.js";
 
 const DRAW_MILLIS = 400;
 
@@ -90,7 +90,7 @@ export function subscribe(path, { output, status, signal }) {
  */
 export async function execute(text, { output, status, signal }, locate) {
   const start = performance.now();
-  const first = await run(text, { readOnly: false, signal });
+  const first = await run(text, { readOnly: false, once: mayChange(text), signal });
   const { results = [], error } = first;
   const tookMillis = performance.now() - start;
   const tables = results.map(({ columns, rows = [] }) => columns && table(new LiveRows(columns), rows));
@@ -103,7 +103,12 @@ export async function execute(text, { output, status, signal }, locate) {
       error ? failure(error, "failure", error.position ? locate(Number(toCell(error.position))) : null) : null,
     );
   remark(first);
-  show(output, remarks, ...results.map(({ command }, place) => tables[place]?.element ?? html("p", "done", command)));
+  const parts = results.flatMap(({ command }, place) => {
+    const doubt = caveat(results, place, error);
+    const rows = tables[place]?.element;
+    return doubt ? [html("p", "warning", `${command}: ${doubt}`), rows ?? null] : [rows ?? html("p", "done", command)];
+  });
+  show(output, remarks, ...parts);
   show(status, html("span", "muted", millis(tookMillis)));
   const [live] = tables;
   if (error || results.length !== 1 || !live || !startsWithQuery(text)) return;
@@ -127,6 +132,26 @@ export async function execute(text, { output, status, signal }, locate) {
     else label(status, summary, "live", "good");
   };
   repeat(signal, 1000, refresh, { onStale, tookMillis });
+}
+
+/**
+ * Why a statement that has its answer is still not done.
+ * @param {import("./api.js").Result[]} results
+ * @param {number} place
+ * @param {Failure | undefined} error
+ */
+function caveat(results, place, error) {
+  const commands = results.map(({ command }) => command);
+  const rest = commands.slice(place);
+  if (!error && rest.every((command) => /^(?:SET|RESET)\b/.test(command))) {
+    return "it does not last. Run it together with the statements that it is for";
+  }
+  if (!/^(?:INSERT|UPDATE|DELETE|TRUNCATE|COPY|DROP TABLE)\b/.test(rest[0])) return null;
+  const end = rest.find((command) => command === "COMMIT" || command === "ROLLBACK");
+  if (end === "COMMIT" || (!error && !end)) return null;
+  // A definition that needs a dropped table to be gone commits what came before it.
+  const mayBeCommitted = commands.includes("DROP TABLE") && rest.some((command) => command.startsWith("CREATE"));
+  return error?.code === "40003" || (error && mayBeCommitted) ? "may not be saved" : "undone";
 }
 
 /** @param {LiveRows} live @param {unknown[][]} rows */

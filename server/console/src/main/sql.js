@@ -1,10 +1,11 @@
-import { quote, select } from "./api.js";
+import { quote, repeat, select } from "./api.js";
 import { badge, card, html, note, show } from "./dom.js";
 import { editor, place } from "./editor.js";
 import { listing } from "./listing.js";
 import { execute, subscribe } from "./results.js";
-import { startsWithQuery, subscriptionPath } from "./statement.js";
+import { subscriptionPath } from "./statement.js";
 
+const LIST_MILLIS = 2000;
 const UNKNOWN = "no answer: it may or may not have run";
 let toRunOnOpen = "";
 
@@ -48,7 +49,7 @@ export function sql(signal) {
   async function listRelations() {
     const rows = await select(
       "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public'",
-    ).catch(() => []);
+    );
     relations.update(
       rows.map((row) => ({ name: `${row.table_name}`, kind: row.table_type === "VIEW" ? "view" : "table" })),
     );
@@ -72,7 +73,6 @@ export function sql(signal) {
         field.mark(excerpt, position);
         return place(excerpt, position);
       });
-      if (!startsWithQuery(excerpt.text)) listRelations();
     } catch {
       show(status, badge(UNKNOWN, "bad"));
     } finally {
@@ -81,7 +81,7 @@ export function sql(signal) {
   }
 
   // The editor keeps the focus, and so its selection.
-  go.onmousedown = (event) => event.preventDefault();
+  for (const button of [go, stop]) button.onmousedown = (event) => event.preventDefault();
   // A quick statement has its answer before the second click of a double click, or before a held key repeats.
   go.onclick = (event) => event.detail < 2 && start();
   go.onkeydown = (event) => {
@@ -91,7 +91,7 @@ export function sql(signal) {
     running.abort();
     show(status, badge("no longer watching", "plain"));
   };
-  listRelations();
+  repeat(signal, LIST_MILLIS, listRelations);
   // By then the page is in the document, so the editor can take the focus.
   queueMicrotask(() => {
     if (!toRunOnOpen) return;

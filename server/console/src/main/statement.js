@@ -37,6 +37,10 @@ const unquoted = (token) => (token.startsWith('"') ? token.slice(1, -1).replaceA
 /** @param {string} text */
 export const startsWithQuery = (text) => ["select", "with", "table", "values"].includes(firstWord(text));
 
+/** It errs towards yes, as for a word inside a string. @param {string} text */
+export const mayChange = (text) =>
+  /\b(?:insert|update|delete|truncate|copy|create|alter|drop|grant|revoke|reassign)\b/i.test(text);
+
 /** The path that follows a lone SUBSCRIBE. Any other text is for the node to judge. @param {string} text */
 export function subscriptionPath(text) {
   if (firstWord(text) !== "subscribe") return null;

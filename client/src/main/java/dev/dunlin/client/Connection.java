@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +41,11 @@ final class Connection {
   /** Hears the node's heartbeats, on the connection's own thread. */
   interface Watcher {
     void heard(Connection connection, Response.Pong pong);
+
+    /** The id of the only cluster whose nodes may serve the client, or 0. */
+    default long cluster() {
+      return 0;
+    }
   }
 
   private final InetSocketAddress address;
@@ -157,19 +163,23 @@ final class Connection {
   private void sendAll(OutputStream out) throws IOException, InterruptedException {
     long pingGapNanos = silenceMax.toNanos() / PINGS_PER_SILENCE;
     long pingAtNanos = System.nanoTime();
+    long toldCluster = 0;
+    byte[] frame = null;
     while (true) {
-      // First, so that the node's version is known before any call is answered.
-      if (System.nanoTime() - pingAtNanos >= 0) {
-        Frames.write(new Request.Ping().encode(newCall()), out);
+      // First, so that the node's version is known before any call is answered, and so that a node
+      // of another cluster takes none.
+      if (System.nanoTime() - pingAtNanos >= 0 || toldCluster != watcher.cluster()) {
+        toldCluster = watcher.cluster();
+        Frames.write(new Request.Ping(OptionalLong.of(toldCluster)).encode(newCall()), out);
         pingAtNanos = System.nanoTime() + pingGapNanos;
+      }
+      if (frame != null) {
+        Frames.write(frame, out);
       }
       if (outgoing.isEmpty()) {
         out.flush();
       }
-      byte[] frame = outgoing.poll(pingAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-      if (frame != null) {
-        Frames.write(frame, out);
-      }
+      frame = outgoing.poll(pingAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the node for each call, by what the nodes' heartbeats say, and follows the roster. */
@@ -29,6 +30,10 @@ final class Nodes implements Connection.Watcher {
   private final ClientOptions options;
   private final Optional<Login> login;
   private final List<Place> places = new ArrayList<>();
+
+  /** That of the first node that named one. An address may later be another cluster's. */
+  private final AtomicLong cluster = new AtomicLong();
+
   private int nextStart;
   private long version;
   private long membersKnownAt;
@@ -103,6 +108,12 @@ final class Nodes implements Connection.Watcher {
    */
   @Override
   public void heard(Connection connection, Response.Pong pong) {
+    if (pong.cluster() != 0
+        && !cluster.compareAndSet(0, pong.cluster())
+        && cluster() != pong.cluster()) {
+      connection.abandon("it is of another cluster");
+      return;
+    }
     boolean isLeftBehind = false;
     boolean asksMembers;
     synchronized (this) {
@@ -133,6 +144,11 @@ final class Nodes implements Connection.Watcher {
     if (asksMembers) {
       var _ = connection.ask(new Request.Members()).whenComplete((status, _) -> learn(status));
     }
+  }
+
+  @Override
+  public long cluster() {
+    return cluster.get();
   }
 
   synchronized List<String> addresses() {

@@ -43,7 +43,7 @@ final class Producer {
   private final Nodes nodes;
   private final ClientOptions options;
   private final WriteOrder order = new WriteOrder();
-  private final Map<Long, CompletableFuture<Saved>> unfinished = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<?>> unfinished = new ConcurrentHashMap<>();
   private final AtomicLong lastWrite = new AtomicLong();
   private final AtomicLong lastVersion = new AtomicLong();
   private final LongAdder saved = new LongAdder();
@@ -125,9 +125,16 @@ final class Producer {
     }
   }
 
+  /** Has {@link #awaitAll} wait for a future that follows from a write's, and that a user holds. */
+  void alsoAwait(CompletableFuture<?> follower) {
+    long number = lastWrite.incrementAndGet();
+    unfinished.put(number, follower);
+    var _ = follower.whenComplete((_, _) -> unfinished.remove(number));
+  }
+
   /** Waits until each write so far is saved or has failed. */
   void awaitAll() {
-    for (CompletableFuture<Saved> write : List.copyOf(unfinished.values())) {
+    for (CompletableFuture<?> write : List.copyOf(unfinished.values())) {
       write.handle((_, _) -> true).join();
     }
   }

@@ -94,6 +94,7 @@ public final class TableWriter {
     gathered = new BatchBuilder(table.types(), 0);
     characters = 0;
     version = new CompletableFuture<>();
+    producer.alsoAwait(theirs);
     try {
       var _ =
           producer
@@ -105,7 +106,7 @@ public final class TableWriter {
                   theirs.completeExceptionally(error);
                 }
               });
-    } catch (SqlException e) {
+    } catch (RuntimeException e) {
       theirs.completeExceptionally(e);
     }
   }

@@ -8,6 +8,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What a client asks. A frame holds a call number and then the request. Answers carry the same
@@ -33,8 +34,15 @@ public sealed interface Request {
   /** Answered with a status that tells only of the roster. */
   record Members() implements Request {}
 
-  /** A heartbeat. */
-  record Ping() implements Request {}
+  /**
+   * A heartbeat. With a cluster's id, or 0 while the client knows none, it asks for the node's, and
+   * a node of another cluster then takes no request.
+   */
+  record Ping(OptionalLong cluster) implements Request {
+    public Ping() {
+      this(OptionalLong.empty());
+    }
+  }
 
   /** Answered with the status, once the node has begun to ask the cluster for it. */
   record Drain(NodeId node) implements Request {}
@@ -68,7 +76,10 @@ public sealed interface Request {
       case LogIn step -> out.writeByte('U').writeString(step.user()).writeString(step.text());
       case Status _ -> out.writeByte('T');
       case Members _ -> out.writeByte('M');
-      case Ping _ -> out.writeByte('P');
+      case Ping ping -> {
+        out.writeByte('P');
+        ping.cluster().ifPresent(out::writeLong);
+      }
       case Drain drain -> out.writeByte('L').writeInt(drain.node().number());
       case Remove remove ->
           out.writeByte('R').writeInt(remove.node().number()).writeBoolean(remove.force());
@@ -100,7 +111,8 @@ public sealed interface Request {
           case 'U' -> new LogIn(in.readString(), in.readString());
           case 'T' -> new Status();
           case 'M' -> new Members();
-          case 'P' -> new Ping();
+          case 'P' ->
+              new Ping(in.remaining() > 0 ? OptionalLong.of(in.readLong()) : OptionalLong.empty());
           case 'L' -> new Drain(new NodeId(in.readInt()));
           case 'R' -> new Remove(new NodeId(in.readInt()), in.readBoolean());
           case 'D' -> new Describe(in.readString());

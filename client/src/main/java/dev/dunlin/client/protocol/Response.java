@@ -28,8 +28,16 @@ public sealed interface Response {
 
   record Status(NodeInfo node) implements Response {}
 
-  /** Also sent unasked, as call 0, while a request is slow to arrive. */
-  record Pong(boolean ready, long rosterNumber, long version) implements Response {}
+  /**
+   * Also sent unasked, as call 0, while a request is slow to arrive.
+   *
+   * @param cluster its id, or 0 if the ping did not ask or the node has none yet
+   */
+  record Pong(boolean ready, long rosterNumber, long version, long cluster) implements Response {
+    public Pong(boolean ready, long rosterNumber, long version) {
+      this(ready, rosterNumber, version, 0);
+    }
+  }
 
   record Described(RelationInfo relation) implements Response {}
 
@@ -49,11 +57,15 @@ public sealed interface Response {
       case Failed failed -> failed.error().write(out.writeByte('E'));
       case Challenge challenge -> out.writeByte('U').writeString(challenge.text());
       case Status status -> writeNode(status.node(), out.writeByte('T'));
-      case Pong pong ->
-          out.writeByte('O')
-              .writeBoolean(pong.ready())
-              .writeLong(pong.rosterNumber())
-              .writeLong(pong.version());
+      case Pong pong -> {
+        out.writeByte('O')
+            .writeBoolean(pong.ready())
+            .writeLong(pong.rosterNumber())
+            .writeLong(pong.version());
+        if (pong.cluster() != 0) {
+          out.writeLong(pong.cluster());
+        }
+      }
       case Described described -> writeRelation(described.relation(), out.writeByte('D'));
       case Written written ->
           out.writeByte('W')
@@ -75,7 +87,12 @@ public sealed interface Response {
           case 'E' -> new Failed(SqlException.read(in));
           case 'U' -> new Challenge(in.readString());
           case 'T' -> new Status(readNode(in));
-          case 'O' -> new Pong(in.readBoolean(), in.readLong(), in.readLong());
+          case 'O' ->
+              new Pong(
+                  in.readBoolean(),
+                  in.readLong(),
+                  in.readLong(),
+                  in.remaining() > 0 ? in.readLong() : 0);
           case 'D' -> new Described(readRelation(in));
           case 'W' -> new Written(in.readLong(), readPositions(in));
           case 'C' -> new Changed(readChanges(in));

@@ -2,6 +2,7 @@ package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
@@ -41,6 +42,12 @@ public final class Authorship {
               permissions.checkOwns(last.name());
               // Subscribers can look back across a replace, to what the last query gave.
               permissions.check(Privilege.SELECT, last);
+              if (catalog.level().isAtLeast(Level.V6)) {
+                permissions.checkGivesNothingAway(
+                    definition instanceof Definition.Replace replace
+                        ? replace.views().getFirst()
+                        : ((Definition.ReplacePlain) definition).view());
+              }
             });
       }
       case Definition.Alter _, Definition.ChangeTables _ ->

@@ -210,7 +210,7 @@ public final class Rulebook {
         }
         case Definition.Drop drop -> listener.defined(ticket, version, drop(drop, define.author()));
         case Definition.ChangeAccess(AccessChange change) -> {
-          catalog = catalog.with(AccessChanges.apply(change, catalog));
+          catalog = catalog.with(AccessChanges.apply(change, version, catalog));
           listener.defined(ticket, version, true);
         }
         case Definition.ChangeConnector(ConnectorChange change) ->

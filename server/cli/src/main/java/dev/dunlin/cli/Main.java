@@ -46,15 +46,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.getProperties()
-        .putIfAbsent(
-            "java.util.logging.SimpleFormatter.format", "%1$tF %1$tT.%1$tL %4$s %5$s%6$s%n");
     System.getProperties().putIfAbsent("java.util.logging.manager", LastingLogs.class.getName());
-    int status =
-        commandLine()
-            .setOut(writer(FileDescriptor.out))
-            .setErr(writer(FileDescriptor.err))
-            .execute(arguments);
+    LogLines.install();
+    PrintWriter out = writer(FileDescriptor.out);
+    PrintWriter errors = writer(FileDescriptor.err);
+    int status = commandLine().setOut(out).setErr(errors).execute(arguments);
+    if (status == 0 && out.checkError()) {
+      errors.println("dunlin: the output could not be written");
+      status = 1;
+    }
     System.exit(status);
   }
 

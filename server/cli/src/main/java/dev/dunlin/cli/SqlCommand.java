@@ -62,6 +62,11 @@ final class SqlCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException {
     for (Source source : sources) {
+      // The JVM puts this character in place of bytes that the locale cannot read.
+      if (source.sql != null && source.sql.contains("\uFFFD")) {
+        throw new CommandFailure(
+            "the text of -c is not in the locale's encoding: set LC_ALL=C.UTF-8, or use -f");
+      }
       if (source.file != null
           && (!Files.isReadable(source.file) || Files.isDirectory(source.file))) {
         throw new CommandFailure("cannot read the file " + source.file);

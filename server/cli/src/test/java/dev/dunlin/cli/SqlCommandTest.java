@@ -69,6 +69,31 @@ class SqlCommandTest {
   }
 
   @Test
+  void textIsSavedAsItWasGivenOrRefused() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("ends.sql"),
+            "CREATE TABLE ends (note TEXT);\r\nCOPY ends FROM STDIN CSV;\r\n\"a\r\nb\"\r\n\\.\r\nSELECT length(note) * 111 FROM ends");
+    assertThat(sql("-f", file).assertSuccess()).contains("444");
+    sql("-c", "INSERT INTO ends VALUES ('M\uFFFD\uFFFDller')").assertFailure("encoding");
+  }
+
+  @Test
+  void nothingRunsAfterOutputWasLost() throws Exception {
+    sql("-c", "CREATE TABLE exported (id INT); INSERT INTO exported VALUES (7007)").assertSuccess();
+    Writer closed = Writer.nullWriter();
+    closed.close();
+    int status =
+        Main.commandLine()
+            .setOut(new PrintWriter(closed))
+            .setErr(new PrintWriter(Writer.nullWriter()))
+            .execute(
+                "sql", "--connect=" + node(), "-c", "TABLE exported", "-c", "DELETE FROM exported");
+    assertThat(status).isOne();
+    assertThat(sql("-c", "TABLE exported").assertSuccess()).contains("7007");
+  }
+
+  @Test
   void viewsThatAreSentTogetherStopAtTheFirstError() throws Exception {
     sql("-c", "CREATE TABLE base (id INT PRIMARY KEY); INSERT INTO base VALUES (1)")
         .assertSuccess();

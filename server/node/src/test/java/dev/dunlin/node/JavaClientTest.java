@@ -74,6 +74,45 @@ class JavaClientTest {
   }
 
   @Test
+  void aClientLeavesANodeOfAnotherClusterAlone(@TempDir Path otherDirectory) throws Exception {
+    try (TestCluster other = TestCluster.start(otherDirectory, 3)) {
+      List<Connection> both = List.of(cluster.connect(0), other.connect(0));
+      both.getLast()
+          .createStatement()
+          .execute("CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL)");
+      try (DunlinClient torn =
+          DunlinClient.connect(
+              List.of(cluster.addresses().getFirst(), other.addresses().getFirst()))) {
+        TableWriter writer = torn.table("accounts");
+        for (long id = 0; id < 40; id++) {
+          writer.upsert(id, id).join();
+        }
+      }
+      List<Integer> counts = new ArrayList<>();
+      for (Connection each : both) {
+        try (each;
+            ResultSet count =
+                each.createStatement().executeQuery("SELECT count(*) FROM accounts")) {
+          count.next();
+          counts.add(count.getInt(1));
+        }
+      }
+      assertThat(counts).containsExactlyInAnyOrder(0, 40);
+    }
+  }
+
+  @Test
+  void aWritersFuturesAreSettledWhenFlushReturns() throws Exception {
+    sql("CREATE TABLE checked (id BIGINT PRIMARY KEY CHECK (id < 0))");
+    TableWriter writer = client.table("checked");
+    for (long id = 0; id < 500; id++) {
+      CompletableFuture<Long> refused = writer.upsert(id);
+      client.flush();
+      assertThat(refused.isCompletedExceptionally()).isTrue();
+    }
+  }
+
+  @Test
   void aWriterFromBeforeANewColumnLeavesItsValuesAlone() throws Exception {
     TableWriter old = client.table("accounts");
     old.upsert(1L, 10L).join();

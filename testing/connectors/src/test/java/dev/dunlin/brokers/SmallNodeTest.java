@@ -51,10 +51,12 @@ class SmallNodeTest {
   void headersAndWideStoredRowsCountToo() throws Exception {
     try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
       rig.createTopic("traced", 1);
-      try (KafkaProducer<String, String> producer = rig.producer(Map.of("compression.type", "zstd"))) {
+      try (KafkaProducer<String, String> producer =
+          rig.producer(Map.of("compression.type", "zstd"))) {
         byte[] trace = new byte[32 << 10];
         for (int n = 0; n < 20_000; n++) {
-          ProducerRecord<String, String> record = new ProducerRecord<>("traced", "{\"n\": " + n + "}");
+          ProducerRecord<String, String> record =
+              new ProducerRecord<>("traced", "{\"n\": " + n + "}");
           record.headers().add("trace", trace);
           var _ = producer.send(record);
         }
@@ -66,7 +68,9 @@ class SmallNodeTest {
       rig.createTopic("wide", 1);
       rig.sql("CREATE TABLE wide (n INT PRIMARY KEY, pad TEXT)");
       for (int from = 0; from < 10_000; from += 500) {
-        rig.sql("INSERT INTO wide SELECT g, repeat('x', 8192) FROM generate_series(%d, %d) g".formatted(from, from + 499));
+        rig.sql(
+            "INSERT INTO wide SELECT g, repeat('x', 8192) FROM generate_series(%d, %d) g"
+                .formatted(from, from + 499));
       }
       rig.send("wide", 0, null, "{'op': 't'}");
       rig.createSource("wide", ", format = 'debezium'");
@@ -79,25 +83,32 @@ class SmallNodeTest {
   void manySinksShareTheHeapAndOneWithTooManyKeysStalls() throws Exception {
     try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
       rig.createTopic("keyed", 1, Map.of("max.message.bytes", "4000000"));
-      try (KafkaProducer<String, String> producer = rig.producer(Map.of("compression.type", "lz4"))) {
+      try (KafkaProducer<String, String> producer =
+          rig.producer(Map.of("compression.type", "lz4"))) {
         for (int n = 0; n < 700; n++) {
-          ProducerRecord<String, String> record = new ProducerRecord<>("keyed", n + "k".repeat(100_000), "{}");
+          ProducerRecord<String, String> record =
+              new ProducerRecord<>("keyed", n + "k".repeat(100_000), "{}");
           record.headers().add("_sink", "keyed".getBytes(UTF_8));
           var _ = producer.send(record);
         }
       }
       rig.sql("CREATE TABLE fanned (n INT PRIMARY KEY)");
       rig.sql("CREATE SINK keyed FROM fanned WITH (" + rig.options("keyed") + ")");
-      rig.awaitRows("SELECT state, last_error LIKE '%keys do not fit%' FROM dunlin.sinks", "stalled|t");
+      rig.awaitRows(
+          "SELECT state, last_error LIKE '%keys do not fit%' FROM dunlin.sinks", "stalled|t");
       rig.sql("DROP SINK keyed");
 
       int sinks = 90;
       rig.createTopic("fanned", 96);
       for (int sink = 0; sink < sinks; sink++) {
-        rig.sql("CREATE SINK fanned%d FROM fanned WITH (%s)".formatted(sink, rig.options("fanned")));
+        rig.sql(
+            "CREATE SINK fanned%d FROM fanned WITH (%s)".formatted(sink, rig.options("fanned")));
       }
-      String version = rig.sql("INSERT INTO fanned SELECT g FROM generate_series(1, 500) g RETURNING _version").getFirst();
-      rig.awaitRows("SELECT count(*) FROM dunlin.sinks WHERE last_version >= " + version, "" + sinks);
+      String version =
+          rig.sql("INSERT INTO fanned SELECT g FROM generate_series(1, 500) g RETURNING _version")
+              .getFirst();
+      rig.awaitRows(
+          "SELECT count(*) FROM dunlin.sinks WHERE last_version >= " + version, "" + sinks);
     }
   }
 

@@ -27,7 +27,7 @@ public interface CopyData {
         while (!ended && piece.length() < PIECE_BYTES) {
           String line = script.nextData();
           ended = line == null;
-          piece.append(ended ? "" : line + "\n");
+          piece.append(ended ? "" : line);
         }
         return piece.toString().getBytes(StandardCharsets.UTF_8);
       }

@@ -15,7 +15,7 @@ public final class Script {
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[\\p{L}_][\\p{L}\\d_]*)?\\$");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  /** A source of lines, without their ends. */
+  /** A source of lines, each with its end if it has one. */
   interface Lines {
     /** Null at the end. {@code continuing} says that the line is not the start of a statement. */
     @Nullable String next(boolean continuing) throws IOException;
@@ -26,6 +26,7 @@ public final class Script {
 
   private final Lines lines;
   private String line = "";
+  private String lineEnd = "";
   private int at;
   private int lineNumber;
   private boolean ended;
@@ -48,11 +49,40 @@ public final class Script {
         new BufferedReader(new InputStreamReader(bytes, StandardCharsets.UTF_8.newDecoder()));
     return new Script(_ -> {
       try {
-        return reader.readLine();
+        return readLine(reader);
       } catch (CharacterCodingException e) {
         throw new IOException("the input is not UTF-8: convert it first", e);
       }
     });
+  }
+
+  private static @Nullable String readLine(BufferedReader reader) throws IOException {
+    StringBuilder line = new StringBuilder();
+    int next;
+    do {
+      next = reader.read();
+      if (next < 0) {
+        return line.isEmpty() ? null : line.toString();
+      }
+      line.append((char) next);
+    } while (next != '\n' && next != '\r');
+    if (next == '\r') {
+      reader.mark(1);
+      if (reader.read() == '\n') {
+        line.append('\n');
+      } else {
+        reader.reset();
+      }
+    }
+    return line.toString();
+  }
+
+  private static String withoutEnd(String line) {
+    int end = line.length();
+    while (end > 0 && (line.charAt(end - 1) == '\n' || line.charAt(end - 1) == '\r')) {
+      end--;
+    }
+    return line.substring(0, end);
   }
 
   /** The next statement, or null at the end. The last one needs no semicolon. */
@@ -76,18 +106,22 @@ public final class Script {
         }
         return text.isEmpty() ? null : take();
       }
-      line = next;
-      at = 0;
       if (!text.isEmpty()) {
-        text.append('\n');
+        // Inside quotes, a line's end is a part of the value.
+        text.append(closingQuote == null ? "\n" : lineEnd);
       }
+      line = withoutEnd(next);
+      lineEnd = next.substring(line.length());
+      at = 0;
     }
   }
 
-  /** The next line of the data that follows COPY FROM STDIN, or null after its last. */
+  /**
+   * The next line of the data that follows COPY FROM STDIN, with its end, or null after its last.
+   */
   @Nullable String nextData() throws IOException {
     String data = nextLine(true);
-    return "\\.".equals(data) ? null : data;
+    return data != null && withoutEnd(data).equals("\\.") ? null : data;
   }
 
   /** Drops the rest of the line, and any statement that is partly read. */

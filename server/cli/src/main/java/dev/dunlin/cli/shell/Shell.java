@@ -134,7 +134,7 @@ public final class Shell implements AutoCloseable {
 
   private static @Nullable String prompt(LineReader reader, boolean continuing) {
     try {
-      return reader.readLine(continuing ? "dunlin-> " : "dunlin=> ");
+      return reader.readLine(continuing ? "dunlin-> " : "dunlin=> ") + "\n";
     } catch (EndOfFileException _) {
       return null;
     }
@@ -161,6 +161,7 @@ public final class Shell implements AutoCloseable {
       } else {
         query(text);
       }
+      checkOutput();
       return true;
     } catch (SQLException e) {
       errors.println(ErrorText.of(e, file, statement, subscribes ? COPY_PREFIX.length() : 0));
@@ -175,6 +176,7 @@ public final class Shell implements AutoCloseable {
     Printer printer = new Printer(out, errors);
     try {
       query(views.text(), printer);
+      checkOutput();
       return true;
     } catch (SQLException e) {
       if (printer.doneCount() > 0 || !ViewBatch.mayBeOfAnyStatement(e)) {
@@ -234,11 +236,16 @@ public final class Shell implements AutoCloseable {
     }
     for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
       out.print(new String(row, StandardCharsets.UTF_8));
-      // This flushes. Without it a subscription would outlive the reader of its pipe.
-      if (out.checkError()) {
-        connection.abort(Runnable::run);
-        throw new SQLException("the output was closed", "58030");
-      }
+      // Without this a subscription would outlive the reader of its pipe.
+      checkOutput();
+    }
+  }
+
+  /** Flushes. A later statement may delete the rows that were to be exported, so none may run. */
+  private void checkOutput() throws SQLException {
+    if (out.checkError()) {
+      connection.abort(Runnable::run);
+      throw new SQLException("the output was closed, or could not be written", "58030");
     }
   }
 

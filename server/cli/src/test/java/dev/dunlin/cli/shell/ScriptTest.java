@@ -22,6 +22,7 @@ class ScriptTest {
         "a E'\\';'",
         "a e'x''\\';'",
         "a 'two\n\n;lines'",
+        "a 'cr\rand crlf\r\n'",
         "a $$;'$$",
         "a $t$ $$; $t$",
         "a $1 b$c$",

@@ -73,6 +73,35 @@ class HttpsTest {
   }
 
   @Test
+  void aStrangersOddRequestsGetPlainRefusals() throws Exception {
+    assertThat(stranger.as("admin", "\u00ad").attempt("SELECT 1").statusCode()).isEqualTo(401);
+    admin.sql("CREATE USER shy PASSWORD '\u00ad'");
+    assertThat(stranger.as("shy", "\u00ad").sql("SELECT 1")).isEqualTo("[[1]]");
+    Caller wordy = Caller.plain(cluster.port(0));
+    for (int header = 0; header < 150; header++) {
+      wordy = wordy.with("h" + header, "");
+    }
+    assertThat(wordy.get("/healthz").statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void aWriterLearnsNoStoredValueAndAReaderLogsNothing() throws Exception {
+    admin.sql("CREATE TABLE vault (id INT PRIMARY KEY, holder TEXT NOT NULL, pan TEXT)");
+    admin.sql("INSERT INTO vault VALUES (1, 'ann', '4111')");
+    admin.sql("CREATE USER blind PASSWORD 'secret'; CREATE USER idle PASSWORD 'secret'");
+    admin.sql("GRANT INSERT, UPDATE ON vault TO blind; GRANT SELECT ON vault TO idle");
+    String merge = "/v1/tables/vault/rows?partial=merge";
+    String row = "{\"id\": 1, \"holder\": null}";
+    assertThat(admin.post(merge, LINES, row).body()).contains("4111");
+    assertThat(stranger.as("blind", "secret").post(merge, LINES, row).body())
+        .contains("23502")
+        .doesNotContain("4111");
+    Caller reader = stranger.as("idle", "secret").with("Idempotency-Key", "k:1");
+    assertThat(reader.post("/v1/tables/vault/rows", LINES, "{\"id\": \"bad\"}").statusCode())
+        .isEqualTo(403);
+  }
+
+  @Test
   void grantsAndNewPasswordsHoldAtOnce() throws Exception {
     admin.sql("CREATE TABLE cards (id INT PRIMARY KEY); CREATE USER feed PASSWORD 'pä:ss'");
     Caller feed = stranger.as("feed", "pä:ss");

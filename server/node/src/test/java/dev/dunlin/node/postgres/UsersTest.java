@@ -81,6 +81,67 @@ class UsersTest {
   }
 
   @Test
+  void anOwnerCannotGiveOthersNewRowsByAReplace() throws SQLException {
+    run(admin, "GRANT SELECT ON pay, secret TO ann; GRANT CREATE ON SCHEMA public TO ann");
+    run(ann, "CREATE MATERIALIZED VIEW low AS SELECT id::text AS x FROM pay");
+    run(ann, "CREATE VIEW high AS TABLE low");
+    run(ann, "CREATE OR REPLACE MATERIALIZED VIEW low AS SELECT amount::text AS x FROM pay");
+    run(admin, "GRANT SELECT ON high TO bob");
+    assertDenied(
+        ann,
+        """
+        CREATE OR REPLACE MATERIALIZED VIEW low AS SELECT word AS x FROM secret
+        CREATE OR REPLACE VIEW high AS SELECT word AS x FROM secret\
+        """);
+    assertThat(rows(bob, "TABLE high")).containsExactly("10");
+  }
+
+  @Test
+  void aGrantDoesNotReachBackBeforeIt() throws SQLException {
+    String before = rows(admin, "SELECT _version FROM secret").getFirst();
+    run(admin, "UPDATE secret SET word = 'masked'");
+    run(admin, "GRANT SELECT ON secret TO ann");
+    String after = rows(ann, "SELECT _version FROM secret").getFirst();
+    run(admin, "UPDATE secret SET word = 'later'");
+    String resume = "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE secret AFTER %s; FETCH 3 FROM c";
+    assertThatThrownBy(() -> run(ann, resume.formatted(before)))
+        .hasMessageContaining("before this user");
+    run(ann, resume.formatted(after));
+  }
+
+  @Test
+  void errorsAndCountsTellNothingOfRowsThatTheUserMayNotRead() throws SQLException {
+    run(
+        admin,
+        "CREATE MATERIALIZED VIEW ratios AS SELECT word, 1 / (count(*) - 1) AS n FROM secret GROUP BY word");
+    run(admin, "CREATE VIEW total AS SELECT sum(n) FROM ratios; GRANT SELECT ON total TO bob");
+    assertThatThrownBy(() -> run(bob, "TABLE total"))
+        .hasMessageContaining("division by zero")
+        .hasMessageNotContaining("hidden");
+
+    run(admin, "GRANT SELECT ON secret TO ann; GRANT CREATE ON SCHEMA public TO ann");
+    run(ann, "CREATE MATERIALIZED VIEW probe AS SELECT id, 1 / (length(word) - 6) FROM secret");
+    String errors = "SELECT count(error_rows) FROM dunlin.queries WHERE name = 'probe'";
+    assertThat(rows(ann, errors)).containsExactly("1");
+    run(admin, "REVOKE SELECT ON secret FROM ann");
+    assertThat(rows(ann, errors)).containsExactly("0");
+  }
+
+  @Test
+  void noViewPassesForACatalogAndNoActivityShowsAKey() throws SQLException {
+    run(admin, "GRANT SELECT ON pay TO ann; GRANT CREATE ON SCHEMA public TO ann");
+    run(ann, "CREATE VIEW pg_stat_activity AS SELECT 'forged' AS query FROM pay");
+    assertDenied(
+        ann,
+        "CREATE SINK s FROM pay WITH (brokers = '127.0.0.1:1', topic = 't', ssl_key = 'PRIVATE')");
+    assertThat(rows(admin, "SELECT query FROM pg_stat_activity WHERE usename = 'ann'"))
+        .singleElement()
+        .asString()
+        .endsWith("ssl_key ...");
+    assertThat(rows(ann, "TABLE public.pg_stat_activity")).containsExactly("forged");
+  }
+
+  @Test
   void nothingReadsARelationThatWasNotGranted() throws SQLException {
     run(admin, "GRANT ALL ON pay TO ann; GRANT CREATE ON SCHEMA public TO ann");
     run(

@@ -73,6 +73,10 @@ public final class CauseSearch {
     if (!(relation(scan.relation()) instanceof Relation.View view)) {
       return false;
     }
+    if (!mayRead.test(view)) {
+      // A plain view has put it into the query.
+      return false;
+    }
     List<Expr> columns = Ops.identity(scan.types());
     Optional<Batch> found = firstFailing(scan, site.conditions(), columns);
     if (found.isEmpty()) {

@@ -18,6 +18,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
@@ -74,6 +75,9 @@ public final class DirectSession {
   private final Semaphore budget = new Semaphore(BUDGET_BYTES);
   private volatile boolean ended;
 
+  /** The cluster that the client has come for, or 0. */
+  private long clientsCluster;
+
   private DirectSession(
       Database database,
       BooleanSupplier isOutdated,
@@ -107,7 +111,7 @@ public final class DirectSession {
     new DirectSession(database, isOutdated, principal, connection, memory, seats).run();
   }
 
-  static Response failure(Throwable thrown, String stateIfUnexpected) {
+  static Response.Failed failure(Throwable thrown, String stateIfUnexpected) {
     Throwable cause =
         thrown instanceof CompletionException && thrown.getCause() != null
             ? thrown.getCause()
@@ -189,6 +193,12 @@ public final class DirectSession {
           hello.user().ifPresent(name -> principal.takeName(name, database::confirmCatalog));
           connection.admit();
         }
+        if (request instanceof Request.Ping ping) {
+          clientsCluster = ping.cluster().orElse(0);
+        }
+        if (isOfOtherCluster()) {
+          return new SqlException(SqlState.UNAVAILABLE, "this node is of another cluster");
+        }
         Optional<SqlException> shutOut = principal.whyEnded();
         if (shutOut.isPresent()) {
           return shutOut.get();
@@ -214,7 +224,7 @@ public final class DirectSession {
     if (budget.tryAcquire(REQUEST_COST_BYTES)) {
       outbox.post(() -> {
         budget.release(REQUEST_COST_BYTES);
-        outbox.send(0, NodeReports.pong(database.status()));
+        outbox.send(0, NodeReports.pong(database.status(), false));
       });
     }
   }
@@ -230,8 +240,12 @@ public final class DirectSession {
         case Request.Members _ ->
             post(call, () -> outbox.send(call, NodeReports.members(database.status())));
         case Request.LogIn _ -> throw new MalformedException("a login comes before the hello");
-        case Request.Ping _ ->
-            post(call, () -> outbox.send(call, NodeReports.pong(database.status())));
+        case Request.Ping ping ->
+            post(
+                call,
+                () ->
+                    outbox.send(
+                        call, NodeReports.pong(database.status(), ping.cluster().isPresent())));
         case Request.Drain drain -> {
           principal.checkAdministers("to drain a node");
           Departures.drain(database, drain.node());
@@ -255,6 +269,12 @@ public final class DirectSession {
     } catch (SqlException e) {
       post(call, () -> outbox.send(call, new Response.Failed(e)));
     }
+  }
+
+  /** A write names its table by a number, which means another table in another cluster. */
+  private boolean isOfOtherCluster() {
+    Roster roster = database.status().roster();
+    return clientsCluster != 0 && roster.number() > 0 && roster.cluster() != clientsCluster;
   }
 
   /** Leaves a task for the outbox. A {@link SqlException} from it fails the call. */
@@ -321,7 +341,9 @@ public final class DirectSession {
                       call,
                       error == null
                           ? new Response.Written(saved.version(), saved.positions())
-                          : failure(error, SqlState.OUTCOME_UNKNOWN));
+                          : new Response.Failed(
+                              principal.told(
+                                  failure(error, SqlState.OUTCOME_UNKNOWN).error(), table, put)));
                 }));
   }
 

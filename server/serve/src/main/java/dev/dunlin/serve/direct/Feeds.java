@@ -52,6 +52,9 @@ final class Feeds {
     if (request.version() < 0) {
       throw new SqlException(SqlState.INVALID_PARAMETER, "a version cannot be negative");
     }
+    if (!request.snapshot()) {
+      principal.checkMayResume(relation, request.version());
+    }
     Subscription subscription =
         request.snapshot()
             ? database.subscribe(relation, OptionalLong.empty(), true, request.version())

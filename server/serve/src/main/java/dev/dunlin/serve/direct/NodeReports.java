@@ -19,8 +19,12 @@ import java.util.Map;
 final class NodeReports {
   private NodeReports() {}
 
-  static Response pong(NodeStatus status) {
-    return new Response.Pong(status.wantsClients(), status.roster().number(), status.version());
+  static Response pong(NodeStatus status, boolean namesCluster) {
+    return new Response.Pong(
+        status.wantsClients(),
+        status.roster().number(),
+        status.version(),
+        namesCluster ? status.roster().cluster() : 0);
   }
 
   private static List<MemberInfo> describe(Roster roster) {

@@ -46,6 +46,7 @@ final class SqlEndpoint {
     try (ClientMemory.Share input = sessions.memory().open("this statement");
         ClientMemory.Share output = sessions.memory().open("this result")) {
       Call call = read(exchange, input);
+      AtMostOnce.check(exchange, sessions);
       Results results = new Results(output);
       try (Session session =
           sessions.open(exchange, exchange.parameters(), results, sessions.checkingPresence())) {

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -30,6 +31,8 @@ final class Wire implements AutoCloseable {
             new HttpServerCodec(
                 new HttpDecoderConfig()
                     .setMaxHeaderSize(HEAD_BYTES_MAX)
+                    .setHeadersFactory(new FewHeaders(DefaultHttpHeadersFactory.headersFactory()))
+                    .setTrailersFactory(new FewHeaders(DefaultHttpHeadersFactory.trailersFactory()))
                     .setMaxChunkSize(READ_BYTES_MAX)));
     codec.config().setAllocator(new UnpooledByteBufAllocator(false));
     codec.writeInbound(Unpooled.wrappedBuffer(start));

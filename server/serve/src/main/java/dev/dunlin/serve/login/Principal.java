@@ -2,8 +2,10 @@ package dev.dunlin.serve.login;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
@@ -172,6 +174,45 @@ public final class Principal {
     }
     if (Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight <= 0)) {
       check(Privilege.DELETE, table);
+    }
+  }
+
+  /** Throws unless it may be given the changes after this version. */
+  public void checkMayResume(Relation relation, long version) {
+    identify();
+    if (!isAdmin()) {
+      permissions().checkMayLookBack(relation, version);
+    }
+  }
+
+  /**
+   * What it may be told of a failed write. Only rows that leave columns out reach stored values
+   * without the privilege SELECT, and an error about such a row would show them.
+   */
+  public SqlException told(SqlException error, Relation.Table table, Mutation mutation) {
+    boolean isOfRow =
+        error.state().startsWith("23")
+            || (error.state().equals(SqlState.OUTCOME_UNKNOWN) && !error.detail().isEmpty());
+    if (!isOfRow || !(mutation instanceof Mutation.Put put && put.isPartial()) || mayRead(table)) {
+      return error;
+    }
+    return new SqlException(
+            error.state(),
+            (error.state().equals(SqlState.OUTCOME_UNKNOWN)
+                    ? "the write may be saved in part: "
+                    : "")
+                + "a row that leaves columns out would wipe a stored value, or break a constraint")
+        .withDetail(
+            "Only a user who may read the table is told which. Send whole rows, or choose ?partial=merge or ?partial=replace.");
+  }
+
+  /** Says false also if that cannot be told now. */
+  public boolean mayRead(Relation relation) {
+    try {
+      check(Privilege.SELECT, relation);
+      return true;
+    } catch (SqlException _) {
+      return false;
     }
   }
 

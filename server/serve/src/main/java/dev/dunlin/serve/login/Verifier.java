@@ -7,6 +7,7 @@ import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -14,6 +15,8 @@ import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** What a node keeps of a password: enough to check it, and not enough to log in. */
 public final class Verifier {
@@ -26,6 +29,7 @@ public final class Verifier {
   private static final int ITERATIONS_MAX = 100_000;
 
   private static final int PASSWORD_LENGTH_MAX = 1024;
+  private static final int KEY_BITS = 256;
   private static final int SALT_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final String KEY = "([A-Za-z0-9+/]{43}=)";
@@ -111,14 +115,29 @@ public final class Verifier {
     return new Verifier(ITERATIONS, Arrays.copyOf(noise, SALT_BYTES), noise, noise);
   }
 
+  /** As in PostgreSQL, a password that SASLprep refuses or empties is used as it is. */
+  private static byte[] salted(String password, byte[] salt, int iterations) {
+    try {
+      return ScramFunctions.saltedPassword(
+          MECHANISM,
+          StringPreparation.POSTGRESQL_PREPARATION,
+          password.toCharArray(),
+          salt,
+          iterations);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      try {
+        PBEKeySpec key = new PBEKeySpec(password.toCharArray(), salt, iterations, KEY_BITS);
+        return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+            .generateSecret(key)
+            .getEncoded();
+      } catch (GeneralSecurityException missing) {
+        throw new IllegalStateException(missing);
+      }
+    }
+  }
+
   private static Verifier derive(String password, byte[] salt, int iterations) {
-    byte[] salted =
-        ScramFunctions.saltedPassword(
-            MECHANISM,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            password.toCharArray(),
-            salt,
-            iterations);
+    byte[] salted = salted(password, salt, iterations);
     return new Verifier(
         iterations,
         salt,

@@ -6,8 +6,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Query;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.cause.CauseSearch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,7 +33,8 @@ final class ErrorDetails {
 
   private SqlException search(Query query, SqlException error) throws IOException {
     CauseSearch search =
-        new CauseSearch(session.database().catalog(), this::read, this::mayRead, error.state());
+        new CauseSearch(
+            session.database().catalog(), this::read, session.principal()::mayRead, error.state());
     try {
       search.run(query.rows());
     } catch (SqlException _) {
@@ -64,15 +63,6 @@ final class ErrorDetails {
     isOutOfTime = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= millisMax;
     if (isOutOfTime) {
       throw new SqlException(SqlState.CANCELED, "the search is out of time");
-    }
-  }
-
-  private boolean mayRead(Relation relation) {
-    try {
-      session.principal().check(Privilege.SELECT, relation);
-      return true;
-    } catch (SqlException _) {
-      return false;
     }
   }
 }

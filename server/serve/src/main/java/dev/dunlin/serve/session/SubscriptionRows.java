@@ -55,6 +55,7 @@ final class SubscriptionRows implements Rows {
     relation = statement.relation();
     noRows = Batch.empty(relation.types());
     resumeAfter = statement.after();
+    resumeAfter.ifPresent(version -> session.principal().checkMayResume(relation, version));
     subscription =
         session
             .database()

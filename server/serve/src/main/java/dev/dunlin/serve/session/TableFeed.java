@@ -1,6 +1,7 @@
 package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Relation;
@@ -47,7 +48,9 @@ public final class TableFeed {
     // A repeat must bring the same rows, so only the shards may judge the age of a named write's.
     Optional<Instant> now = Optional.of(session.transaction().start()).filter(_ -> given.isEmpty());
     RowLoader.Loaded loaded = new RowLoader(table, session.zone(), now, rule).load(rows, memory);
-    if (!loaded.rows().isEmpty()) {
+    // With no good row, a name and the refusals would still be logged.
+    if (!loaded.rows().isEmpty()
+        || !session.principal().permissions().holds(Privilege.DELETE, table)) {
       session.principal().checkMayPut(table, loaded.rows());
     }
     Writes writes = new Writes(session, new Reads(session));
@@ -55,14 +58,18 @@ public final class TableFeed {
       loaded = new NamedWrite(writes, given.get(), request, table).asAtFirst(loaded);
     }
     List<RowLoader.Refusal> refusals = loaded.refusals();
-    Database.Saved saved =
-        writes.save(
-            given.map(id -> nameOfRest(id, refusals)),
-            table,
-            loaded.mutation(),
-            false,
-            Optional.empty());
-    return new Outcome(loaded, saved);
+    try {
+      return new Outcome(
+          loaded,
+          writes.save(
+              given.map(id -> nameOfRest(id, refusals)),
+              table,
+              loaded.mutation(),
+              false,
+              Optional.empty()));
+    } catch (SqlException error) {
+      throw session.principal().told(error, table, loaded.mutation());
+    }
   }
 
   /** Format 4 logged the good rows under this name, and a repeat of such a write must find them. */

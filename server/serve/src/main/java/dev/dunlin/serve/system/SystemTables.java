@@ -139,8 +139,10 @@ public record SystemTables(
       if (relation instanceof Relation.View view) {
         ViewState state = states.get(view.id());
         ViewState.Suspended suspended = state instanceof ViewState.Suspended each ? each : null;
+        // These follow the view's rows, which even its owner may no longer be allowed to read.
+        boolean isOpen = permissions.mayRead(view);
         Optional<Costs.Cost> cost =
-            Optional.ofNullable(state == null ? costsByView.get(view.name()) : null);
+            Optional.ofNullable(state == null && isOpen ? costsByView.get(view.name()) : null);
         rows.add(
             view.name(),
             view.queryVersion(),
@@ -161,7 +163,7 @@ public record SystemTables(
             cost.map(Costs.Cost::cpuMillis).orElse(null),
             cost.map(Costs.Cost::bytes).orElse(null),
             cost.map(Costs.Cost::lagVersions).orElse(null),
-            errorsByView.get(view.id()));
+            isOpen ? errorsByView.get(view.id()) : null);
       }
     }
     return rows;

@@ -90,6 +90,6 @@ class RecoveringNodeTest {
   private void catchUp() {
     AccessChange create =
         new AccessChange.SetUser(true, "ann", Optional.empty(), Set.of(Power.LOGIN), Set.of());
-    known = new OneTable(AccessChanges.apply(create, known));
+    known = new OneTable(AccessChanges.apply(create, 1, known));
   }
 }

@@ -157,9 +157,18 @@ public final class Binding {
 
   private Optional<Relation> lookUp(NameContext name) {
     List<String> parts = Names.relation(name);
-    return parts.size() == 1 || parts.getFirst().equals(Names.PUBLIC_SCHEMA)
-        ? catalog.find(parts.getLast())
-        : Optional.empty();
+    if (parts.size() > 1) {
+      return parts.getFirst().equals(Names.PUBLIC_SCHEMA)
+          ? catalog.find(parts.getLast())
+          : Optional.empty();
+    }
+    // As in PostgreSQL, pg_catalog comes first, so no user's view can pass for one of its tables.
+    return catalog
+        .find(parts.getLast())
+        .filter(found ->
+            !found.name().startsWith("pg_")
+                || plainViews.isInside()
+                || findVirtual(name).isEmpty());
   }
 
   Optional<BindContext.VirtualRelation> findVirtual(NameContext name) {

@@ -4,6 +4,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -19,9 +20,33 @@ public final class Access {
   /** In place of a user's id, for a grant to all users. */
   public static final long PUBLIC = -1;
 
-  /** One relation's owner, and its privileges by user id. */
-  public record Rights(long owner, SortedMap<Long, Set<Privilege>> grants) {
+  /**
+   * One relation's owner, and its privileges by user id.
+   *
+   * @param readsFrom by user id, the position at which it was given the right to read. That is not
+   *     known for the first owner, or for a grant of format 5 or earlier
+   */
+  public record Rights(
+      long owner, SortedMap<Long, Set<Privilege>> grants, SortedMap<Long, Long> readsFrom) {
     static final Rights NONE = new Rights(User.ADMIN.id(), Collections.emptySortedMap());
+
+    public Rights(long owner, SortedMap<Long, Set<Privilege>> grants) {
+      this(owner, grants, Collections.emptySortedMap());
+    }
+
+    boolean letsRead(long user) {
+      return user == owner || of(user).contains(Privilege.SELECT);
+    }
+
+    /** These rights, with this position for each reader that the earlier ones did not have. */
+    Rights dated(Rights before, long version) {
+      SortedMap<Long, Long> next = new TreeMap<>(readsFrom);
+      Stream.concat(Stream.of(owner), grants.keySet().stream())
+          .filter(user -> !before.letsRead(user))
+          .forEach(user -> next.put(user, version));
+      next.keySet().removeIf(user -> user == User.ADMIN.id() || !letsRead(user));
+      return new Rights(owner, grants, Collections.unmodifiableSortedMap(next));
+    }
 
     Set<Privilege> of(long user) {
       return grants.getOrDefault(user, Set.of());
@@ -31,7 +56,7 @@ public final class Access {
       SortedMap<Long, Set<Privilege>> next = new TreeMap<>(grants);
       next.put(user, privileges);
       next.values().removeIf(Set::isEmpty);
-      return new Rights(owner, Collections.unmodifiableSortedMap(next));
+      return new Rights(owner, Collections.unmodifiableSortedMap(next), readsFrom);
     }
   }
 
@@ -82,6 +107,15 @@ public final class Access {
     return List.copyOf(relations.keySet());
   }
 
+  /** With the position of a change, for each reader that it has added. */
+  Access dated(Access before, long version) {
+    SortedMap<String, Rights> next = new TreeMap<>(relations);
+    next.replaceAll((name, rights) ->
+        rights.equals(before.rights(name)) ? rights : rights.dated(before.rights(name), version));
+    next.values().removeIf(Rights.NONE::equals);
+    return new Access(users, next, lastId);
+  }
+
   long nextId() {
     return lastId + 1;
   }
@@ -106,7 +140,11 @@ public final class Access {
     return new Access(users, next, lastId);
   }
 
+  /** A negative last id says that the readers' positions follow, which format 5 did not have. */
   public void write(WireWriter out) {
+    SortedMap<String, SortedMap<Long, Long>> dates = new TreeMap<>();
+    relations.forEach((name, rights) -> dates.put(name, rights.readsFrom()));
+    dates.values().removeIf(Map::isEmpty);
     out.writeMap(users, Access::writeId, User::write)
         .writeMap(
             relations,
@@ -114,14 +152,34 @@ public final class Access {
             (rights, to) ->
                 to.writeLong(rights.owner())
                     .writeMap(rights.grants(), Access::writeId, EnumSets::write))
-        .writeLong(lastId);
+        .writeLong(dates.isEmpty() ? lastId : ~lastId);
+    if (!dates.isEmpty()) {
+      out.writeMap(
+          dates,
+          (name, to) -> to.writeString(name),
+          (byUser, to) -> to.writeMap(byUser, Access::writeId, Access::writeId));
+    }
   }
 
   public static Access read(WireReader in) {
-    return new Access(
-        new TreeMap<>(in.readMap(WireReader::readLong, User::read)),
-        new TreeMap<>(in.readMap(WireReader::readString, Access::readRights)),
-        in.readLong());
+    SortedMap<Long, User> users = new TreeMap<>(in.readMap(WireReader::readLong, User::read));
+    SortedMap<String, Rights> relations =
+        new TreeMap<>(in.readMap(WireReader::readString, Access::readRights));
+    long lastId = in.readLong();
+    if (lastId < 0) {
+      in.readMap(
+              WireReader::readString,
+              from -> from.readMap(WireReader::readLong, WireReader::readLong))
+          .forEach((name, dates) ->
+              relations.computeIfPresent(
+                  name,
+                  (_, rights) ->
+                      new Rights(
+                          rights.owner(),
+                          rights.grants(),
+                          Collections.unmodifiableSortedMap(new TreeMap<>(dates)))));
+    }
+    return new Access(users, relations, lastId < 0 ? ~lastId : lastId);
   }
 
   private static void writeId(Long id, WireWriter out) {

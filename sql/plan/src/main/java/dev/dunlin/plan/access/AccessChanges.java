@@ -3,6 +3,7 @@ package dev.dunlin.plan.access;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,7 @@ public final class AccessChanges {
     access = catalog.access();
   }
 
-  public static Access apply(AccessChange change, Catalog catalog) {
+  public static Access apply(AccessChange change, long version, Catalog catalog) {
     AccessChanges draft = new AccessChanges(catalog);
     switch (change) {
       case AccessChange.SetUser set -> draft.set(set);
@@ -35,7 +36,9 @@ public final class AccessChanges {
       case AccessChange.Reassign reassign ->
           reassign.users().forEach(name -> draft.reassign(name, reassign.heir()));
     }
-    return draft.access;
+    return catalog.level().isAtLeast(Level.V6)
+        ? draft.access.dated(catalog.access(), version)
+        : draft.access;
   }
 
   private void set(AccessChange.SetUser set) {
@@ -105,7 +108,8 @@ public final class AccessChanges {
     long id = existing(heir).id();
     access =
         access.withRights(
-            ownedBy(changeable(name)), rights -> new Access.Rights(id, rights.grants()));
+            ownedBy(changeable(name)),
+            rights -> new Access.Rights(id, rights.grants(), rights.readsFrom()));
   }
 
   private List<String> ownedBy(User user) {

@@ -81,6 +81,64 @@ public final class Permissions {
             .orElseThrow(Violations::dropped));
   }
 
+  /** The changes after a version tell of the rows at it, which may have been masked since. */
+  public void checkMayLookBack(Relation relation, long version) {
+    Access.Rights rights = catalog.access().rights(relation.name());
+    if (!user.has(Power.READ_ALL)
+        && Stream.of(user.id(), Access.PUBLIC)
+            .noneMatch(
+                id -> rights.letsRead(id) && rights.readsFrom().getOrDefault(id, 0L) <= version)) {
+      throw new SqlException(
+              SqlState.VERSION_TOO_OLD,
+              "version %d is from before this user could read \"%s\""
+                  .formatted(version, relation.name()))
+          .withDetail("Subscribe again, and start from a snapshot.");
+    }
+  }
+
+  /**
+   * Only an administrator gives rows away. So whoever a view reaches must have the right to read
+   * the inputs of its new query.
+   */
+  public void checkGivesNothingAway(Relation view) {
+    Set<String> reached = new HashSet<>(Set.of(view.name()));
+    for (boolean grows = true; grows; ) {
+      grows = false;
+      for (Relation other : catalog.relations()) {
+        if (inputs(other).stream().anyMatch(input -> reached.contains(input.name()))) {
+          grows |= reached.add(other.name());
+        }
+      }
+    }
+    for (String name : reached) {
+      Access.Rights rights = catalog.access().rights(name);
+      if (rights.grants().keySet().stream()
+              .anyMatch(id -> rights.letsRead(id) && !readsInputs(id, view))
+          || catalog.connectors().all().stream().anyMatch(sink -> sink.uses(name))) {
+        throw denied("to replace " + view.name())
+            .withDetail(
+                "It reaches a sink, or a user who may not read its inputs. Ask an administrator.");
+      }
+    }
+  }
+
+  private boolean readsInputs(long id, Relation view) {
+    Permissions other =
+        new Permissions(
+            catalog.access().user(id).orElse(new User(Access.PUBLIC, "", "", Set.of())), catalog);
+    return inputs(view).stream()
+        .allMatch(input -> catalog.find(input.name()).filter(other::mayRead).isPresent());
+  }
+
+  public boolean mayRead(Relation relation) {
+    try {
+      checkRead(relation);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   private boolean owns(String relation) {
     return user.has(Power.SUPERUSER) || catalog.access().rights(relation).owner() == user.id();
   }
@@ -111,6 +169,10 @@ public final class Permissions {
         }
       }
     }
+  }
+
+  public boolean holds(Privilege privilege, Relation relation) {
+    return holds(user, privilege, relation);
   }
 
   private boolean holds(User holder, Privilege privilege, Relation relation) {
