@@ -5,6 +5,7 @@ import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.CallShape;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.function.ZonedFunctions;
 import dev.dunlin.plan.AggregateCall;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -22,7 +23,8 @@ final class GroupPlacement {
   /** Stands for the operator's number and all its key, which spreads groups the most evenly. */
   static final List<Integer> SCATTERED = List.of();
 
-  private static final List<String> WINDOW_FUNCTIONS = List.of("date_trunc", "date_bin");
+  private static final List<String> WINDOW_FUNCTIONS =
+      List.of("date_trunc", ZonedFunctions.TRUNCATE, "date_bin");
   private static final List<Type.Kind> TIMES =
       List.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ);
   private static final List<Type.Kind> IDENTIFIERS =

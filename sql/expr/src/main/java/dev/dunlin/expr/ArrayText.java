@@ -2,6 +2,7 @@ package dev.dunlin.expr;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.expr.value.Texts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -20,7 +21,7 @@ public final class ArrayText {
   private ArrayText() {}
 
   public static List<@Nullable String> parse(String written) {
-    String text = written.strip();
+    String text = Texts.trimSpace(written);
     List<@Nullable String> elements = new ArrayList<>();
     if (text.matches("\\{\\s*+}")) {
       return elements;
@@ -32,7 +33,7 @@ public final class ArrayText {
       if (element.group(1) != null) {
         elements.add(ESCAPE.matcher(element.group(1)).replaceAll("$1"));
       } else {
-        String bare = element.group(2).strip();
+        String bare = Texts.trimSpace(element.group(2));
         elements.add(bare.equalsIgnoreCase("NULL") ? null : bare);
       }
       if (element.group(3).equals("}")) {

@@ -115,7 +115,7 @@ public final class Casts {
         };
   }
 
-  private static Expr convert(Expr value, Type target) {
+  static Expr convert(Expr value, Type target) {
     if (value.type().equals(target)) {
       return value;
     }

@@ -6,16 +6,17 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.expr.function.ZonedFunctions;
+import dev.dunlin.expr.kernel.Comparison;
 import dev.dunlin.expr.value.Zones;
 import java.time.ZoneOffset;
 import java.util.List;
 
 /** Writes the {@link SessionZone} into the casts and calls whose results depend on it. */
-final class Zoned {
+public final class Zoned {
   private Zoned() {}
 
   /** Whether a conversion gives other values in the session's zone than in UTC. */
-  static boolean affects(Type from, Type to) {
+  public static boolean affects(Type from, Type to) {
     return from.equals(Type.TIMESTAMPTZ) != to.equals(Type.TIMESTAMPTZ)
         && !SessionZone.current().equals(ZoneOffset.UTC);
   }
@@ -41,7 +42,8 @@ final class Zoned {
           call.type().equals(Type.INTERVAL)
               ? call
               : moved(call, time, Functions.call("-", List.of(arguments.getLast())));
-      case "date_trunc" -> arguments.size() == 2 ? withZone("date_trunc", arguments) : call;
+      case "date_trunc" ->
+          arguments.size() == 2 ? withZone(ZonedFunctions.TRUNCATE, arguments) : call;
       case "extract" -> withZone(ZonedFunctions.EXTRACT, arguments);
       case "date_part" -> withZone(ZonedFunctions.DATE_PART, arguments);
       case "to_char", "age" -> withTimesAs(Type.TIMESTAMP, call);
@@ -50,6 +52,26 @@ final class Zoned {
           throw SqlException.notSupported(
               call.function() + " of a timestamptz in a session that is not in UTC");
       default -> call;
+    };
+  }
+
+  /** A call that was made in any zone, as it would be made in the session's. */
+  public static Expr madeAgain(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    List<Expr> beforeZone = arguments.subList(0, Math.max(0, arguments.size() - 1));
+    return switch (call.function()) {
+      case Ops.CAST, ZonedFunctions.CAST -> Casts.convert(arguments.getFirst(), call.type());
+      case ZonedFunctions.ADD -> Functions.call("+", beforeZone);
+      case ZonedFunctions.TRUNCATE -> Functions.call("date_trunc", beforeZone);
+      case ZonedFunctions.EXTRACT -> Functions.call("extract", beforeZone);
+      case ZonedFunctions.DATE_PART -> Functions.call("date_part", beforeZone);
+      // These write their offset out, so they give the same instant in UTC.
+      case "to_jsonb", "jsonb_build_array", "jsonb_build_object" -> Constants.fold(call);
+      case String name when Comparison.named(name) != null -> Functions.call(name, arguments);
+      default -> {
+        Expr zoned = call(call);
+        yield zoned instanceof Expr.Call made ? Constants.fold(made) : zoned;
+      }
     };
   }
 

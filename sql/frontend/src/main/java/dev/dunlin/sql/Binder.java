@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -51,7 +52,8 @@ public final class Binder {
       ParsedStatement statement, BindContext context, List<Type> declared) {
     Parameters parameters = Parameters.toInfer(declared, statement.parameterCount());
     Statement described = bind(statement, context, parameters);
-    return new Description(parameters.types(), parameters.arrays(), described);
+    return new Description(
+        parameters.types(), parameters.arrays(), parameters.eventTimes(), described);
   }
 
   /**
@@ -59,13 +61,18 @@ public final class Binder {
    *
    * @param parameters each parameter's type: never UNKNOWN, and with no precision or scale
    * @param arrays the element type of each parameter that is an array, by its index
+   * @param eventTimes the columns that must check the text of a parameter with no declared type
    * @param statement for its kind and its {@link Statement#fields}. It must not be run
    */
   public record Description(
-      List<Type> parameters, Map<Integer, Type> arrays, Statement statement) {}
+      List<Type> parameters,
+      Map<Integer, Type> arrays,
+      Map<Integer, LocalEventTime> eventTimes,
+      Statement statement) {}
 
   private static Statement bind(
       ParsedStatement statement, BindContext context, Parameters parameters) {
+    parameters.declareArrays(statement.arrays);
     return SessionZone.within(
         context.zone(),
         () -> {
@@ -93,7 +100,7 @@ public final class Binder {
       Relation.Table table = first.table();
       return insert
           .rows()
-          .bind(first.mutation().rows(), table.types(), TableColumns.places(table, node.names()))
+          .bind(first.mutation().rows(), table, TableColumns.places(table, node.names()))
           .map(rows ->
               new Statement.Write(
                   first.verb(),

@@ -4,7 +4,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
-import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.sql.grammar.SqlLexer;
@@ -72,8 +71,7 @@ public final class InsertTemplate {
     for (int c = 0; c < types.size(); c++) {
       if (parameterOfColumn[c] == NO_PARAMETER) {
         row.column(c).addFrom(first.column(c), 0);
-      } else if (fit(values.get(parameterOfColumn[c]), types.get(c), zone)
-          instanceof Expr.Literal fitted) {
+      } else if (fit(values.get(parameterOfColumn[c]), c, zone) instanceof Expr.Literal fitted) {
         row.column(c).add(fitted.cell());
       } else {
         return Optional.empty();
@@ -89,11 +87,11 @@ public final class InsertTemplate {
             bound.returning()));
   }
 
-  private static @Nullable Expr fit(Expr.Literal value, Type type, ZoneId zone) {
+  private @Nullable Expr fit(Expr.Literal value, int place, ZoneId zone) {
     try {
-      return value.type().equals(type)
+      return value.type().equals(types.get(place))
           ? value
-          : SessionZone.within(zone, () -> Casts.assign(value, type));
+          : SessionZone.within(zone, () -> TableColumns.fit(value, bound.table(), place));
     } catch (SqlException _) {
       return null;
     }

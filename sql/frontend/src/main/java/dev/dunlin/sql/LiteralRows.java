@@ -4,12 +4,12 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Type;
-import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.value.PlainText;
 import dev.dunlin.expr.value.Types;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Literals;
@@ -78,7 +78,8 @@ final class LiteralRows {
   }
 
   /** All rows, given the first as it was bound, and the columns that the values are for. */
-  Optional<Batch> bind(Batch first, List<Type> types, List<Integer> places) {
+  Optional<Batch> bind(Batch first, Relation.Table table, List<Integer> places) {
+    List<Type> types = table.types();
     int count = cellCount / width;
     if ((long) count * types.size() > Limits.PLAN_SIZE_MAX) {
       return Optional.empty();
@@ -91,7 +92,7 @@ final class LiteralRows {
       for (int row = 0; row < count; row++) {
         if (given < 0 || given >= width) {
           rows.column(c).addFrom(first.column(c), 0);
-        } else if (!add(row * width + given, types.get(c), rows.column(c), ascii, zone)) {
+        } else if (!add(row * width + given, table, c, rows.column(c), ascii, zone)) {
           return Optional.empty();
         }
       }
@@ -102,7 +103,9 @@ final class LiteralRows {
     return Optional.of(rows.build());
   }
 
-  private boolean add(int cell, Type type, ColumnBuilder column, byte[] ascii, ZoneId zone) {
+  private boolean add(
+      int cell, Relation.Table table, int place, ColumnBuilder column, byte[] ascii, ZoneId zone) {
+    Type type = table.fields().get(place).type();
     int from = bounds[2 * cell];
     int to = bounds[2 * cell + 1];
     long plain = plain(from, to, type, ascii, zone);
@@ -111,7 +114,8 @@ final class LiteralRows {
       return true;
     }
     // Padding could make the rows far larger than their text, and only the binder bounds that.
-    if (Casts.assign(literal(from, to), type) instanceof Expr.Literal(Type _, Object value)
+    if (TableColumns.fit(literal(from, to), table, place)
+            instanceof Expr.Literal(Type _, Object value)
         && !(value instanceof String padded
             && padded.length() > 2 * (to - from) + PLAIN_CHARACTERS_MAX)) {
       column.add(value);

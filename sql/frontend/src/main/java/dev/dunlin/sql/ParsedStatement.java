@@ -1,6 +1,7 @@
 package dev.dunlin.sql;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
@@ -9,6 +10,7 @@ import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
 import dev.dunlin.sql.syntax.UnsupportedStatements;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,11 +38,15 @@ public final class ParsedStatement {
   private final Supplier<StatementContext> tree;
   private final Optional<Shortened> shortened;
 
+  /** The element types of the parameters that its client declared as arrays, by index. */
+  final Map<Integer, Type> arrays;
+
   /** A long INSERT with only its first row, and all its rows. */
   record Shortened(ParsedStatement statement, LiteralRows rows) {}
 
   /** A long INSERT, which is parsed in full only if its shortened form does not do. */
   ParsedStatement(ParsedStatement oneRow, LiteralRows rows) {
+    arrays = Map.of();
     shortened = Optional.of(new Shortened(oneRow, rows));
     text = rows.within(oneRow.text);
     heapBytes = oneRow.heapBytes + 2 * rows.heapBytes();
@@ -53,6 +59,7 @@ public final class ParsedStatement {
 
   /** The last token is the semicolon or EOF. */
   ParsedStatement(List<Token> tokens) {
+    arrays = Map.of();
     shortened = Optional.empty();
     text = Tokens.text(tokens.getFirst(), tokens.get(tokens.size() - 2));
     heapBytes = heapBytes(tokens.getFirst(), tokens.size());
@@ -82,6 +89,7 @@ public final class ParsedStatement {
 
   /** The statement inside a PREPARE. */
   ParsedStatement(StatementContext inner) {
+    arrays = Map.of();
     shortened = Optional.empty();
     text = Tokens.text(inner.getStart(), inner.getStop());
     heapBytes = heapBytes(inner.getStart(), inner.getSourceInterval().length());
@@ -96,6 +104,23 @@ public final class ParsedStatement {
   }
 
   /** Each token holds the whole text that it came from. */
+  private ParsedStatement(ParsedStatement same, Map<Integer, Type> arrays) {
+    this.arrays = arrays;
+    shortened = same.shortened;
+    text = same.text;
+    heapBytes = same.heapBytes;
+    parameterCount = same.parameterCount;
+    createsMaterializedView = same.createsMaterializedView;
+    inserts = same.inserts;
+    endsNamedWrite = same.endsNamedWrite;
+    tree = same.tree;
+  }
+
+  /** An array's value is held as its text, so the statement carries the type of its elements. */
+  public ParsedStatement withArrays(Map<Integer, Type> elementsByIndex) {
+    return new ParsedStatement(this, elementsByIndex);
+  }
+
   private static long heapBytes(Token any, int tokenCount) {
     return TOKEN_BYTES * tokenCount + CHARACTER_BYTES * any.getInputStream().size();
   }

@@ -3,6 +3,7 @@ package dev.dunlin.sql;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Definition;
@@ -22,6 +23,7 @@ import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Block;
 import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.Named;
+import dev.dunlin.sql.query.Outputs;
 import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
@@ -41,6 +43,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Binds one CREATE TABLE. */
@@ -97,7 +100,15 @@ final class TableBinder {
   /** CREATE TABLE AS, which makes a table with no key. */
   Statement bindAs() {
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
-    Query rows = block.query(binding);
+    List<Type> types = DeclaredTypes.of(block.query(binding).rows(), node.query(), binding);
+    List<Expr> values = Outputs.typed(block.outputs(), binding);
+    Query rows =
+        block
+            .giving(
+                IntStream.range(0, values.size())
+                    .mapToObj(place -> Casts.assign(values.get(place), types.get(place)))
+                    .toList())
+            .query(binding);
     List<String> columns = Definitions.columnNames(block, node.name(), node.names());
     for (int place = 0; place < columns.size(); place++) {
       Type type = rows.fields().get(place).type();

@@ -6,6 +6,8 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.SessionZone;
+import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
@@ -17,11 +19,13 @@ import dev.dunlin.sql.grammar.SqlParser.NamesContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Defaults;
 import dev.dunlin.sql.query.ExpressionBinder;
+import dev.dunlin.sql.query.Parameters;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -87,12 +91,38 @@ final class TableColumns {
     return ExpressionBinder.bare(node) instanceof KeywordValueContext word
             && word.getStart().getType() == SqlLexer.DEFAULT
         ? table.defaults().get(place)
-        : assign(binder.bind(node), table.fields().get(place), node, binding);
+        : SessionZone.within(
+            LocalEventTime.zoneFor(table, place, SessionZone.current()),
+            () -> assign(binder.bind(node), table, place, node, binding));
+  }
+
+  static Expr assign(
+      Expr value, Relation.Table table, int place, ParserRuleContext node, Binding binding) {
+    if (value instanceof Expr.Parameter parameter && parameter.type().equals(Type.UNKNOWN)) {
+      LocalEventTime.of(table, place)
+          .ifPresent(time -> Parameters.of(binding).learnEventTime(parameter, time));
+    }
+    return assign(value, table.fields().get(place), node, binding, () -> fit(value, table, place));
+  }
+
+  /** A value as it goes into a column, which may be an event time with a zone of its own. */
+  static Expr fit(Expr value, Relation.Table table, int place) {
+    if (value instanceof Expr.Literal(Type type, String text) && type.equals(Type.UNKNOWN)) {
+      LocalEventTime.of(table, place).ifPresent(time -> time.checkText(text));
+    }
+    return SessionZone.within(
+        LocalEventTime.zoneFor(table, place, SessionZone.current()),
+        () -> Casts.assign(value, table.fields().get(place).type()));
   }
 
   static Expr assign(Expr value, Field column, ParserRuleContext node, Binding binding) {
+    return assign(value, column, node, binding, () -> Casts.assign(value, column.type()));
+  }
+
+  private static Expr assign(
+      Expr value, Field column, ParserRuleContext node, Binding binding, Supplier<Expr> fitting) {
     try {
-      return binding.made(node, () -> Casts.assign(value, column.type()));
+      return binding.made(node, fitting);
     } catch (SqlException error) {
       if (!error.state().equals(SqlState.DATATYPE_MISMATCH)) {
         throw error;

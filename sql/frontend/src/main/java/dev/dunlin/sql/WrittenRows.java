@@ -3,11 +3,18 @@ package dev.dunlin.sql;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SortKey;
+import dev.dunlin.sql.grammar.SqlParser.ColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
+import dev.dunlin.sql.grammar.SqlParser.ItemContext;
+import dev.dunlin.sql.grammar.SqlParser.ItemsContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.RowContext;
 import dev.dunlin.sql.grammar.SqlParser.ValuesContext;
@@ -22,9 +29,13 @@ import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
+import dev.dunlin.sql.syntax.Literals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.Trees;
 
 /** The rows of a write: those that are known, or else the query that finds them. */
 record WrittenRows(Batch known, Optional<Query> query) {
@@ -34,9 +45,11 @@ record WrittenRows(Batch known, Optional<Query> query) {
 
   static WrittenRows of(Rel rows, Relation.Table table) {
     List<Field> fields = rows.types().stream().map(type -> new Field("", type, true)).toList();
-    return new WrittenRows(
-        Batch.empty(table.types()),
-        Optional.of(new Query(rows, fields, List.of(), 0, Long.MAX_VALUE)));
+    return of(new Query(rows, fields, List.of(), 0, Long.MAX_VALUE), table);
+  }
+
+  private static WrittenRows of(Query rows, Relation.Table table) {
+    return new WrittenRows(Batch.empty(table.types()), Optional.of(rows));
   }
 
   /** The rows of an INSERT. */
@@ -57,15 +70,38 @@ record WrittenRows(Batch known, Optional<Query> query) {
     for (int given = 0; given < block.outputs().size(); given++) {
       int place = places.get(given);
       Expr value = block.outputs().get(given).value();
+      ParserRuleContext written = Outputs.written(query.ordered().body(), given);
       row.set(
           place,
-          TableColumns.assign(
-              value,
-              table.fields().get(place),
-              Outputs.written(query.ordered().body(), given),
-              binding));
+          value instanceof Expr.Literal
+                  && LocalEventTime.of(table, place).isPresent()
+                  && written instanceof ItemContext item
+                  && isTimeOfSession(item)
+              ? TableColumns.value(
+                  item.expression(),
+                  table,
+                  place,
+                  new ExpressionBinder(binding, Scope.EMPTY, "SELECT"),
+                  binding)
+              : TableColumns.assign(value, table, place, written, binding));
     }
-    return of(block.rows(row, binding), table);
+    return dependsOnOrder(node, table) && !block.order().isEmpty()
+        ? of(block.giving(row).query(binding), table)
+        : of(block.rows(row, binding), table);
+  }
+
+  /** Whether an item such as {@code localtimestamp} reads nothing of its query. */
+  private static boolean isTimeOfSession(ItemContext item) {
+    return item.expression() != null
+        && item.getParent() instanceof ItemsContext items
+        && items.item().stream().allMatch(other -> other.expression() != null)
+        && Trees.getDescendants(item).stream().noneMatch(ColumnContext.class::isInstance);
+  }
+
+  /** Whether one of several rows of a key is chosen by its place among them. */
+  private static boolean dependsOnOrder(WriteContext node, Relation.Table table) {
+    return table.key().isPresent()
+        && (node.onConflict() != null || table.options().revision().isPresent());
   }
 
   /** An INSERT's VALUES, if it has nothing around them. */
@@ -110,8 +146,23 @@ record WrittenRows(Batch known, Optional<Query> query) {
         .flatMap(List::stream)
         .anyMatch(cell -> !(cell instanceof Expr.Literal) && symbols.hasSubquery(cell))) {
       Flow nothing = Flow.oneRow(symbols);
-      Rel all = new Rel.Union(rows.stream().map(nothing::project).toList());
-      return of(Flow.of(symbols, all, symbols.fresh(table.types())).rel(), table);
+      Rel all =
+          new Rel.Union(
+              IntStream.range(0, rows.size())
+                  .mapToObj(at ->
+                      nothing.project(Lists.concat(rows.get(at), List.of(Literals.bigint(at)))))
+                  .toList());
+      // The last column keeps the rows in the order of the list.
+      SortKey place = new SortKey(new Expr.Input(table.fields().size(), Type.BIGINT), false, false);
+      List<Field> fields = table.types().stream().map(type -> new Field("", type, true)).toList();
+      return of(
+          new Query(
+              Flow.of(symbols, all, symbols.fresh(all.types())).rel(),
+              fields,
+              List.of(place),
+              0,
+              Long.MAX_VALUE),
+          table);
     }
     BatchBuilder batch = new BatchBuilder(table.types(), rows.size());
     for (List<Expr> row : rows) {

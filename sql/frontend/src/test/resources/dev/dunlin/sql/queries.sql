@@ -280,3 +280,7 @@ SELECT id, x > ANY ('{1,2}'), x <= ALL (ARRAY[2, y]), x = ALL ('{}'), x <> ANY (
 SELECT make_interval(days := 3)::text, substring('abcdef' FOR 2 FROM 3)
 SELECT 1 FROM (VALUES (1)) a (k) JOIN (VALUES (1)) b (k) USING (k) AS j
 SELECT j.*, j.x + 1, a.x FROM a FULL JOIN b USING (x, y) AS j
+SELECT n = r, n IN (0, r), n NOT IN (r, 1), r IN (0.1, 0.2), r IN (n, 0.1) FROM (VALUES (1234567.89, 1234567.9::real), (5, 0.1)) v (n, r)
+SELECT r = ANY (ARRAY[0.1, 0.2]), r = ANY ('{0.1, 0.2}'), n = ANY (ARRAY[r, 0]), r <> ALL (ARRAY[0.1::real, 0.2]) FROM (VALUES (1234567.89, 1234567.9::real), (5, 0.1)) v (n, r)
+SELECT -(9223372036854775808) / 3, -(-2147483648), - -2147483648, -(-(1)), -(2147483648) / 7
+SELECT E'Kyoto\u3000' = ANY (E'{Kyoto\u3000}'), 'a' = ANY (E'{\u001Ca}'), 'a' = ANY (E' { a\t} ')

@@ -2,16 +2,27 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.ZonedFunctions;
+import dev.dunlin.expr.value.Conversions;
+import dev.dunlin.expr.value.Floats;
+import dev.dunlin.expr.value.Integers;
+import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.expr.value.Types;
+import dev.dunlin.expr.value.Zones;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds, without reading a table, the only keys for which a condition can be true. */
 public final class Pins {
@@ -44,16 +55,28 @@ public final class Pins {
   /** A side of a comparison, without a cast that may only widen a column. */
   public static Expr column(Expr side) {
     return side instanceof Expr.Call cast
-            && cast.function().equals(Ops.CAST)
-            && (cast.type().equals(Type.TEXT) || cast.type().equals(Type.BIGINT))
+            && (cast.function().equals(Ops.CAST) || cast.function().equals(ZonedFunctions.CAST))
+            && widens(cast.arguments().getFirst().type(), cast.type())
         ? cast.arguments().getFirst()
         : side;
+  }
+
+  private static boolean widens(Type from, Type to) {
+    return switch (to.kind()) {
+      case TEXT -> Types.isText(from);
+      case BIGINT, NUMERIC, DOUBLE -> Integers.isInteger(from);
+      case TIMESTAMP, TIMESTAMPTZ -> Types.preferred(from) == Type.Kind.TIMESTAMPTZ;
+      default -> false;
+    };
   }
 
   /** The ways in which a condition may be true, each as the cells that key columns then have. */
   private static List<Map<Integer, Object>> ways(Expr condition, List<Integer> key) {
     if (condition instanceof Expr.Literal) {
       return condition.equals(Ops.TRUE) ? ANY : List.of();
+    }
+    if (condition instanceof Expr.Input) {
+      return oneOf(List.of(condition, Ops.TRUE), key);
     }
     if (!(condition instanceof Expr.Call(String function, List<Expr> arguments, Type _))) {
       return ANY;
@@ -65,6 +88,7 @@ public final class Pins {
           oneOf(
               arguments.getFirst() instanceof Expr.Literal ? arguments.reversed() : arguments, key);
       case Ops.IN -> oneOf(arguments, key);
+      case Ops.NOT -> oneOf(List.of(arguments.getFirst(), Ops.FALSE), key);
       default -> ANY;
     };
   }
@@ -110,13 +134,54 @@ public final class Pins {
     }
     List<Map<Integer, Object>> ways = new ArrayList<>();
     for (Expr choice : values.subList(1, values.size())) {
-      if (!(choice instanceof Expr.Literal literal && column.type().hasCellsOf(literal.type()))) {
+      List<Object> cells =
+          choice instanceof Expr.Literal literal
+              ? cellsThatMayEqual(literal, values.getFirst(), column.type())
+              : null;
+      if (cells == null) {
         return ANY;
       }
-      if (literal.cell() != null) {
-        ways.add(Map.of(column.index(), literal.cell()));
-      }
+      cells.forEach(cell -> ways.add(Map.of(column.index(), cell)));
     }
     return ways;
+  }
+
+  /**
+   * Some cells of a column, among which are all that make {@code side} equal to a constant. Null if
+   * they cannot be listed.
+   */
+  private static @Nullable List<Object> cellsThatMayEqual(
+      Expr.Literal constant, Expr side, Type column) {
+    Object cell = constant.cell();
+    Type type = side instanceof Expr.Input ? constant.type() : side.type();
+    if (cell == null || column.hasCellsOf(type)) {
+      return cell == null ? List.of() : List.of(cell);
+    }
+    // From here on, several integers are one double.
+    if (!widens(column, type)
+        || (type.equals(Type.DOUBLE) && !(Math.abs(Floats.value((Long) cell)) < 0x1p53))) {
+      return null;
+    }
+    try {
+      if (side instanceof Expr.Call(String function, List<Expr> arguments, Type _)
+          && function.equals(ZonedFunctions.CAST)) {
+        if (!type.equals(Type.TIMESTAMPTZ)
+            || !(arguments.getLast() instanceof Expr.Literal(Type _, String name))) {
+          return null;
+        }
+        // A reading that the clocks skip counts with the offset of the day before.
+        long instant = (Long) cell;
+        ZoneId zone = Zones.named(name);
+        return Stream.of(
+                Zones.toLocal(zone, instant),
+                Zones.toLocal(zone, instant - Timestamps.DAY) + Timestamps.DAY)
+            .map(reading -> Conversions.convert(Type.TIMESTAMP, column, reading))
+            .distinct()
+            .toList();
+      }
+      return List.of(Conversions.convert(type, column, cell));
+    } catch (SqlException _) {
+      return null;
+    }
   }
 }

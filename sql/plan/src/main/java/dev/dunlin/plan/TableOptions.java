@@ -44,6 +44,14 @@ public record TableOptions(
       return clockMicros - lagMicros();
     }
 
+    /**
+     * As {@link #lagMicros}, for tombstones. Their times are event times or the clock of UTC,
+     * whichever was later, so they are judged by the scale that lies further west.
+     */
+    public long tombstoneLagMicros() {
+      return Math.max(micros, lagMicros());
+    }
+
     /** Format 4 had no zone. The complement of the column says that one follows. */
     private void write(WireWriter out) {
       zone.write(out.writeInt(~column).writeLong(micros));

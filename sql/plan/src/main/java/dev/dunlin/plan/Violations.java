@@ -166,7 +166,10 @@ public final class Violations {
   }
 
   private static String failingRow(Relation.Table table, Batch rows, int row) {
-    List<Integer> shown = IntStream.range(RowIds.widthIn(table), rows.width()).boxed().toList();
+    List<Integer> shown =
+        IntStream.range(RowIds.widthIn(table), Math.min(rows.width(), table.fields().size()))
+            .boxed()
+            .toList();
     return "Failing row contains (%s).".formatted(cells(table, rows, row, shown));
   }
 

@@ -10,10 +10,13 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.PlainText;
+import dev.dunlin.plan.LocalEventTime;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.room.ClientMemory;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Turns fields of text into cells, and counts the memory of the objects that this makes. */
@@ -25,6 +28,7 @@ final class Cells {
   private static final int QUOTED_LENGTH_MAX = 100;
 
   private final List<Field> columns;
+  private final Optional<LocalEventTime> eventTime;
   private final Encoding encoding;
   private final ZoneId zone;
 
@@ -34,16 +38,22 @@ final class Cells {
   /** The memory in objects that has not been taken from the share yet. */
   private long objectBytes;
 
-  Cells(List<Field> columns, Encoding encoding, ZoneId zone) {
+  Cells(Relation.Table table, List<Field> columns, Encoding encoding, ZoneId zone) {
     this(
         columns,
+        LocalEventTime.of(table),
         encoding,
         zone,
         columns.stream().<Map<String, Object>>map(_ -> new ConcurrentHashMap<>()).toList());
   }
 
   private Cells(
-      List<Field> columns, Encoding encoding, ZoneId zone, List<Map<String, Object>> sharedValues) {
+      List<Field> columns,
+      Optional<LocalEventTime> eventTime,
+      Encoding encoding,
+      ZoneId zone,
+      List<Map<String, Object>> sharedValues) {
+    this.eventTime = eventTime;
     this.columns = columns;
     this.encoding = encoding;
     this.zone = zone;
@@ -52,7 +62,7 @@ final class Cells {
 
   /** One for another thread, which shares values with this. */
   Cells another() {
-    return new Cells(columns, encoding, zone, sharedValues);
+    return new Cells(columns, eventTime, encoding, zone, sharedValues);
   }
 
   static String shorten(Object value) {
@@ -104,6 +114,9 @@ final class Cells {
     String text = null;
     try {
       text = row.text(field, encoding);
+      if (eventTime.isPresent() && eventTime.get().column().equals(columns.get(column))) {
+        eventTime.get().checkText(text);
+      }
       return type.heldAsLong()
           ? TextFormat.parse(type, text, zone)
           : sharedValue(column, text, row.length(field));

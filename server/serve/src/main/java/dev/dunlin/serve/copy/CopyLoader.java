@@ -54,7 +54,7 @@ public final class CopyLoader {
     for (int c = 0; c < columns.size(); c++) {
       values.set(copy.columns().get(c), new Expr.Input(c, columns.get(c).type()));
     }
-    cells = new Cells(columns, options.encoding(), zone);
+    cells = new Cells(table, columns, options.encoding(), zone);
     toTableRow = Projection.compile(values);
   }
 

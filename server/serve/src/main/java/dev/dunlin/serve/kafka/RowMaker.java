@@ -1,8 +1,13 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.expr.value.DateTimeParser;
+import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.json.JsonRow;
@@ -22,10 +27,14 @@ final class RowMaker {
   private final Relation.Table table;
   private final OptionalInt timestampColumn;
   private final boolean replacesWholeRows;
+  private final int eventColumn;
+  private final @Nullable LocalEventTime eventTime;
   private List<@Nullable Object> defaults = List.of();
 
   RowMaker(Connector source, Relation.Table table) {
     this.table = table;
+    eventColumn = table.options().retention().map(TableOptions.Retention::column).orElse(-1);
+    eventTime = LocalEventTime.of(table).orElse(null);
     timestampColumn = ConnectorTables.timestampColumn(source, table);
     stampsAreRevisions =
         timestampColumn.isPresent() && timestampColumn.equals(table.options().revision());
@@ -34,8 +43,8 @@ final class RowMaker {
   }
 
   /** Works out {@code now()} for the records that follow. */
-  void renewDefaults() {
-    defaults = RowDefaults.forRepeatable(table, Instant.now());
+  void renewDefaults(Instant now) {
+    defaults = RowDefaults.forRepeatable(table, now);
   }
 
   boolean isStamped(int column) {
@@ -55,7 +64,7 @@ final class RowMaker {
     @Nullable Object[] cells = new Object[defaults.size()];
     for (int c = 0; c < cells.length; c++) {
       if (unsent.isEmpty() || !unsent.contains(c)) {
-        cells[c] = given.has(c) ? given.cell(c, spelling) : defaults.get(c);
+        cells[c] = given.has(c) ? cell(given, c, spelling) : defaults.get(c);
       }
     }
     return stamped(cells, record);
@@ -79,7 +88,7 @@ final class RowMaker {
   @Nullable Object[] key(
       JsonRow given, JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
     @Nullable Object[] cells = new Object[defaults.size()];
-    table.primaryKey().forEach(c -> cells[c] = given.cell(c, spelling));
+    table.primaryKey().forEach(c -> cells[c] = cell(given, c, spelling));
     return stamped(cells, record);
   }
 
@@ -90,10 +99,30 @@ final class RowMaker {
     }
   }
 
+  /** Nobody is there to correct a record, so an event time from further west is converted. */
+  private @Nullable Object cell(JsonRow given, int column, JsonRow.Spelling spelling) {
+    Object cell = given.cell(column, spelling);
+    LocalEventTime time = column == eventColumn ? eventTime : null;
+    if (time == null || !(cell instanceof Long reading)) {
+      return cell;
+    }
+    String text = requireNonNull(given.text(column, spelling));
+    if (table.primaryKey().contains(column)) {
+      // A converted key would miss the row that an earlier release stored.
+      time.checkText(text);
+    }
+    return time.ofReading(reading, DateTimeParser.offsetSecondsIn(text).orElse(Integer.MAX_VALUE));
+  }
+
+  private long stamp(ConsumerRecord<byte[], byte[]> record, int column) {
+    long utc = stamps.of(record);
+    return column == eventColumn && eventTime != null ? eventTime.ofReading(utc, 0) : utc;
+  }
+
   private @Nullable Object[] stamped(
       @Nullable Object[] cells, ConsumerRecord<byte[], byte[]> record) {
     timestampColumn.ifPresent(
-        c -> cells[c] = record.timestamp() < 0 ? null : (Object) stamps.of(record));
+        c -> cells[c] = record.timestamp() < 0 ? null : (Object) stamp(record, c));
     return cells;
   }
 }

@@ -1,6 +1,7 @@
 package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.SqlException;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -15,9 +16,11 @@ final class SourceBatch {
       ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect, @Nullable SqlException error) {}
 
   private final Decoder decoder;
+  private final InstantSource clock;
   private final List<Event> events = new ArrayList<>();
 
-  SourceBatch(Decoder decoder) {
+  SourceBatch(Decoder decoder, InstantSource clock) {
+    this.clock = clock;
     this.decoder = decoder;
   }
 
@@ -39,7 +42,7 @@ final class SourceBatch {
   /** A truncate is left to the caller. */
   Decoder.Effect add(ConsumerRecord<byte[], byte[]> record) {
     if (events.isEmpty()) {
-      decoder.rows.renewDefaults();
+      decoder.rows.renewDefaults(clock.instant());
     }
     try {
       Decoder.Effect effect = decoder.decode(record);

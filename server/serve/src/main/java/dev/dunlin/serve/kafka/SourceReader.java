@@ -9,6 +9,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.kafka.Continuity.Position;
+import dev.dunlin.serve.session.Clocks;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -105,7 +106,7 @@ final class SourceReader {
   }
 
   private boolean step() {
-    SourceBatch batch = new SourceBatch(decoder);
+    SourceBatch batch = new SourceBatch(decoder, () -> Clocks.now(shift.database));
     Map<Integer, Taken> taken = new HashMap<>();
     Optional<ConsumerRecord<byte[], byte[]>> truncate = gather(batch, taken);
     Map<Integer, Position> gathered = new TreeMap<>();

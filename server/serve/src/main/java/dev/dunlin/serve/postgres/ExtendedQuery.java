@@ -13,7 +13,9 @@ import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Message;
 import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.serve.wire.Utf8;
 import dev.dunlin.serve.wire.WireValues;
+import dev.dunlin.sql.ParsedStatement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +59,9 @@ final class ExtendedQuery {
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     Command command = commands.isEmpty() ? new Command.Empty() : commands.getFirst();
+    if (command instanceof Command.Parsed(ParsedStatement parsed)) {
+      command = new Command.Parsed(parsed.withArrays(PgType.elementsByPlace(oids)));
+    }
     Prepared prepared = command.prepare(session, declared).declaredAs(oids);
     session.statements().put(name, prepared, prepared.heapBytes());
     isUnnamedNew |= name.isEmpty();
@@ -178,6 +183,9 @@ final class ExtendedQuery {
       Type type = types.get(place);
       byte[] value = message.readValue();
       try {
+        if (value != null && !formats.isBinary(place) && prepared.eventTimes().containsKey(place)) {
+          prepared.checkText(place, Utf8.decode(value, 0, value.length));
+        }
         Object cell =
             value == null
                 ? null

@@ -8,14 +8,17 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.value.Lengths;
+import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,6 +33,7 @@ public record Prepared(
     Command command,
     List<Type> parameters,
     List<Integer> oids,
+    Map<Integer, LocalEventTime> eventTimes,
     Supplier<Optional<List<Field>>> fields,
     Formats formats) {
   static final String UNDEFINED = "26000";
@@ -46,6 +50,7 @@ public record Prepared(
         command,
         parameters,
         parameters.stream().map(type -> PgType.of(type).oid()).toList(),
+        Map.of(),
         fields,
         formats);
   }
@@ -62,7 +67,7 @@ public record Prepared(
                 place,
                 (isOfCatalog && element.equals(Type.INTEGER) ? PgType.OID : PgType.of(element))
                     .arrayOid()));
-    return new Prepared(command, parameters, known, fields, formats);
+    return new Prepared(command, parameters, known, description.eventTimes(), fields, formats);
   }
 
   /** A client expects to hear the types that it declared, even those that we hold as others. */
@@ -73,7 +78,12 @@ public record Prepared(
         known.set(place, declared.get(place));
       }
     }
-    return new Prepared(command, parameters, known, fields, formats);
+    return new Prepared(command, parameters, known, eventTimes, fields, formats);
+  }
+
+  /** Throws if a parameter's text has an offset that its column cannot do without. */
+  public void checkText(int place, String text) {
+    Optional.ofNullable(eventTimes.get(place)).ifPresent(time -> time.checkText(text));
   }
 
   /** About how much memory it holds. */
@@ -119,18 +129,27 @@ public record Prepared(
               "Expected %d parameters but got %d."
                   .formatted(parameters.size(), execute.arguments().size()));
     }
+    for (int place : eventTimes.keySet()) {
+      if (execute.arguments().get(place) instanceof Expr.Literal(Type _, String text)) {
+        checkText(place, text);
+      }
+    }
     List<Expr.Literal> values =
-        SessionZone.within(
-            session.zone(),
-            () ->
-                IntStream.range(0, parameters.size())
-                    .mapToObj(place ->
-                        (Expr.Literal)
-                            Casts.assign(execute.arguments().get(place), parameters.get(place)))
-                    .toList());
+        IntStream.range(0, parameters.size())
+            .mapToObj(place ->
+                (Expr.Literal)
+                    SessionZone.within(
+                        zoneOf(place, session),
+                        () -> Casts.assign(execute.arguments().get(place), parameters.get(place))))
+            .toList();
     Portal portal = command.bind(session, values, Formats.TEXT);
     checkStillDescribes(portal);
     return portal.result();
+  }
+
+  private ZoneId zoneOf(int place, Session session) {
+    LocalEventTime time = eventTimes.get(place);
+    return time == null ? session.zone() : time.zoneFor(session.zone());
   }
 
   /**

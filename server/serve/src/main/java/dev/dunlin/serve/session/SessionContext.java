@@ -214,7 +214,7 @@ final class SessionContext implements BindContext, Catalog {
       case "pg_is_in_recovery" -> Ops.FALSE;
 
       case "statement_timestamp" -> {
-        statementStart = statementStart == null ? Instant.now() : statementStart;
+        statementStart = statementStart == null ? Clocks.now(session.database()) : statementStart;
         yield time(statementStart);
       }
       default -> ofTheMoment(name, session.transaction().start());

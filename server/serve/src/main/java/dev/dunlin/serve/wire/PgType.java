@@ -4,9 +4,11 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.Types;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** How PostgreSQL's catalog knows each of our types. */
@@ -33,7 +35,7 @@ public enum PgType {
 
   private static final int UNSPECIFIED_OID = 0;
   static final int JSON_OID = 114;
-  private static final int BPCHAR_OID = 1042;
+  static final int BPCHAR_OID = 1042;
   private static final int UNKNOWN_OID = 705;
   private static final int MODIFIER_OFFSET = 4;
   private static final Map<Integer, PgType> BY_ARRAY_OID =
@@ -63,6 +65,18 @@ public enum PgType {
   /** The type of the elements, if the OID is that of an array. */
   public static Optional<PgType> elementOf(int oid) {
     return Optional.ofNullable(BY_ARRAY_OID.get(oid));
+  }
+
+  /** The types of the elements of those among some OIDs that are of arrays. */
+  public static Map<Integer, Type> elementsByPlace(List<Integer> oids) {
+    Map<Integer, Type> elements = new TreeMap<>();
+    for (int place = 0; place < oids.size(); place++) {
+      PgType element = BY_ARRAY_OID.get(oids.get(place));
+      if (element != null) {
+        elements.put(place, element.type());
+      }
+    }
+    return elements;
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -114,7 +115,7 @@ class WavesTest {
   }
 
   private Waves waves(int from, int to, int eventsInRead) {
-    SourceBatch batch = new SourceBatch(new Decoder(SOURCE, TABLE));
+    SourceBatch batch = new SourceBatch(new Decoder(SOURCE, TABLE), InstantSource.system());
     topic.subList(from, to).forEach(batch::add);
     return new Waves(SOURCE, TABLE, batch, true, keys -> find(keys, eventsInRead));
   }

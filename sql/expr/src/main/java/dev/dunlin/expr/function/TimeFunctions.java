@@ -159,9 +159,7 @@ final class TimeFunctions {
                     Math.subtractExact(row.whole(1), Zones.offset(row.interval(0)))));
     table
         .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
-        .returns(
-            TIMESTAMPTZ,
-            row -> Truncation.inZone(row.text(0), row.whole(1), Zones.named(row.text(2))));
+        .returns(TIMESTAMPTZ, ZonedFunctions::truncated);
     table
         .define("to_timestamp", DOUBLE)
         .returns(TIMESTAMPTZ, row -> Timestamps.ofEpochSeconds(row.real(0)));

@@ -10,6 +10,7 @@ import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.value.Conversions;
 import dev.dunlin.expr.value.Extraction;
+import dev.dunlin.expr.value.Truncation;
 import dev.dunlin.expr.value.Zones;
 import java.math.BigDecimal;
 
@@ -19,6 +20,7 @@ public final class ZonedFunctions {
   public static final String CAST = "cast_in_zone";
 
   public static final String ADD = "add_in_zone";
+  public static final String TRUNCATE = "date_trunc_in_zone";
   public static final String EXTRACT = "extract_in_zone";
   public static final String DATE_PART = "date_part_in_zone";
 
@@ -39,12 +41,17 @@ public final class ZonedFunctions {
         .define(ADD, TIMESTAMPTZ, INTERVAL, TEXT)
         .returns(
             TIMESTAMPTZ, row -> Zones.add(Zones.named(row.text(2)), row.whole(0), row.interval(1)));
+    table.define(TRUNCATE, TEXT, TIMESTAMPTZ, TEXT).returns(TIMESTAMPTZ, ZonedFunctions::truncated);
     table
         .define(EXTRACT, TEXT, TIMESTAMPTZ, TEXT)
         .returns(TimeFunctions::fieldType, ZonedFunctions::field);
     table
         .define(DATE_PART, TEXT, TIMESTAMPTZ, TEXT)
         .returns(DOUBLE, row -> field(row).doubleValue());
+  }
+
+  static long truncated(Arguments row) {
+    return Truncation.inZone(row.text(0), row.whole(1), Zones.named(row.text(2)));
   }
 
   private static BigDecimal field(Arguments row) {

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,15 @@ public final class DateTimeParser {
   /** A timestamptz that names no zone is in {@code assumed}. */
   public static long parse(Type type, String text, ZoneId assumed) {
     return new DateTimeParser(type, text).read(assumed);
+  }
+
+  /** How far east of Greenwich a timestamp says that it is, if it names a zone or an offset. */
+  public static OptionalInt offsetSecondsIn(String text) {
+    DateTimeParser parser = new DateTimeParser(Type.TIMESTAMP, text);
+    long local = parser.read(ZoneOffset.UTC);
+    return parser.zone == null
+        ? OptionalInt.empty()
+        : OptionalInt.of((int) ((local - Zones.toInstant(parser.zone, local)) / Timestamps.SECOND));
   }
 
   /** A zone as {@code make_timestamptz} takes it, where a bare offset counts eastward. */

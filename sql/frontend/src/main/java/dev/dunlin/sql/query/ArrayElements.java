@@ -4,6 +4,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.value.Types;
 import dev.dunlin.sql.grammar.SqlParser.ArrayContext;
 import dev.dunlin.sql.grammar.SqlParser.CastContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
@@ -43,11 +44,21 @@ record ArrayElements(ExpressionBinder binder) {
           case PostfixCastContext cast when cast.type().array != null ->
               cast(bind(cast.operand(), node), cast.type());
           case QuotedContext _, ParameterContext _, KeywordValueContext _ ->
-              parse(
-                  binder.binding.made(node, () -> Casts.implicit(binder.bind(array), Type.TEXT)),
-                  node);
+              parseAsDeclared(binder.bind(array), node);
           default -> throw Errors.unsupported(node, "an array");
         });
+  }
+
+  /** Elements of text are read as quoted ones are, since some drivers send any list as text. */
+  private List<Expr> parseAsDeclared(Expr array, ParserRuleContext node) {
+    Binding binding = binder.binding;
+    List<Expr> elements = parse(binding.made(node, () -> Casts.implicit(array, Type.TEXT)), node);
+    return binding
+        .parameters
+        .declaredElement(array)
+        .filter(type -> !Types.isText(type))
+        .map(type -> cast(elements, type, node))
+        .orElse(elements);
   }
 
   /** NULL gives the same result as a list of one NULL. */
@@ -69,7 +80,10 @@ record ArrayElements(ExpressionBinder binder) {
   }
 
   private List<Expr> cast(List<Expr> elements, TypeContext node) {
-    Type type = TypeNames.of(node.scalarType());
+    return cast(elements, TypeNames.of(node.scalarType()), node);
+  }
+
+  private List<Expr> cast(List<Expr> elements, Type type, ParserRuleContext node) {
     return elements.stream()
         .map(element -> binder.binding.made(node, () -> Casts.explicit(element, type)))
         .toList();

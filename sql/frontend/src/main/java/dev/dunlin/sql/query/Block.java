@@ -33,6 +33,12 @@ public record Block(
     return new Block(flow, outputs, Correlation.NONE, List.of(), 0, Long.MAX_VALUE);
   }
 
+  /** The same rows in the same order, with other columns. */
+  public Block giving(List<Expr> columns) {
+    List<Named> unnamed = columns.stream().map(column -> new Named("", column)).toList();
+    return new Block(flow, unnamed, correlation, order, offset, limit);
+  }
+
   Block sorted(List<SortKey> keys) {
     return new Block(flow, outputs, correlation, keys, offset, limit);
   }

@@ -4,10 +4,18 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Constants;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.SessionZone;
+import dev.dunlin.expr.Zoned;
+import dev.dunlin.expr.value.Zones;
+import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Column defaults that differ from row to row. The catalog keeps a call for the time or for a new
@@ -46,9 +54,36 @@ public final class Defaults {
 
   /** The table with its defaults as they are for this statement. */
   public static Relation.Table resolve(Relation.Table table, Binding binding) {
-    List<Expr> defaults = table.defaults().stream().map(value -> resolve(value, binding)).toList();
+    List<Expr> defaults =
+        IntStream.range(0, table.defaults().size())
+            .mapToObj(place -> resolve(table, place, binding))
+            .toList();
     return new Relation.Table(
         table.id(), table.name(), table.fields(), table.primaryKey(), defaults, table.options());
+  }
+
+  private static Expr resolve(Relation.Table table, int place, Binding binding) {
+    Expr value = table.defaults().get(place);
+    if (value instanceof Expr.Literal) {
+      return value;
+    }
+    if (table.options().revision().orElse(-1) != place) {
+      return SessionZone.within(
+          LocalEventTime.zoneFor(table, place, SessionZone.current()),
+          () -> resolve(value, binding));
+    }
+
+    // Revisions from all writers are compared, so they keep the zone of the table's author.
+    Expr asDefined = resolve(value, binding, Constants::fold);
+    return LocalEventTime.of(table, place).isEmpty()
+        ? asDefined
+        : Functions.call(
+            Ops.GREATEST,
+            List.of(
+                asDefined,
+                SessionZone.within(
+                    Zones.named(table.options().retention().orElseThrow().zone().name()),
+                    () -> resolve(value, binding))));
   }
 
   /**
@@ -56,6 +91,10 @@ public final class Defaults {
    * stand-in}.
    */
   public static Expr resolve(Expr value, Binding binding) {
+    return resolve(value, binding, Zoned::madeAgain);
+  }
+
+  private static Expr resolve(Expr value, Binding binding, Function<Expr.Call, Expr> making) {
     if (!(value instanceof Expr.Call call)) {
       return value;
     }
@@ -68,8 +107,9 @@ public final class Defaults {
           .sessionFunction(call.function(), List.of())
           .orElseThrow(() -> SqlException.notSupported(call.function() + "()"));
     }
-    List<Expr> arguments = call.arguments().stream().map(part -> resolve(part, binding)).toList();
-    return Constants.fold(new Expr.Call(call.function(), arguments, call.type()));
+    List<Expr> arguments =
+        call.arguments().stream().map(part -> resolve(part, binding, making)).toList();
+    return making.apply(new Expr.Call(call.function(), arguments, call.type()));
   }
 
   public static Expr newUuid(Binding binding) {

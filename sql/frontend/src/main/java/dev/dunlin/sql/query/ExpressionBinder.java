@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause, to expressions over symbols. */
 public final class ExpressionBinder {
+  private static final List<String> PATH_OPERATORS = List.of("#>", "#>>");
+
   final Binding binding;
   final Scope scope;
   private final String clause;
@@ -138,6 +140,12 @@ public final class ExpressionBinder {
     return binding.made(
         token,
         () -> {
+          if (!PATH_OPERATORS.contains(function)
+              && arguments.stream()
+                  .anyMatch(part -> binding.parameters.declaredElement(part).isPresent())) {
+            throw SqlException.notSupported("an array parameter with " + function)
+                .withDetail("An array can follow ANY or ALL, or be a path in a JSONB value.");
+          }
           try {
             return Functions.call(function, arguments);
           } catch (SqlException error) {
@@ -266,9 +274,19 @@ public final class ExpressionBinder {
   }
 
   private Expr signed(SignedContext node) {
-    // As one literal, -2147483648 is an INTEGER.
-    return node.sign.getText().equals("-") && node.operand() instanceof NumberContext number
-        ? binding.made(node, () -> Literals.number(number.getStart(), true))
+    // As one literal, -2147483648 is an INTEGER. Each minus turns it, also through parentheses.
+    boolean isNegative = false;
+    OperandContext rest = node;
+    while (rest instanceof SignedContext signed && signed.sign.getText().equals("-")) {
+      isNegative = !isNegative;
+      rest =
+          signed.operand() instanceof NestedContext nested && nested.row().expression(1) == null
+              ? bare(nested.row().expression(0))
+              : signed.operand();
+    }
+    boolean hasMinus = isNegative;
+    return rest instanceof NumberContext number
+        ? binding.made(node, () -> Literals.number(number.getStart(), hasMinus))
         : call(node.sign, node.sign.getText(), bind(node.operand()));
   }
 

@@ -354,7 +354,7 @@ final class FromBinder {
           Errors.AMBIGUOUS_COLUMN,
           "common column name " + column + " appears more than once in " + side + " table");
     }
-    return found.getFirst();
+    return new Named(name, found.getFirst()).used();
   }
 
   private List<Range> ranges(Source left, Source right, ParserRuleContext node) {

@@ -21,12 +21,15 @@ import dev.dunlin.sql.grammar.SqlParser.ItemsContext;
 import dev.dunlin.sql.grammar.SqlParser.NestedContext;
 import dev.dunlin.sql.grammar.SqlParser.NestedQueryContext;
 import dev.dunlin.sql.grammar.SqlParser.OperandContext;
+import dev.dunlin.sql.grammar.SqlParser.OrderedContext;
 import dev.dunlin.sql.grammar.SqlParser.PositionContext;
 import dev.dunlin.sql.grammar.SqlParser.PostfixCastContext;
+import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.ScalarQueryContext;
 import dev.dunlin.sql.grammar.SqlParser.SelectContext;
 import dev.dunlin.sql.grammar.SqlParser.SessionValueContext;
 import dev.dunlin.sql.grammar.SqlParser.SetOperationContext;
+import dev.dunlin.sql.grammar.SqlParser.SubqueryContext;
 import dev.dunlin.sql.grammar.SqlParser.SubstringContext;
 import dev.dunlin.sql.grammar.SqlParser.TrimContext;
 import dev.dunlin.sql.grammar.SqlParser.TypedLiteralContext;
@@ -96,9 +99,22 @@ public final class Outputs {
     }
     List<Named> columns = new ArrayList<>();
     for (Named column : scope.columns()) {
-      columns.add(new Named(column.name(), scope.reference(column, item, binder.binding)));
+      if (!column.value().equals(Named.GONE) || !isOfExists(item)) {
+        columns.add(new Named(column.name(), scope.reference(column, item, binder.binding)));
+      }
     }
     return columns;
+  }
+
+  /** Whether only the presence of the rows matters, as in {@code EXISTS (SELECT * ...)}. */
+  private static boolean isOfExists(ItemContext item) {
+    ParserRuleContext outside = item.getParent().getParent().getParent();
+    while (outside instanceof OrderedContext
+        || outside instanceof QueryContext
+        || outside instanceof SubqueryContext) {
+      outside = outside.getParent();
+    }
+    return outside instanceof ExistsContext;
   }
 
   public static String label(ItemContext item) {

@@ -2,11 +2,13 @@ package dev.dunlin.sql.query;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.Token;
 
@@ -20,6 +22,11 @@ public final class Parameters {
   /** The type of the elements of each parameter that stands for an array, by its index. */
   private final Map<Integer, Type> arrays = new TreeMap<>();
 
+  /** The same, as the client declared them. */
+  private Map<Integer, Type> declaredArrays = Map.of();
+
+  private final Map<Integer, LocalEventTime> eventTimes = new TreeMap<>();
+
   private Parameters(List<Expr> values, boolean unknown) {
     this.values = values;
     this.unknown = unknown;
@@ -29,6 +36,10 @@ public final class Parameters {
     return new Parameters(List.copyOf(values), false);
   }
 
+  public static Parameters of(Binding binding) {
+    return binding.parameters;
+  }
+
   public static Parameters toInfer(List<Type> declared, int count) {
     List<Expr> placeholders = new ArrayList<>();
     for (int index = 0; index < Math.max(count, declared.size()); index++) {
@@ -36,6 +47,31 @@ public final class Parameters {
       placeholders.add(new Expr.Parameter(index, Type.of(type.kind())));
     }
     return new Parameters(placeholders, count > 0);
+  }
+
+  /** The client has declared these parameters as arrays, with elements of these types. */
+  public void declareArrays(Map<Integer, Type> elementsByIndex) {
+    declaredArrays = elementsByIndex;
+  }
+
+  /** The type of the elements, if a value is a parameter that was declared as an array. */
+  @SuppressWarnings("ReferenceEquality") // An equal literal in the text is no array.
+  Optional<Type> declaredElement(Expr value) {
+    for (Map.Entry<Integer, Type> array : declaredArrays.entrySet()) {
+      if (array.getKey() < values.size() && values.get(array.getKey()) == value) {
+        return Optional.of(array.getValue());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A parameter is read before it is bound, so whoever reads it must check it for this column. */
+  public void learnEventTime(Expr.Parameter parameter, LocalEventTime column) {
+    eventTimes.put(parameter.index(), column);
+  }
+
+  public Map<Integer, LocalEventTime> eventTimes() {
+    return eventTimes;
   }
 
   public List<Type> types() {

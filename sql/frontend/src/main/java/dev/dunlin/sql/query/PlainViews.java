@@ -68,9 +68,11 @@ public final class PlainViews {
     for (Relation.PlainView.Input input : inside) {
       if (input.name().equals(relation.name())) {
         for (String name : input.columns()) {
-          range.columns().stream()
-              .filter(column -> column.name().equals(name))
-              .forEach(columns::add);
+          columns.add(
+              range.columns().stream()
+                  .filter(column -> column.name().equals(name))
+                  .findFirst()
+                  .orElseGet(() -> new Named(name, Named.GONE)));
         }
       }
     }

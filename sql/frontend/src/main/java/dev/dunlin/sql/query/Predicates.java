@@ -2,8 +2,12 @@ package dev.dunlin.sql.query;
 
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.value.Floats;
+import dev.dunlin.expr.value.Types;
 import dev.dunlin.sql.grammar.SqlParser.BetweenContext;
 import dev.dunlin.sql.grammar.SqlParser.ComparisonContext;
 import dev.dunlin.sql.grammar.SqlParser.DistinctFromContext;
@@ -19,6 +23,7 @@ import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.RowContext;
 import dev.dunlin.sql.grammar.SqlParser.ScalarQueryContext;
 import dev.dunlin.sql.grammar.SqlParser.UnsupportedTestContext;
+import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayDeque;
@@ -164,7 +169,47 @@ final class Predicates {
     }
     List<Expr> arguments = new ArrayList<>(value);
     choices.forEach(choice -> arguments.add(binder.bind(choice)));
-    return binder.call(token, Ops.IN, arguments);
+    if (!mixesFloats(arguments)) {
+      return binder.call(token, Ops.IN, arguments);
+    }
+
+    // PostgreSQL finds one type for the constants of a list, and compares with each other item
+    // alone.
+    List<Expr> constants = new ArrayList<>(value);
+    List<Expr> matches = new ArrayList<>();
+    for (Expr choice : arguments.subList(1, arguments.size())) {
+      if (Symbols.isConstant(choice)) {
+        constants.add(choice);
+      } else {
+        matches.add(binder.call(token, Ops.EQUAL, value.getFirst(), choice));
+      }
+    }
+    if (constants.size() > 1) {
+      matches.addFirst(binder.call(token, Ops.IN, constants));
+    }
+    return binder.call(token, Ops.OR, matches);
+  }
+
+  /** Whether the type in which these are compared decides how they are rounded. */
+  private static boolean mixesFloats(List<Expr> values) {
+    List<Type> types =
+        Ops.types(values).stream().filter(type -> !Types.isUnknown(type)).distinct().toList();
+    return types.size() > 1
+        && types.stream().anyMatch(Floats::isFloat)
+        && types.stream().allMatch(type -> Types.preferred(type) == Type.Kind.DOUBLE);
+  }
+
+  /** An array has a type of its own, which meets a float of another type as a double. */
+  private Expr inArray(Token token, Expr value, List<Expr> elements) {
+    List<Expr> all = Lists.concat(List.of(value), elements);
+    if (!mixesFloats(all) || Types.isUnknown(value.type())) {
+      return binder.call(token, Ops.IN, all);
+    }
+    Type element = Casts.common(elements);
+    List<Expr> typed = new ArrayList<>(List.of(Casts.implicit(value, Type.DOUBLE)));
+    elements.forEach(
+        one -> typed.add(binder.binding.made(token, () -> Casts.implicit(one, element))));
+    return binder.call(token, Ops.IN, typed);
   }
 
   /** The query of {@code ((SELECT ...))}, which is a subquery and not a list of one value. */
@@ -190,7 +235,7 @@ final class Predicates {
     return negated(
         node.ALL(),
         tested.equals(Ops.EQUAL) && !elements.isEmpty()
-            ? binder.call(token, Ops.IN, Lists.concat(value, elements))
+            ? inArray(token, value.getFirst(), elements)
             : anyElement(token, elements, test));
   }
 

@@ -67,6 +67,7 @@ public final class QueryBinder {
   /** All columns of a table or view, or those that are named. */
   public static Block wholeTable(NameContext name, Scope scope, Binding binding) {
     FromBinder.Source table = new FromBinder(scope, binding).named(name, null);
+    table.columns().forEach(Named::used);
     return Block.of(table.tree().plan(binding.symbols(), new ArrayList<>()), table.columns());
   }
 

@@ -112,7 +112,7 @@ public record Scope(
                 .findFirst()
                 .map(range -> range.alias() + "." + column.name())
                 .orElse(column.name());
-    return binding.symbols().reference(column.value(), qualified, Errors.position(node));
+    return binding.symbols().reference(column.used(), qualified, Errors.position(node));
   }
 
   static List<Expr> matching(List<Named> columns, String name) {
