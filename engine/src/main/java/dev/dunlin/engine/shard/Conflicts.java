@@ -18,7 +18,7 @@ public final class Conflicts {
   private Conflicts() {}
 
   /** Throws unless each key holds what the change expects. */
-  public static void check(Mutation.CompareAndSet change, Relation.Table table, KnownRows stored) {
+  static void check(Mutation.CompareAndSet change, Relation.Table table, KnownRows stored) {
     Batch read = change.read();
     KnownRows.Found found = stored.lookup(change.puts());
     long[] expectations = change.expectations().values();
@@ -47,8 +47,7 @@ public final class Conflicts {
   }
 
   /** As in an UPDATE, a row that keeps its event time may be changed until it has expired. */
-  public static void checkAge(
-      Mutation.CompareAndSet change, Relation.Table table, long clockMicros) {
+  static void checkAge(Mutation.CompareAndSet change, Relation.Table table, long clockMicros) {
     table
         .options()
         .retention()

@@ -39,6 +39,11 @@ final class ConnectionDatabase extends ForwardingDatabase {
   }
 
   @Override
+  public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+    return endingIfOutdated(super.commit(commit, caller));
+  }
+
+  @Override
   public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
     return endingIfOutdated(super.define(definition, author, sentIn));
   }

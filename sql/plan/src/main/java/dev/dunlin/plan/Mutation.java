@@ -112,9 +112,6 @@ public sealed interface Mutation {
     public static final long NO_ROW = 0;
     public static final long THE_ROW_READ = 1;
 
-    /** Nothing meets it, so the write can only succeed as the repeat of one that was saved. */
-    public static final long IMPOSSIBLE = 2;
-
     public static CompareAndSet of(Batch puts, Column expectations, Batch read) {
       return new CompareAndSet(
           puts.withColumns(

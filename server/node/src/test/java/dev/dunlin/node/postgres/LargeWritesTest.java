@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.node.Layout;
 import dev.dunlin.node.TestCluster;
@@ -29,11 +31,14 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -134,6 +139,60 @@ class LargeWritesTest {
   }
 
   @Test
+  void aLargeCommitThatStopsAtAnyStepLosesNoRowAndItsRepeatFinishesIt() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0)) {
+      AtomicInteger commitsLeft = new AtomicInteger();
+      Database stopping =
+          new ForwardingDatabase(cluster.database(1)) {
+            @Override
+            public Memory memory() {
+              return new Memory(8 << 20, () -> false);
+            }
+
+            @Override
+            public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+              return commit.writes().isEmpty()
+                      || commit.isTrial()
+                      || commitsLeft.getAndDecrement() > 0
+                  ? super.commit(commit, caller)
+                  : CompletableFuture.failedFuture(
+                      new SqlException(SqlState.UNAVAILABLE, "cut off"));
+            }
+          };
+      run(plain, "CREATE TABLE live (id INT PRIMARY KEY); CREATE TABLE archive (id INT)");
+      try (Connection small =
+          connect(new ClientServer(stopping, new Memory(2L << 30, () -> false)))) {
+        for (int parts = 0; ; parts++) {
+          run(plain, "TRUNCATE archive; INSERT INTO live SELECT generate_series(1, 2000)");
+          String move =
+              "BEGIN; SET write_id = 'mover:%d'; DELETE FROM live WHERE id = 0; INSERT INTO archive SELECT * FROM live; DELETE FROM live; COMMIT"
+                  .formatted(parts);
+          commitsLeft.set(parts);
+          try {
+            run(small, move);
+            assertThat(parts).isGreaterThan(1);
+            return;
+          } catch (SQLException stopped) {
+            assertThat(stopped.getSQLState()).isEqualTo(parts == 0 ? "57P03" : "40003");
+          }
+          assertThat(
+                  rows(
+                      plain,
+                      "SELECT count(*) FROM (SELECT id FROM live UNION SELECT id FROM archive) ids"))
+              .containsExactly("2000");
+          run(plain, move);
+          assertThat(
+                  rows(
+                      plain,
+                      "SELECT count(*), count(DISTINCT id), (SELECT count(*) FROM live) FROM archive"))
+              .containsExactly("2000|2000|0");
+        }
+      }
+    }
+  }
+
+  @Test
   void aCopyBeyondMemoryIsCheckedWholeAndThenSaved() throws Exception {
     MemoryScratch disk = new MemoryScratch(() -> false);
     Memory memory = new Memory(48 << 20, () -> false);
@@ -141,7 +200,7 @@ class LargeWritesTest {
         Connection db =
             connect(
                 new ClientServer(
-                    new Monitor(cluster.database(1), 1),
+                    new Monitor(withMemory(cluster.database(1), memory), 1),
                     memory,
                     disk,
                     Optional.empty(),
@@ -197,6 +256,15 @@ class LargeWritesTest {
       throw new SqlException(SqlState.LIMIT_EXCEEDED, "the result is too large");
     }
     return answer;
+  }
+
+  private static Database withMemory(Database database, Memory memory) {
+    return new ForwardingDatabase(database) {
+      @Override
+      public Memory memory() {
+        return memory;
+      }
+    };
   }
 
   private static void serveOne(ServerSocket listener, ClientServer server) {

@@ -150,6 +150,7 @@ class TransactionsTest {
 
     assertThat(stateOf(db, "BEGIN; SET write_id = 'till:1'; DELETE FROM a; COMMIT"))
         .isEqualTo("22023");
+    run(db, "ROLLBACK");
     run(db, "BEGIN; SET write_id = 'till:2';" + writes);
     run(other, "UPDATE a SET n = 0 WHERE id = 1");
     assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");

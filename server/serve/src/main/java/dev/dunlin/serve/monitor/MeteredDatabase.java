@@ -8,6 +8,7 @@ import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,7 +34,14 @@ final class MeteredDatabase extends ForwardingDatabase {
 
   @Override
   public CompletableFuture<Saved> write(Write write, Caller caller) {
-    return traffic.write(write, caller);
+    return traffic.write(List.of(write), () -> super.write(write, caller));
+  }
+
+  @Override
+  public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+    return commit.isTrial() || commit.writes().isEmpty()
+        ? super.commit(commit, caller)
+        : traffic.write(commit.writes(), () -> super.commit(commit, caller));
   }
 
   @Override

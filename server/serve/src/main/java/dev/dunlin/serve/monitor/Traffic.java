@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -12,6 +11,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -99,10 +99,11 @@ final class Traffic {
         .register(registry);
   }
 
-  CompletableFuture<Database.Saved> write(Database.Write write, Caller caller) {
+  CompletableFuture<Database.Saved> write(
+      List<Database.Write> all, Supplier<CompletableFuture<Database.Saved>> start) {
     long startNanos = System.nanoTime();
-    int rowCount = write.mutation().rows().size();
-    CompletableFuture<Database.Saved> saving = database.write(write, caller);
+    int rowCount = all.stream().mapToInt(write -> write.mutation().rows().size()).sum();
+    CompletableFuture<Database.Saved> saving = start.get();
     var _ =
         saving.whenComplete((_, failure) -> {
           wrote(failure);

@@ -3,6 +3,7 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.copy.CopyInput;
@@ -33,11 +34,13 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
               ? versions.request().over(this::nextPiece)
               : this::nextPiece;
       Batch rows = loader.load(new CopyInput(data), share);
-      spill.save(rows);
+      long rowCount =
+          session.deferred().answer(copy.table(), false, () -> spill.save(rows)).rowCount()
+              + spill.rowCount;
       if (spill.hasBegun && !isDeferring) {
         session.deferred().commit();
       }
-      return Result.done("COPY " + spill.rowCount);
+      return Result.done("COPY " + rowCount);
     }
   }
 
@@ -72,11 +75,11 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
     public void take(Batch rows) {
       hasBegun = true;
       copies.session().deferred().decide(false);
-      save(rows);
+      rowCount += save(rows).rowCount();
     }
 
-    void save(Batch rows) {
-      rowCount += copies.writes().save(table, new Mutation.Insert(rows, false), false).rowCount();
+    Database.Saved save(Batch rows) {
+      return copies.writes().save(table, new Mutation.Insert(rows, false), false);
     }
   }
 

@@ -32,29 +32,23 @@ final class DeferredWrites {
 
   private static final int BULK_ROWS_MIN = 100;
 
-  /** Within this, each shard's rows make one piece, and so can all land in one version. */
-  private static final int ONE_EPOCH_ROWS_MAX = 4096;
-
   /** What is fixed by a transaction's first write. */
   private static final class Naming {
     final Optional<WriteId> name;
-    final Relation.Table firstTable;
+    final Optional<NamedTransaction> named;
 
-    /** Stands for the name when new rows get their ids, so that a repeat makes the same ones. */
-    final WriteId seed;
+    /** New rows of a table with no key get their ids from it. */
+    final String seed = UUID.randomUUID().toString();
 
-    final Fingerprint statements = new Fingerprint();
-    @Nullable Fingerprint lastStatement;
-    int insertCount;
+    long writeCount;
 
-    Naming(Optional<WriteId> name, Relation.Table firstTable) {
+    Naming(Optional<WriteId> name, Optional<NamedTransaction> named) {
       this.name = name;
-      this.firstTable = firstTable;
-      seed = name.orElseGet(() -> new WriteId(UUID.randomUUID().toString(), 0));
+      this.named = named;
     }
   }
 
-  record Savepoint(int undoCount, DeferredDefinitions.Savepoint definitions) {}
+  record Savepoint(int undoCount, int writeCount, DeferredDefinitions.Savepoint definitions) {}
 
   private final Session session;
   private final DeferredDefinitions definitions;
@@ -107,7 +101,7 @@ final class DeferredWrites {
 
   /** For the write that is about to run. */
   void decide(boolean isLast) {
-    isDeferring = session.transaction().inBlock() || hasChanges() || isNamed() || !isLast;
+    isDeferring = session.transaction().inBlock() || hasChanges() || !isLast;
     if (!isDeferring) {
       // A commit of nothing could still fail, and that after this write is saved.
       discard();
@@ -171,36 +165,38 @@ final class DeferredWrites {
     return workspace == null ? query : workspace.overlaid(query);
   }
 
-  /** Runs a write in the workspace. */
-  Database.Saved save(Relation.Table table, Mutation mutation) {
-    Naming names = naming == null ? new Naming(session.versions().nextWriteId(), table) : naming;
-    naming = names;
-    checkName(names);
-    if (names.name.isPresent() && !definitions.isEmpty()) {
+  /** Runs a write statement, unless its transaction has been committed before under its name. */
+  Database.Saved answer(Relation.Table table, boolean returning, NamedTransaction.Write write)
+      throws IOException {
+    if (!isDeferring) {
+      return write.run();
+    }
+    Optional<WriteId> name = session.versions().nextWriteId();
+    if (name.isPresent() && !definitions.isEmpty()) {
       throw DeferredDefinitions.underName();
     }
-
-    Fingerprint statement = session.versions().request();
-    if (names.name.isPresent() && !statement.equals(names.lastStatement)) {
-      names.lastStatement = statement;
-      names.statements.add(statement.finish().array());
+    if (naming == null && name.isPresent()) {
+      naming = new Naming(name, Optional.of(new NamedTransaction(session, name.get())));
     }
-    names.insertCount +=
-        mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert ? 1 : 0;
-    WriteId id =
-        session
-            .principal()
-            .scoped(
-                new WriteId(
-                    "insert " + names.insertCount + " of " + names.seed.producer(),
-                    names.seed.sequence()));
+    Optional<NamedTransaction> named = naming().named;
+    return named.isPresent() ? named.get().answer(table, returning, write) : write.run();
+  }
+
+  private Naming naming() {
+    if (naming == null) {
+      naming = new Naming(Optional.empty(), Optional.empty());
+    }
+    checkName(naming);
+    return naming;
+  }
+
+  /** Runs a write in the workspace. Under a name, call it only from within {@link #answer}. */
+  Database.Saved save(Relation.Table table, Mutation mutation) {
+    Naming names = naming();
     Mutation filled =
         NewRows.prepare(
-            TextGrowth.limit(mutation),
-            table,
-            names.name.map(_ -> id),
-            session.transaction().start());
-    Batch rows = write(table, filled, id);
+            TextGrowth.limit(mutation), table, Optional.empty(), session.transaction().start());
+    Batch rows = write(table, filled, new WriteId(names.seed, ++names.writeCount));
     return new Database.Saved(0, rows.size(), new LongColumn(new long[0]), rows);
   }
 
@@ -250,17 +246,19 @@ final class DeferredWrites {
       if (names != null) {
         checkName(names);
         session.waiter().checkCanceled();
-        Writes writes = new Writes(session, new Reads(session));
-        names.name.ifPresent(name ->
-            new NamedWrite(writes, name, names.statements, names.firstTable).registerSearch());
-        new Commit(
-                workspace(),
+        Commit commit =
+            new Commit(
                 session.database(),
-                session.memory(),
-                names.name,
-                new SavedRows(this::read, false),
-                (id, table, part) -> send(writes, id, table, part))
-            .run();
+                Writes::outcome,
+                version -> {
+                  session.versions().wrote(version);
+                  session.transaction().noteWrite();
+                });
+        if (names.named.isPresent()) {
+          names.named.get().commit(commit, workspace());
+        } else {
+          commit.run(workspace(), session.memory(), Optional.empty());
+        }
       }
       define.run();
     } catch (SqlException error) {
@@ -272,25 +270,11 @@ final class DeferredWrites {
     }
   }
 
-  private long send(Writes writes, Optional<WriteId> id, Relation.Table table, Mutation part) {
-    // A repeat may have other keys, so every shard must know the name.
-    Database.Write write =
-        new Database.Write(
-            id.map(session.principal()::scoped),
-            table,
-            part,
-            false,
-            id.map(_ -> Database.Stretch.WHOLE),
-            id.isEmpty() && part.rows().size() > 1 && part.rows().size() <= ONE_EPOCH_ROWS_MAX);
-    Database.Saved saved = writes.send(write);
-    session.versions().wrote(saved.version());
-    return saved.rowCount();
-  }
-
   void discard() {
     if (isNamed()) {
       session.versions().setWriteId(Optional.empty());
     }
+    named().ifPresent(NamedTransaction::close);
     naming = null;
     definitions.discard();
     if (workspace != null) {
@@ -319,11 +303,15 @@ final class DeferredWrites {
   }
 
   Savepoint savepoint() {
-    return new Savepoint(workspace().savepoint(), definitions.savepoint());
+    return new Savepoint(
+        workspace().savepoint(),
+        named().map(NamedTransaction::savepoint).orElse(0),
+        definitions.savepoint());
   }
 
   void rollBackTo(Savepoint savepoint) {
     workspace().rollBackTo(savepoint.undoCount());
+    named().ifPresent(named -> named.rollBackTo(savepoint.writeCount()));
     definitions.rollBackTo(savepoint.definitions());
   }
 
@@ -331,8 +319,13 @@ final class DeferredWrites {
     workspace().forgetSavepoints();
   }
 
+  private Optional<NamedTransaction> named() {
+    return naming == null ? Optional.empty() : naming.named;
+  }
+
   private boolean hasChanges() {
-    return !definitions.isEmpty() || (workspace != null && workspace.hasChanges());
+    // The repeat of a named transaction has its changes in the cluster already.
+    return isNamed() || !definitions.isEmpty() || (workspace != null && workspace.hasChanges());
   }
 
   private Workspace workspace() {

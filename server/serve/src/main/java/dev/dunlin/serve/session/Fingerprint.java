@@ -44,8 +44,12 @@ public final class Fingerprint {
     };
   }
 
-  /** Call once, after all has been added. */
+  /** The hash of all that has been added so far. */
   Bytes finish() {
-    return new Bytes(Arrays.copyOf(digest.digest(), BYTES));
+    try {
+      return new Bytes(Arrays.copyOf(((MessageDigest) digest.clone()).digest(), BYTES));
+    } catch (CloneNotSupportedException impossible) {
+      throw new IllegalStateException(impossible);
+    }
   }
 }

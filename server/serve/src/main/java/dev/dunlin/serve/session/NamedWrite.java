@@ -126,20 +126,22 @@ final class NamedWrite {
   }
 
   private static Try register(Session session, WriteId id, Try own) {
-    Bytes description = own.encode();
-    Try first =
-        Try.decode(
-            Waiter.outcome(
-                session.database().register(session.principal().scoped(id), description)));
-    if (!first.request().equals(own.request())) {
-      throw new SqlException(
-              SqlState.INVALID_PARAMETER,
-              "the name %s:%d was used for another write, and nothing of this one was saved"
-                  .formatted(id.producer(), id.sequence()))
-          .withDetail(
-              "A write_id or Idempotency-Key stands for one request. Give a new or corrected request a new one.");
+    Bytes first =
+        Waiter.outcome(session.database().register(session.principal().scoped(id), own.encode()));
+    // A transaction's description starts in the same way, and goes on in another.
+    if (!new Bytes(new WireReader(first.array()).readBytes()).equals(own.request())) {
+      throw usedForAnother(id);
     }
-    return first;
+    return Try.decode(first);
+  }
+
+  static SqlException usedForAnother(WriteId id) {
+    return new SqlException(
+            SqlState.INVALID_PARAMETER,
+            "the name %s:%d was used for another write, and nothing of this one was saved"
+                .formatted(id.producer(), id.sequence()))
+        .withDetail(
+            "A write_id or Idempotency-Key stands for one request. Give a new or corrected request a new one.");
   }
 
   /** Hashes the number of rows, and in their order their keys and these further columns. */

@@ -8,7 +8,6 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
-import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Ops;
@@ -155,14 +154,24 @@ record Writes(Session session, Reads reads) {
     return new Query(query.rows(), query.fields(), allTie, query.offset(), query.limit());
   }
 
+  Result write(Statement.Write write) throws IOException {
+    session.transaction().checkWritable(write.verb().name());
+    Database.Saved saved =
+        session.deferred().answer(write.table(), write.returning().isPresent(), () -> run(write));
+    String tag = tag(write.verb(), saved.rowCount());
+    return write
+        .returning()
+        .map(returning -> new Result(reads.heldAnyway(returned(returning, saved)), tag, false))
+        .orElseGet(() -> Result.done(tag));
+  }
+
   /**
    * A write that rests on a search fails if a row has changed since, in a way that its owner cannot
    * judge. It then searches again, unless that has used up its name.
    */
-  Result write(Statement.Write write) throws IOException {
-    session.transaction().checkWritable(write.verb().name());
+  private Database.Saved run(Statement.Write write) throws IOException {
     for (int attempt = 0; ; attempt++) {
-      Optional<Result> result = tryWrite(write);
+      Optional<Database.Saved> result = tryWrite(write);
       if (result.isPresent()) {
         return result.get();
       }
@@ -170,7 +179,7 @@ record Writes(Session session, Reads reads) {
     }
   }
 
-  private Optional<Result> tryWrite(Statement.Write write) throws IOException {
+  private Optional<Database.Saved> tryWrite(Statement.Write write) throws IOException {
     Mutation mutation = write.mutation();
     if (write.rows().isPresent()) {
       try {
@@ -180,20 +189,24 @@ record Writes(Session session, Reads reads) {
         if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
           throw error;
         }
-        return Optional.of(Result.done(tag(write.verb(), new PagedWrite(this, write).run())));
+        return Optional.of(
+            new Database.Saved(
+                0,
+                new PagedWrite(this, write).run(),
+                new LongColumn(new long[0]),
+                Batch.empty(List.of())));
       }
     }
     boolean mayTryAgain =
         write.rows().isPresent()
             && (session.deferred().isDeferring() || session.versions().nextWriteId().isEmpty());
-    Database.Saved saved;
     try {
-      saved =
+      return Optional.of(
           save(
               write.table(),
               mutation,
               write.returning().isPresent(),
-              write.rows().map(_ -> Database.Stretch.WHOLE));
+              write.rows().map(_ -> Database.Stretch.WHOLE)));
     } catch (SqlException error) {
       if (mayTryAgain
           && Conflicts.isConflict(error)
@@ -202,12 +215,6 @@ record Writes(Session session, Reads reads) {
       }
       throw error;
     }
-    String tag = tag(write.verb(), saved.rowCount());
-    return Optional.of(
-        write
-            .returning()
-            .map(returning -> new Result(reads.heldAnyway(returned(returning, saved)), tag, false))
-            .orElseGet(() -> Result.done(tag)));
   }
 
   /**
@@ -310,7 +317,11 @@ record Writes(Session session, Reads reads) {
         NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
     Database.Saved saved;
     try {
-      saved = send(new Database.Write(id, table, filled, returning, toMark, inOneEpoch));
+      saved =
+          await(
+              session
+                  .database()
+                  .write(new Database.Write(id, table, filled, returning, toMark, inOneEpoch)));
     } catch (SqlException error) {
       boolean repeatsDouble =
           id.isEmpty()
@@ -328,26 +339,21 @@ record Writes(Session session, Reads reads) {
     return saved;
   }
 
-  /**
-   * Once a commit has saved something, its client's leaving must not leave it half done. It
-   * compares each row as it saves, so it overwrites no later write.
-   */
-  Database.Saved send(Database.Write write) {
-    Database database = session.database();
-    boolean mustFinish =
-        write.mutation() instanceof Mutation.CompareAndSet && session.transaction().hasWritten();
-    return await(
-        database.write(write, mustFinish ? Caller.staying(database.tenure()) : database.caller()));
+  /** Waits for a write. If the engine fails in a way of its own, the write may be saved. */
+  static <T> T outcome(CompletableFuture<T> answer) {
+    try {
+      return Waiter.outcome(answer);
+    } catch (CompletionException unexpected) {
+      throw new SqlException(SqlState.OUTCOME_UNKNOWN, "internal error: " + unexpected);
+    }
   }
 
   Database.Saved await(CompletableFuture<Database.Saved> answer) {
     Database.Saved saved;
     try {
-      saved = Waiter.outcome(answer);
+      saved = outcome(answer);
     } catch (SqlException error) {
       throw noted(error);
-    } catch (CompletionException unexpected) {
-      throw noted(new SqlException(SqlState.OUTCOME_UNKNOWN, "internal error: " + unexpected));
     }
     if (saved.rowCount() > 0) {
       session.transaction().noteWrite();

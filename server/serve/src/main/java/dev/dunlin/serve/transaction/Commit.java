@@ -1,145 +1,183 @@
 package dev.dunlin.serve.transaction;
 
-import static dev.dunlin.core.Invariants.check;
-
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.shard.Conflicts;
-import dev.dunlin.engine.shard.KnownRows;
-import dev.dunlin.plan.Mutation.CompareAndSet;
+import dev.dunlin.plan.MutationCodec;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 
 /**
- * Saves a workspace, in <em>parts</em>: one compare-and-set for each table, or several for a large
- * one. The shards try each part before they log it, which checks the first. All the others are
- * checked here before that is sent. A row that changes later still is left alone by its shard, and
- * the outcome is then "in part".
+ * Saves a workspace, as one compare-and-set for each table. If they fit in an epoch, the cluster
+ * saves all of them or none.
+ *
+ * <p>A larger one is saved in {@link CommitParts parts}, once all have been tried. Under a name,
+ * the later parts are first copied to the cluster. So a repeat finishes it from those copies, and
+ * never computes rows from tables that the first try has changed.
  */
 public final class Commit {
-  private static final long PART_BYTES = 16 << 20;
-
   /** Once some parts are saved, giving up on an overloaded cluster is worse than waiting for it. */
   private static final int TRIES_MAX = 150;
 
   private static final Duration PAUSE = Duration.ofMillis(200);
 
-  /** Writes to the cluster. */
-  public interface Saver {
-    /** Returns how many rows it has saved, or did when it first had this name. */
-    long save(Optional<WriteId> id, Relation.Table table, CompareAndSet part);
+  /** Waits for the cluster, for as long as that takes. */
+  public interface Waiting {
+    <T> T outcome(CompletableFuture<T> answer);
   }
 
-  private final List<Draft> drafts;
-  private final Database database;
-  private final ClientMemory memory;
-  private final Optional<WriteId> name;
-  private final SavedRows saved;
-  private final Saver saver;
-  private int partCount;
-  private long savedRows;
+  /** A transaction's name, the token of its {@link Database#claim}, and what to keep under it. */
+  public record Name(WriteId id, long token, Bytes request, Bytes answers) {
+    Database.Naming with(Optional<CommitRecord.Rest> rest) {
+      return new Database.Naming(
+          id, OptionalLong.of(token), new CommitRecord(request, answers, rest).encode());
+    }
+  }
 
-  public Commit(
-      Workspace workspace,
-      Database database,
-      ClientMemory memory,
-      Optional<WriteId> name,
-      SavedRows saved,
-      Saver saver) {
-    // The repeat of a named one may find rows in a table where the first try found none.
-    drafts =
-        workspace.drafts().stream().filter(draft -> name.isPresent() || !draft.isEmpty()).toList();
+  private final Database database;
+  private final Waiting waiting;
+  private final LongConsumer saved;
+  private int partCount;
+
+  /** {@code saved} hears the version of each part. */
+  public Commit(Database database, Waiting waiting, LongConsumer saved) {
     this.database = database;
-    this.memory = memory;
-    this.name = name;
+    this.waiting = waiting;
     this.saved = saved;
-    this.saver = saver;
   }
 
   /** Throws 40003 if some of it may be saved. After any other error none is. */
-  public void run() {
-    for (Draft draft : drafts) {
-      draft.follow(
-          (Relation.Table)
-              database.catalog().find(draft.table().id()).orElseThrow(Violations::dropped));
+  public void run(Workspace workspace, ClientMemory memory, Optional<Name> name) {
+    List<Draft> drafts = workspace.drafts().stream().filter(draft -> !draft.isEmpty()).toList();
+    if (drafts.isEmpty() && name.isEmpty()) {
+      return;
     }
-    Optional<SqlException> obstacle = check();
-    try {
-      forEachPart((draft, part) ->
-          save(draft, obstacle.isPresent() && savedRows == 0 ? doomed(part) : part));
-    } catch (SqlException error) {
-      if (savedRows == 0) {
-        throw obstacle.filter(_ -> Conflicts.isConflict(error)).orElse(error);
+    drafts.forEach(draft -> draft.follow(table(draft.table().id())));
+    CommitParts parts = new CommitParts(drafts, database.memory());
+    try (ClientMemory.Share share = memory.open("the COMMIT of this transaction")) {
+      Optional<List<Database.Write>> whole = parts.whole(share);
+      if (whole.isPresent()) {
+        saveFirst(whole.get(), name.map(given -> given.with(Optional.empty())));
+      } else {
+        saveInParts(parts, name);
       }
+    }
+  }
+
+  /** Saves the parts that an earlier try has left, or finds that there are none. */
+  public void finish(CommitRecord.Rest rest) {
+    for (int part = 1; part < rest.partCount(); part++) {
+      WriteId saving = rest.savingOf(part);
+      WriteId copy = rest.copyOf(part);
+      afterFirst(() -> {
+        if (!isSaved(saving)) {
+          saveLater(decode(lookUp(copy).orElseThrow().description()), Optional.of(saving));
+        }
+      });
+    }
+  }
+
+  private void saveInParts(CommitParts parts, Optional<Name> name) {
+    partCount = 0;
+    parts.forEach(part -> {
+      var _ = sendPatiently(new Database.Commit(part, Optional.empty(), true), database.caller());
+      partCount++;
+    });
+    String producer = WriteId.dated("commit " + UUID.randomUUID(), database.status().version());
+    Optional<CommitRecord.Rest> rest = name.map(_ -> new CommitRecord.Rest(producer, partCount));
+    rest.ifPresent(copies ->
+        forEach(
+            parts,
+            (part, number) -> {
+              if (number > 0) {
+                Database.Naming copy =
+                    new Database.Naming(copies.copyOf(number), OptionalLong.empty(), encode(part));
+                var _ =
+                    sendPatiently(
+                        new Database.Commit(List.of(), Optional.of(copy), false),
+                        database.caller());
+              }
+            }));
+    forEach(
+        parts,
+        (part, number) -> {
+          if (number == 0) {
+            saveFirst(part, name.map(given -> given.with(rest)));
+          } else {
+            afterFirst(() -> saveLater(part, rest.map(names -> names.savingOf(number))));
+          }
+        });
+  }
+
+  private static void forEach(CommitParts parts, ObjIntConsumer<List<Database.Write>> action) {
+    AtomicInteger number = new AtomicInteger();
+    parts.forEach(part -> action.accept(part, number.getAndIncrement()));
+  }
+
+  private void saveFirst(List<Database.Write> part, Optional<Database.Naming> naming) {
+    saved.accept(send(new Database.Commit(part, naming, false), database.caller()));
+  }
+
+  /** It goes on if the client leaves. It compares each row, and so overwrites no later write. */
+  private void saveLater(List<Database.Write> part, Optional<WriteId> name) {
+    Optional<Database.Naming> naming =
+        name.map(id -> new Database.Naming(id, OptionalLong.empty(), new Bytes(new byte[0])));
+    try {
+      saved.accept(
+          sendPatiently(
+              new Database.Commit(part, naming, false), Caller.staying(database.tenure())));
+    } catch (SqlException error) {
+      // Another try under the name may have been quicker.
+      if (name.isEmpty() || !isSaved(name.get())) {
+        throw error;
+      }
+    }
+  }
+
+  private boolean isSaved(WriteId part) {
+    Optional<Database.Receipt> receipt = lookUp(part);
+    receipt.ifPresent(found -> saved.accept(found.version()));
+    return receipt.isPresent();
+  }
+
+  /** No part needs a claim to be saved, so all tries use one token. */
+  private Optional<Database.Receipt> lookUp(WriteId part) {
+    return waiting.outcome(database.claim(part, 0));
+  }
+
+  private static void afterFirst(Runnable step) {
+    try {
+      step.run();
+    } catch (SqlException error) {
       throw error.state().equals(SqlState.OUTCOME_UNKNOWN)
           ? error
           : Violations.unknownOutcome(error.getMessage()).withDetail(error.detail());
     }
   }
 
-  /**
-   * An earlier try under the same name may be saved, or on its way, and only the shards know. So a
-   * named commit does not fail here. It is sent in a form that they refuse unless it is a repeat.
-   */
-  private Optional<SqlException> check() {
-    try {
-      forEachPart((draft, part) -> {
-        if (partCount > 0) {
-          check(draft, part);
-        }
-      });
-      return Optional.empty();
-    } catch (SqlException error) {
-      if (name.isPresent()
-          && (Conflicts.isConflict(error) || error.state().equals(SqlState.CHECK_VIOLATION))) {
-        return Optional.of(error);
-      }
-      throw error;
-    }
-  }
-
-  private void check(Draft draft, CompareAndSet part) {
-    Relation.Table stored = draft.stored();
-    Conflicts.checkAge(part, stored, database.clockMicros());
-    long[] expectations = part.expectations().values();
-    // Nobody else can take the id of a new row.
-    CompareAndSet contested =
-        new CompareAndSet(
-            part.rows()
-                .where(row ->
-                    draft.table().key().isPresent() || expectations[row] != CompareAndSet.NO_ROW));
-    Conflicts.check(
-        contested,
-        stored,
-        new KnownRows(stored.primaryKey(), saved.withKeysOf(contested.puts(), draft.table())));
-  }
-
-  private static CompareAndSet doomed(CompareAndSet part) {
-    return CompareAndSet.of(
-        part.puts(), Entries.all(CompareAndSet.IMPOSSIBLE, part.rows()), part.read());
-  }
-
-  private void save(Draft draft, CompareAndSet part) {
-    Optional<WriteId> id =
-        name.map(given ->
-            new WriteId("table " + partCount + " of " + given.producer(), given.sequence()));
+  private long sendPatiently(Database.Commit commit, Caller caller) {
     for (int tries = 1; ; tries++) {
       try {
-        savedRows += saver.save(id, draft.table(), part);
-        return;
+        return send(commit, caller);
       } catch (SqlException error) {
-        if (savedRows == 0 || tries == TRIES_MAX || !error.state().equals(SqlState.OVERLOADED)) {
+        if (tries == TRIES_MAX || !error.state().equals(SqlState.OVERLOADED)) {
           throw error;
         }
         LockSupport.parkNanos(PAUSE.toNanos());
@@ -147,34 +185,27 @@ public final class Commit {
     }
   }
 
-  /** A repeat could be cut in other places, so under a name each table is one part. */
-  private void forEachPart(BiConsumer<Draft, CompareAndSet> action) {
-    partCount = 0;
-    for (Draft draft : drafts) {
-      try (ClientMemory.Share share = memory.open("the COMMIT of this transaction")) {
-        List<Batch> rows = new ArrayList<>();
-        long[] bytes = {0};
-        Runnable finishPart =
-            () -> {
-              CompareAndSet part = new CompareAndSet(Batch.concat(rows));
-              rows.clear();
-              bytes[0] = 0;
-              action.accept(draft, part);
-              partCount++;
-            };
-        rows.add(Entries.toChange(Entries.ofNew(Batch.empty(draft.stored().types()))).rows());
-        draft.scan(change -> {
-          if (name.isEmpty() && bytes[0] > PART_BYTES) {
-            finishPart.run();
-          }
-          rows.add(change.rows());
-          bytes[0] += RowBytes.of(change.rows());
-          if (name.isPresent()) {
-            share.take(RowBytes.onHeap(change.rows()));
-          }
-        });
-        finishPart.run();
-      }
-    }
+  private long send(Database.Commit commit, Caller caller) {
+    return waiting.outcome(database.commit(commit, caller)).version();
+  }
+
+  private Relation.Table table(RelationId id) {
+    return (Relation.Table) database.catalog().find(id).orElseThrow(Violations::dropped);
+  }
+
+  private static Bytes encode(List<Database.Write> part) {
+    return new Bytes(
+        WireWriter.encode(out ->
+            out.writeList(
+                part,
+                (write, to) ->
+                    MutationCodec.write(
+                        write.mutation(), to.writeInt(write.table().id().number())))));
+  }
+
+  private List<Database.Write> decode(Bytes copy) {
+    return new WireReader(copy.array())
+        .readList(
+            in -> CommitParts.write(table(new RelationId(in.readInt())), MutationCodec.read(in)));
   }
 }

@@ -4,7 +4,6 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.AddedColumns;
-import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Mutation.CompareAndSet;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -26,7 +25,7 @@ final class Draft {
   private final ClientMemory memory;
   private ScratchRows entries;
   private Relation.Table table;
-  private boolean onlyInserts = true;
+
   private boolean isDiscarded;
 
   Draft(Relation.Table table, ClientMemory memory) {
@@ -65,15 +64,6 @@ final class Draft {
                 });
       }
     }
-  }
-
-  void note(Mutation statement) {
-    onlyInserts &= statement instanceof Mutation.Insert;
-  }
-
-  /** This goes by the statements and not by the rows, so that it is the same for a repeat. */
-  boolean onlyInserts() {
-    return onlyInserts;
   }
 
   /** Looks up the keys of some rows. What it finds are {@link Entries}. */

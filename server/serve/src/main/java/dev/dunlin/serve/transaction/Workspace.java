@@ -59,7 +59,7 @@ public final class Workspace implements AutoCloseable {
     Mutation mutation = CheckedWrites.stored(table, asBound, id);
     Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table, memory));
     draft.follow(table);
-    draft.note(asBound);
+
     boolean hasNewIds = table.key().isEmpty() && mutation instanceof Mutation.Put;
     // Joined values follow the columns, and must not be taken for one that has been added since.
     Batch rows = AddedColumns.first(mutation.rows(), RowIds.stored(table).fields().size());
@@ -151,15 +151,8 @@ public final class Workspace implements AutoCloseable {
         .forEach(Draft::discard);
   }
 
-  /**
-   * In the order in which to save them. A race costs nothing while no table is saved yet, so those
-   * that only get new rows, and seldom meet one, come last.
-   */
   List<Draft> drafts() {
-    return drafts.values().stream()
-        .filter(draft -> !draft.isDiscarded())
-        .sorted(Comparator.comparing(Draft::onlyInserts))
-        .toList();
+    return drafts.values().stream().filter(draft -> !draft.isDiscarded()).toList();
   }
 
   @Override

@@ -1,0 +1,153 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A commit is whole, and its repeat gets its first answers. */
+class CommitTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private Connection db;
+  private Connection other;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    db = CLUSTER.connect(0);
+    other = CLUSTER.connect(1);
+    run(db, "DROP TABLE IF EXISTS a, b, tickets");
+    run(
+        db,
+        "CREATE TABLE a (id INT PRIMARY KEY, n INT CHECK (n >= 0)); CREATE TABLE b (id INT PRIMARY KEY, n INT)");
+    run(db, "INSERT INTO a VALUES (0, 100), (1, 100), (2, 100); INSERT INTO b VALUES (0, 0)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    db.close();
+    other.close();
+  }
+
+  @Test
+  void transfersThatRaceInTheirSecondTableAreWholeOrRefused() throws Exception {
+    int committed =
+        race(
+            "BEGIN; UPDATE a SET n = n - 1 WHERE id = %d; UPDATE b SET n = n + 1 WHERE id = 0; COMMIT");
+    assertThat(committed).isPositive();
+    assertThat(rows(db, "SELECT 300 - sum(n), (SELECT n FROM b) FROM a"))
+        .containsExactly(committed + "|" + committed);
+  }
+
+  @Test
+  void aRepeatGetsTheFirstAnswersAndComputesNothing() throws SQLException {
+    run(
+        db,
+        "CREATE TABLE tickets (id INT PRIMARY KEY, token UUID DEFAULT gen_random_uuid(), at TIMESTAMP DEFAULT now())");
+    List<List<String>> answers = new ArrayList<>();
+    for (Connection client : List.of(db, other)) {
+      run(client, "BEGIN; SET write_id = 'first:1'");
+      List<String> got =
+          new ArrayList<>(rows(client, "INSERT INTO tickets (id) VALUES (1) RETURNING token, at"));
+      run(client, "SAVEPOINT s");
+      got.add(stateOf(client, "INSERT INTO b VALUES (0, 1)"));
+      run(client, "ROLLBACK TO s");
+      got.addAll(rows(client, "UPDATE a SET n = n - 80 WHERE id = 1 RETURNING n"));
+      got.addAll(rows(client, "DELETE FROM b RETURNING id"));
+      run(client, "COMMIT");
+      got.addAll(rows(client, "SHOW last_version"));
+      answers.add(got);
+    }
+    assertThat(answers.getLast()).isEqualTo(answers.getFirst());
+    assertThat(answers.getFirst())
+        .startsWith(rows(db, "SELECT token, at FROM tickets").getFirst(), "23505", "20", "0");
+    assertThat(rows(db, "SELECT sum(n), (SELECT count(*) FROM b) FROM a")).containsExactly("220|0");
+  }
+
+  @Test
+  void aLaterTryVoidsTheOneThatIsUnderWay() throws SQLException {
+    String move =
+        "BEGIN; SET write_id = 'overlap:1'; INSERT INTO b SELECT id + 1, n FROM a; DELETE FROM a";
+    run(db, move);
+    run(other, move);
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40003");
+    assertThat(rows(db, "SELECT count(*) FROM a")).containsExactly("3");
+    run(db, move);
+    run(db, "COMMIT");
+    assertThat(stateOf(other, "COMMIT")).isEqualTo("40003");
+    run(other, move + "; COMMIT");
+    assertThat(rows(db, "SELECT count(*), (SELECT count(*) FROM a) FROM b")).containsExactly("4|0");
+  }
+
+  @Test
+  void aTransactionThatUndoesOtherWritesOrHasAnotherTableIsNoRepeat() throws SQLException {
+    String start =
+        "BEGIN; SET write_id = 'undo:1'; UPDATE a SET n = n + 1; SAVEPOINT s; UPDATE b SET n = n + 1;";
+    run(db, start + "ROLLBACK TO s; COMMIT");
+    assertThat(stateOf(db, start + "COMMIT")).isEqualTo("22023");
+
+    String both =
+        "BEGIN; SET write_id = 'undo:2'; UPDATE a SET n = n + 1; INSERT INTO b VALUES (7, 7); COMMIT";
+    run(db, both);
+    run(db, "DROP TABLE b");
+    run(db, "CREATE TABLE b (id INT PRIMARY KEY, n INT)");
+    assertThat(stateOf(db, both)).isEqualTo("22023");
+    run(db, "ROLLBACK; SET write_id = 'undo:2'");
+    assertThat(stateOf(db, "DELETE FROM a")).isEqualTo("22023");
+    assertThat(rows(db, "SELECT sum(n) FROM a")).containsExactly("306");
+  }
+
+  @Test
+  void aConflictLeavesTheNameFreeForTheNextTry() throws SQLException {
+    String writes =
+        "BEGIN; SET write_id = 'again:1'; UPDATE a SET n = n - 1; UPDATE b SET n = n + 3";
+    run(db, writes);
+    run(other, "UPDATE b SET n = 10");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+    run(db, writes + "; COMMIT");
+    assertThat(rows(db, "SELECT sum(n), (SELECT n FROM b) FROM a")).containsExactly("297|13");
+  }
+
+  /** Three clients send it again and again. Gives how often it has succeeded. */
+  private static int race(String sql) throws Exception {
+    List<Callable<Integer>> clients = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      Connection client = CLUSTER.connect(node);
+      String own = sql.formatted(node);
+      clients.add(() -> {
+        int committed = 0;
+        try (client) {
+          for (int i = 0; i < 20; i++) {
+            try {
+              run(client, own);
+              committed++;
+            } catch (SQLException refused) {
+              assertThat(refused.getSQLState()).isEqualTo("40001");
+            }
+          }
+        }
+        return committed;
+      });
+    }
+    int total = 0;
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Integer> committed : threads.invokeAll(clients)) {
+        total += committed.get();
+      }
+    }
+    return total;
+  }
+}

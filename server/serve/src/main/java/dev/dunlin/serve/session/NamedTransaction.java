@@ -1,0 +1,190 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.transaction.Commit;
+import dev.dunlin.serve.transaction.CommitRecord;
+import dev.dunlin.serve.transaction.Workspace;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * One try of a transaction that has a name.
+ *
+ * <p>Its first write claims the name, which settles every earlier try: that one has been committed,
+ * or never will be. If it has, this is a repeat. It then runs no write, and gives the answers that
+ * were saved with the commit.
+ */
+final class NamedTransaction implements AutoCloseable {
+  private static final long TRANSCRIPT_BYTES_MAX = 16 << 20;
+
+  /** Runs a write statement. */
+  interface Write {
+    Database.Saved run() throws IOException;
+  }
+
+  /** An earlier try that has been committed. */
+  private record First(long version, CommitRecord record, Transcript.Reader answers) {}
+
+  private final Session session;
+  private final WriteId name;
+  private final WriteId scoped;
+  private final long token = ThreadLocalRandom.current().nextLong();
+  private final ClientMemory.Share share;
+  private final Transcript transcript = new Transcript();
+
+  /** The fingerprints of the writes that have succeeded, and are not undone. */
+  private final List<Bytes> statements = new ArrayList<>();
+
+  private final Optional<First> first;
+
+  /** Present if the name was registered with no commit. */
+  private final Optional<Format5Transaction> registered;
+
+  NamedTransaction(Session session, WriteId name) throws IOException {
+    this.session = session;
+    this.name = name;
+    scoped = session.principal().scoped(name);
+    Optional<Database.Receipt> receipt =
+        session.waiter().await(session.database().claim(scoped, token));
+    first =
+        receipt
+            .filter(found -> found.version() > 0)
+            .map(found -> {
+              CommitRecord record = CommitRecord.decode(found.description());
+              return new First(found.version(), record, new Transcript.Reader(record.answers()));
+            });
+    registered =
+        receipt
+            .filter(found -> found.version() == 0)
+            .map(_ -> new Format5Transaction(session, name));
+    share = session.memory().open("this transaction");
+    share.take(receipt.map(found -> found.description().array().length).orElse(0));
+  }
+
+  /** What the running statement gives. Its rows are kept only if it is {@code returning} them. */
+  Database.Saved answer(Relation.Table table, boolean returning, Write write) throws IOException {
+    Bytes text = session.versions().request().finish();
+    // A table that is dropped and created again is another, which the first try never reached.
+    Bytes statement =
+        new Fingerprint().add(text.array()).add(Integer.toString(table.id().number())).finish();
+    if (registered.isPresent()) {
+      return registered.get().run(text, table, write);
+    }
+    Database.Saved saved =
+        first.isPresent()
+            ? repeat(first.get(), statement, table, returning)
+            : run(statement, returning, write);
+    statements.add(statement);
+    return saved;
+  }
+
+  int savepoint() {
+    return statements.size();
+  }
+
+  void rollBackTo(int savepoint) {
+    statements.subList(savepoint, statements.size()).clear();
+  }
+
+  void commit(Commit commit, Workspace workspace) {
+    if (registered.isPresent()) {
+      registered.get().commit();
+      return;
+    }
+    Fingerprint all = new Fingerprint().add("transaction");
+    statements.forEach(statement -> all.add(statement.array()));
+    Bytes request = all.finish();
+    if (first.isEmpty()) {
+      try {
+        commit.run(
+            workspace,
+            session.memory(),
+            Optional.of(new Commit.Name(scoped, token, request, transcript.encode())));
+      } catch (SqlException error) {
+        throw unlessOvertaken(error);
+      }
+    } else if (first.get().record().request().equals(request)) {
+      session.versions().wrote(first.get().version());
+      first.get().record().rest().ifPresent(commit::finish);
+    } else {
+      throw NamedWrite.usedForAnother(name);
+    }
+  }
+
+  @Override
+  public void close() {
+    share.close();
+  }
+
+  private Database.Saved run(Bytes statement, boolean returning, Write write) throws IOException {
+    Database.Saved saved;
+    try {
+      saved = write.run();
+    } catch (SqlException error) {
+      // Such a statement is bound again, and its client sees no error.
+      if (!error.state().equals(SqlState.OUTDATED_PLAN)) {
+        note(new Transcript.Failed(statement, error));
+      }
+      throw unlessOvertaken(error);
+    }
+    note(
+        new Transcript.Done(
+            statement, saved.rowCount(), returning ? saved.returned() : Batch.empty(List.of())));
+    return saved;
+  }
+
+  private void note(Transcript.Entry entry) {
+    int before = transcript.bytes();
+    transcript.add(entry);
+    share.growAnyway(2L * (transcript.bytes() - before) + 64);
+    long bytesMax =
+        Math.min(TRANSCRIPT_BYTES_MAX, session.database().memory().wholeWriteBytesMax());
+    if (transcript.bytes() > bytesMax) {
+      throw new SqlException(
+              SqlState.LIMIT_EXCEEDED,
+              "the answers of a transaction with a write_id are over the limit of %d MiB"
+                  .formatted(bytesMax >> 20))
+          .withDetail("They are kept for its repeats. Return fewer rows, or split it.");
+    }
+  }
+
+  private Database.Saved repeat(
+      First earlier, Bytes statement, Relation.Table table, boolean returning) {
+    return switch (earlier
+        .answers()
+        .next(statement)
+        .orElseThrow(() -> NamedWrite.usedForAnother(name))) {
+      case Transcript.Failed failed -> throw failed.error();
+      case Transcript.Done done ->
+          new Database.Saved(
+              0,
+              done.rowCount(),
+              new LongColumn(new long[0]),
+              returning ? AddedColumns.fit(done.returned(), table) : done.returned());
+    };
+  }
+
+  /**
+   * The rows that stand in the way may be those of a later try. The client must then not be told
+   * that nothing is saved, or it would send it all again under a new name.
+   */
+  private SqlException unlessOvertaken(SqlException error) {
+    boolean restsOnRows = Conflicts.isConflict(error) || error.state().startsWith("23");
+    return restsOnRows && Waiter.outcome(session.database().claim(scoped, token)).isPresent()
+        ? Conflicts.takenOver()
+        : error;
+  }
+}
