@@ -59,6 +59,10 @@ record Amendment(Roster changed, List<NodeId> left) {
         (changed.places().equals(Places.NONE) ? before : changed).places());
   }
 
+  boolean addsMembers(Roster before) {
+    return changed.nextNodeNumber() > before.nextNodeNumber();
+  }
+
   void write(WireWriter out) {
     RosterCodec.write(changed, out);
     out.writeInts(left.stream().map(NodeId::number).toList());
@@ -80,7 +84,8 @@ record Amendment(Roster changed, List<NodeId> left) {
         places,
         roster.shardsPerNode(),
         roster.histories(),
-        roster.routing());
+        roster.routing(),
+roster.descent());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Descent;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Member;
@@ -123,12 +124,16 @@ final class Desk {
     return verdict.isContested() ? SETTLE_MILLIS : 0;
   }
 
-  Optional<Amendment> draft(Predicate<String> isAbsent) {
+  boolean hasNewcomers() {
+    return view.mayGrow() && filed.keySet().stream().anyMatch(from -> view.memberAt(from).isEmpty());
+  }
+
+  Optional<Amendment> draft(Predicate<String> isAbsent, boolean mayGrow, Descent descent) {
     List<NodeId> absent =
         view.up.stream().filter(member -> isAbsent.test(member.address())).map(Member::id).toList();
     return drafter
-        .draft(view.roster, evidence(), absent)
-        .map(next -> Amendment.between(view.roster, next));
+        .draft(view.roster, evidence(mayGrow), absent)
+.map(next -> Amendment.between(view.roster, next.with(descent)));
   }
 
   /** Why an amendment marks members down, as far as this desk knows. */
@@ -170,10 +175,17 @@ final class Desk {
   }
 
   private Evidence evidence() {
+    return evidence(true);
+  }
+
+  private Evidence evidence(boolean mayGrow) {
     long now = view.self.now();
     filed.values().removeIf(entry -> now - entry.millis() > PETITION_MILLIS);
     Map<String, Petition> petitions = new LinkedHashMap<>();
     filed.forEach((address, entry) -> petitions.put(address, entry.petition()));
+    if (!mayGrow || !view.mayGrow()) {
+      petitions.keySet().removeIf(address -> view.memberAt(address).isEmpty());
+    }
     return new Evidence(view, petitions);
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Roster;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
@@ -10,9 +11,10 @@ import dev.dunlin.overlay.RosterCodec;
  * A message as it travels.
  *
  * @param rosterNumber the sender's newest, or 0 if it has none and so knows no cluster
+ * @param branch that roster's, as in {@link dev.dunlin.overlay.Descent#branch}
  */
-record Letter(long cluster, long rosterNumber, Message message) {
-  private static final int FORMAT_VERSION = 1;
+record Letter(long cluster, long rosterNumber, long branch, Message message) {
+  private static final int FORMAT_VERSION = 2;
 
   private enum Kind {
     PING,
@@ -30,8 +32,12 @@ record Letter(long cluster, long rosterNumber, Message message) {
     RELAY
   }
 
+  static Letter under(Roster roster, Message message) {
+    return new Letter(roster.cluster(), roster.number(), roster.descent().branch(), message);
+  }
+
   void write(WireWriter out) {
-    out.writeInt(FORMAT_VERSION).writeLong(cluster).writeLong(rosterNumber);
+    out.writeInt(FORMAT_VERSION).writeLong(cluster).writeLong(rosterNumber).writeLong(branch);
     write(message, out);
   }
 
@@ -83,7 +89,7 @@ record Letter(long cluster, long rosterNumber, Message message) {
     if (version != FORMAT_VERSION) {
       throw new MalformedException("it has the unknown format version " + version);
     }
-    return new Letter(in.readLong(), in.readLong(), readMessage(in.readEnum(Kind.class), in));
+    return new Letter(in.readLong(), in.readLong(), in.readLong(), readMessage(in.readEnum(Kind.class), in));
   }
 
   private static Message.OfRoster readRelayed(WireReader in) {

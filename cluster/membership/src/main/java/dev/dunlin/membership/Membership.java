@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Descent;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Loop;
@@ -39,6 +40,12 @@ public final class Membership {
    */
   public static final long REMOVAL_MILLIS = 5_000;
 
+  /**
+   * A cluster calls its absent members more often than this. So nodes that cannot know whether they
+   * have a later cluster listen for so long before they go on without it.
+   */
+  public static final long LISTEN_MILLIS = 1_200;
+
   private static final long TICK_MILLIS = 50;
   private static final long ASK_MILLIS = 100;
   private static final long SEEDS_MILLIS = 500;
@@ -65,7 +72,8 @@ public final class Membership {
   private final Self self;
   private final Outbox out;
   private final RosterFile file;
-  private final Drafter drafter;
+  private final Rival rival;
+ private final Drafter drafter;
   private final Watch watch;
   private final Petitioner petitioner;
 
@@ -73,7 +81,7 @@ public final class Membership {
   private @Nullable Contact contact;
   private @Nullable Runnable onHandedOver;
 
-  /** Its disk is from before it joined. That is an old copy at worst, and not a wiped one. */
+  /** Its disk is from before it joined, or from the founding. That is an old copy at worst, and not a wiped one. */
   private boolean startedAsNewcomer;
 
   private boolean wasNamed;
@@ -104,7 +112,8 @@ public final class Membership {
     tempo = new Tempo(loop);
     self = new Self(origin, process, tempo, random, this::post);
     file = new RosterFile(disk, out::log);
-    drafter = new Drafter(placement);
+    rival = new Rival(disk, out::log);
+ drafter = new Drafter(placement);
     watch = new Watch(self);
     petitioner = new Petitioner(self, watch);
   }
@@ -134,7 +143,8 @@ public final class Membership {
       throw new IllegalArgumentException("this node must be a member, and one of the survivors");
     }
     Roster salvaged = Placement.salvage(stored.roster(), force, survivors.toArray(NodeId[]::new));
-    file.replace(new RosterFile.Contents(salvaged, false, stored.member(), Pledge.NONE));
+    new Rival(disk, _ -> {}).forget();
+ file.replace(new RosterFile.Contents(salvaged, false, stored.member(), Pledge.NONE));
     return salvaged;
   }
 
@@ -142,13 +152,15 @@ public final class Membership {
     noticedMillis = self.now();
     startedAsNewcomer =
         file.contents()
-            .filter(stored -> stored.roster().memberAt(self.address()).isEmpty())
+            .map(RosterFile.Contents::roster)
+.filter(stored -> stored.number() == 1 || stored.memberAt(self.address()).isEmpty())
             .isPresent();
     file.contents()
         .ifPresentOrElse(
             stored -> adopt(stored.roster(), stored.isInterim(), stored.pledge()),
             () -> self.origin().founding().ifPresent(first -> adopt(first, false, Pledge.NONE)));
-    tick();
+ rival.known().ifPresent(this::standAside);
+ tick();
   }
 
   /** Throws {@link MalformedException}, having changed nothing, if the message cannot be read. */
@@ -225,12 +237,12 @@ public final class Membership {
 
   /** Whether it has lately heard from, or reliably of, a majority. */
   public boolean isInTouch() {
-    return contact != null && !isRemoved && contact.isInTouch();
+    return contact != null && !isRemoved && rival.known().isEmpty() && contact.isInTouch();
   }
 
   /** Whether a roster has named this process, and the newest does not. */
   boolean isVotedOut() {
-    return wasNamed && sitting != null && sitting.view.seat.isEmpty();
+    return wasNamed && sitting != null && (sitting.view.seat.isEmpty() || rival.known().isPresent());
   }
 
   /** The members whose silence keeps restarted nodes from deciding a roster. */
@@ -284,8 +296,8 @@ public final class Membership {
       return;
     }
     self.loop().schedule(TICK_MILLIS, this::tick);
-    if (sitting != null) {
-      watch.tick(sitting.view);
+    if (sitting != null && rival.known().isEmpty()) {
+ watch.tick(sitting.view);
       sitting.advance();
     }
     long now = self.now();
@@ -306,13 +318,30 @@ public final class Membership {
     }
     if (now - noticedMillis >= NOTICE_MILLIS) {
       noticedMillis = now;
-      out.log(
-          sitting == null
-              ? "no answer yet from " + String.join(", ", self.origin().seeds())
-              : "not serving under roster %d: waiting to reach, and be taken in by, a majority of its %d members, not counting one that has restarted"
-                  .formatted(newestNumber(), sitting.view.roster.members().size()));
+      out.log(whyNotServing());
       Awaited.explain(awaited()).ifPresent(out::log);
     }
+  }
+
+  private String whyNotServing() {
+    if (sitting == null) {
+      return "no answer yet from " + String.join(", ", self.origin().seeds());
+    }
+    View view = sitting.view;
+    if (rival.known().isPresent()) {
+      return Rival.explain(rival.known().get().roster());
+    }
+    if (view.memberAt(self.address()).isEmpty() && !view.mayGrow()) {
+      return "waiting to join: a cluster of three takes a new member only while all three are up. Start %s, or give it up with `dunlin remove-node`"
+          .formatted(view.candidates.getLast().address());
+    }
+    return "not serving under roster %d: waiting to reach, and be taken in by, a majority of its %d members, not counting one that has restarted%s"
+        .formatted(
+            newestNumber(),
+            view.roster.members().size(),
+            file.contents().flatMap(RosterFile.Contents::member).isPresent()
+                ? ""
+                : ". If a majority have lost their folders, see `dunlin salvage`");
   }
 
   private void open(String from, Letter letter) {
@@ -322,13 +351,21 @@ public final class Membership {
       return;
     }
     if (letter.message() instanceof Message.Newest newest) {
-      learn(newest);
+      weigh(from, newest);
+    } else if (rival.known().isPresent()) {
+      showRival(from, rival.known().get());
     }
     heardOf(from, theirs);
-    if (sitting == null || contact == null) {
+    if (sitting == null || contact == null || rival.known().isPresent()) {
       return;
     }
     boolean isLevel = theirs == newestNumber();
+    if (isLevel && letter.branch() != sitting.view.roster.descent().branch()) {
+      if (!(letter.message() instanceof Message.Newest)) {
+        send(from, new Message.Newest(sitting.view.roster, sitting.view.isInterim));
+      }
+      return;
+    }
     boolean isBehind = theirs < newestNumber();
     switch (letter.message()) {
       case Message.Ping ping ->
@@ -347,6 +384,40 @@ public final class Membership {
           send(from, new Message.Compare());
       case Message.Compare _, Message.Newest _, Message.Relay _, Message.OfRoster _ -> {}
     }
+  }
+
+  /** Takes a peer's roster only if it follows from this node's. */
+  private void weigh(String from, Message.Newest news) {
+    if (sitting == null || news.roster().descent().since() > newestNumber()) {
+      rival.forget();
+      learn(news);
+    } else if (rival.known().isEmpty() && !isRemoved) {
+      View view = sitting.view;
+      switch (Descent.kinship(view.roster, news.roster())) {
+        case ONE_LINE -> learn(news);
+        case PREVAILS -> {
+          ignore(from, "it went on from old folders, on another branch of this cluster");
+          send(from, new Message.Newest(view.roster, view.isInterim));
+        }
+        case YIELDS -> {
+          rival.keep(news);
+          standAside(news);
+        }
+      }
+    }
+  }
+
+  private void standAside(Message.Newest winner) {
+    out.log(Rival.explain(winner.roster()));
+    if (sitting != null) {
+      sitting.end();
+      sitting.view.up.forEach(member -> showRival(member.address(), winner));
+    }
+  }
+
+  /** The rest of this node's branch must stop too. */
+  private void showRival(String address, Message.Newest winner) {
+    post(address, Letter.under(winner.roster(), winner));
   }
 
   private void learn(Message.Newest news) {
@@ -422,7 +493,7 @@ public final class Membership {
   private void send(String address, Message message) {
     post(
         address,
-        new Letter(sitting == null ? 0 : sitting.view.roster.cluster(), newestNumber(), message));
+        sitting == null ? new Letter(0, 0, 0, message) : Letter.under(sitting.view.roster, message));
   }
 
   private void post(String address, Letter letter) {

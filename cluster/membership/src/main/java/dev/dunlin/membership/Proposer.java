@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Descent;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ final class Proposer {
   private static final long STRAGGLER_MILLIS = 2_000;
 
   private static final long FOUNDER_MILLIS = 5_000;
+
+  /** How long a join waits for its third witness, before the roster is made without it. */
+  private static final long WITNESS_MILLIS = 500;
 
   private sealed interface Phase {}
 
@@ -118,7 +122,7 @@ final class Proposer {
             Accepting(Pledge.Vote vote, Quorum votes, Set<NodeId> givenUp, List<String> grounds)
         && vote.ballot().equals(accepted.ballot())
         && votes.add(from, accepted.memory())
-        && votes.isEnough(givenUp)) {
+        && carries(votes, Optional.of(vote), givenUp)) {
       phase = new Idle();
       chosen.accept(new Message.Chosen(vote.amendment(), grounds));
     }
@@ -126,33 +130,55 @@ final class Proposer {
 
   private void proposeIfReady(Preparing preparing) {
     Quorum promises = preparing.promises;
-    if (!promises.isEnough(desk.givenUp())) {
+    Set<NodeId> givenUp = desk.givenUp();
+ if (!carries(promises, preparing.highest, givenUp)) {
       return;
     }
     long now = view.self.now();
     preparing.enoughMillis = Math.min(preparing.enoughMillis, now);
     long stragglerMillis = view.roster.number() == 1 ? FOUNDER_MILLIS : STRAGGLER_MILLIS;
-    boolean hasWaited = !promises.isBeyondDoubt();
+    boolean hasWaited = !promises.isBeyondDoubt() && !promises.hasAll();
+    boolean mayGrow = promises.witnesses(givenUp);
+    // If these members have old folders, the present ones will call them.
+    boolean listens = !promises.isBeyondDoubt() && view.roster.number() > 1;
     if (now < preparing.enoughMillis + desk.secondThoughtsMillis()
-        || (hasWaited && now < preparing.lastNewMillis + stragglerMillis)) {
+        || (hasWaited && now < preparing.lastNewMillis + stragglerMillis)
+|| (listens && now < view.adoptedMillis + Membership.LISTEN_MILLIS)
+|| (!mayGrow && desk.hasNewcomers() && now < preparing.lastNewMillis + WITNESS_MILLIS)) {
       return;
     }
     Optional<Amendment> amendment =
         preparing
             .highest
             .map(Pledge.Vote::amendment)
-            .or(() -> desk.draft(address -> hasWaited && !promises.has(address)));
+            .or(() -> desk.draft(address -> hasWaited && !promises.has(address), mayGrow, descentAfter(promises)));
     if (amendment.isPresent()) {
       enter(
           new Accepting(
               new Pledge.Vote(preparing.ballot, amendment.get()),
               new Quorum(view),
-              desk.givenUp(),
+givenUp,
               desk.grounds(amendment.get())));
     } else {
       phase = new Idle();
       defer();
     }
+  }
+
+  private boolean carries(Quorum answers, Optional<Pledge.Vote> vote, Set<NodeId> givenUp) {
+    boolean grows = vote.filter(it -> it.amendment().addsMembers(view.roster)).isPresent();
+    return answers.isEnough(givenUp) && (!grows || answers.witnesses(givenUp));
+  }
+
+  private Descent descentAfter(Quorum promises) {
+    Descent descent = view.roster.descent();
+    return promises.isBeyondDoubt()
+        ? descent
+        : descent.with(
+            new Descent.Revival(
+                view.roster.number() + 1,
+                view.self.random().nextLong(),
+                !promises.isEnough(Set.of())));
   }
 
   private void defer() {
@@ -177,7 +203,7 @@ final class Proposer {
   }
 
   private Message.Prepare prepareOf(Preparing preparing) {
-    boolean hasQuorum = preparing.promises.isEnough(desk.givenUp());
+    boolean hasQuorum = carries(preparing.promises, preparing.highest, desk.givenUp());
     boolean isHeldUp = !hasQuorum && view.self.now() >= preparing.lastNewMillis + STRAGGLER_MILLIS;
     return new Message.Prepare(
         preparing.ballot, hasQuorum, isHeldUp ? preparing.promises.awaited() : List.of());

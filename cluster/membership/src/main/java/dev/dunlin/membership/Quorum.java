@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
 import java.util.HashSet;
@@ -43,13 +44,25 @@ final class Quorum {
     return answered.contains(address);
   }
 
-  /** It is enough whatever became of the restarted nodes' disks, or there is nobody else to ask. */
+  /** Whether it is enough whatever became of the restarted nodes' disks. */
   boolean isBeyondDoubt() {
-    return outweighs(unsure) || answered.size() == memberCount;
+    return outweighs(unsure);
+  }
+
+  boolean hasAll() {
+    return answered.size() == memberCount;
   }
 
   /**
-   * It is enough if only the blank disks have forgotten, or any minority of the members.
+   * Whether it may add members. Old members that forget a join do not know whom else to ask, so as
+   * many must store it as store an input. Only in a cluster of three is a majority fewer.
+   */
+  boolean witnesses(Set<NodeId> givenUp) {
+    return answered.size() >= Founding.GROUP_SIZE || silent().allMatch(givenUp::contains);
+  }
+
+  /**
+   * It is enough if only the blank disks have forgotten, or any fewer than a majority.
    *
    * @param givenUp members that an operator is removing. What only they know is lost anyway, so the
    *     rest need not wait for them to outweigh the old disks
@@ -58,12 +71,15 @@ final class Quorum {
     if (isBeyondDoubt()) {
       return true;
     }
+    if (hasAll()) {
+      // A majority that has lost its folders may have decided anything, and the rest be outdated.
+      return blank < majority;
+    }
     if (!outweighs(Math.max(1, blank))) {
       return false;
     }
-    // Any number of disks may be old without a shard losing all three, but a majority keeps its
-    // own.
-    int forgetful = Math.min(unsure, memberCount - majority);
+    // Any number of disks may be old without a shard losing all three, but not a majority.
+    int forgetful = Math.min(unsure, majority - 1);
     return silent().filter(node -> !givenUp.contains(node)).count() + forgetful < majority;
   }
 

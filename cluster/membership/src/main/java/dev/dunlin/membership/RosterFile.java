@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RosterFile {
   private static final int FORMAT_VERSION = 1;
-  private static final String PREFIX = "roster-";
+  
   private static final int FRAME_BYTES = 2 * Integer.BYTES;
   private static final int PLEDGES_MAX = 64;
 
@@ -40,14 +40,21 @@ final class RosterFile {
   }
 
   private final Disk disk;
+ private final String prefix;
   private long generation;
   private int pledgeCount;
   private @Nullable Contents contents;
 
   RosterFile(Disk disk, Consumer<String> log) {
+    this(disk, "roster-", log);
+  }
+
+  /** Keeps another roster than the node's own. */
+  RosterFile(Disk disk, String prefix, Consumer<String> log) {
     this.disk = disk;
+    this.prefix = prefix;
     this.generation =
-        files().isEmpty() ? 0 : Long.parseLong(files().getLast().substring(PREFIX.length()));
+        files().isEmpty() ? 0 : Long.parseLong(files().getLast().substring(prefix.length()));
     for (String file : files().reversed()) {
       contents = read(file, log);
       if (contents != null) {
@@ -72,6 +79,11 @@ final class RosterFile {
     next.pledge().write(out);
     append(out);
     disk.sync(() -> files().stream().filter(old -> old.compareTo(file) < 0).forEach(disk::delete));
+  }
+
+  void clear() {
+    contents = null;
+    files().forEach(disk::delete);
   }
 
   Pledge pledge() {
@@ -151,10 +163,10 @@ final class RosterFile {
   }
 
   private List<String> files() {
-    return disk.list().stream().filter(file -> file.matches(PREFIX + "[0-9]{16}")).toList();
+    return disk.list().stream().filter(file -> file.matches(prefix + "[0-9]{16}")).toList();
   }
 
-  private static String name(long generation) {
-    return String.format(Locale.ROOT, "%s%016d", PREFIX, generation);
+  private String name(long generation) {
+    return String.format(Locale.ROOT, "%s%016d", prefix, generation);
   }
 }

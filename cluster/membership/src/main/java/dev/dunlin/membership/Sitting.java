@@ -1,5 +1,7 @@
 package dev.dunlin.membership;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.dunlin.overlay.Member;
 import java.util.List;
 import java.util.Optional;
@@ -10,7 +12,10 @@ final class Sitting {
   /** Petitions that come within this time are looked at together. */
   private static final long REVIEW_MILLIS = 5;
 
-  private static final long CALL_MILLIS = 2_000;
+  /** In real time. {@link Membership#LISTEN_MILLIS} relies on it. */
+  private static final long CALL_MILLIS = 1_000;
+
+  private static final int CALLS_MAX = 16;
 
   /** Spans the gap between one proposer's ballot and the next one's. */
   private static final long AWAITED_MILLIS = 10_000;
@@ -134,12 +139,13 @@ final class Sitting {
 
   /** A node that was away for long may know none of today's members, and could never ask them. */
   private void callAbsentees() {
-    if (view.self.now() - calledMillis >= CALL_MILLIS
-        && view.seat.equals(Optional.of(view.candidates.getFirst()))) {
+    if (view.self.now() - calledMillis >= CALL_MILLIS / Tempo.slowdown(view.candidates.size())
+ && view.seat.equals(Optional.of(view.candidates.getFirst()))) {
       calledMillis = view.self.now();
-      view.candidates.stream()
-          .skip(view.up.size())
-          .forEach(member -> view.sendDirectly(member.address(), new Message.Compare()));
+      List<Member> absent =
+          new ArrayList<>(view.candidates.subList(view.up.size(), view.candidates.size()));
+      Collections.shuffle(absent, view.self.random());
+      absent.stream().limit(CALLS_MAX).forEach(member -> view.sendDirectly(member.address(), new Message.Compare()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
@@ -88,12 +89,17 @@ final class View {
     return roster.members().size() / 2 + 1;
   }
 
+  /** Whether enough members are up to witness a join: see {@link Quorum#witnesses}. */
+  boolean mayGrow() {
+    return roster.members().size() != Founding.GROUP_SIZE || up.size() == Founding.GROUP_SIZE;
+  }
+
   void send(String address, Message.OfRoster message) {
     courier.send(List.of(address), message);
   }
 
   void sendDirectly(String address, Message message) {
-    self.post().accept(address, new Letter(roster.cluster(), roster.number(), message));
+    self.post().accept(address, Letter.under(roster, message));
   }
 
   void sendToAll(Message.OfRoster message) {

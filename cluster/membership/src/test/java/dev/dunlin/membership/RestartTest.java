@@ -78,8 +78,8 @@ class RestartTest {
   @Test
   void newcomersThatLostPowerBeforeTheyStoredTheirSeatAreNotTakenForWiped() {
     for (int seed = 0; seed < 20; seed++) {
-      World world = World.running(seed, 4);
-      List<Host> founders = List.copyOf(world.hosts);
+      World world = World.running(seed, 3);
+ List<Host> founders = List.copyOf(world.hosts);
       List<Host> newcomers =
           List.of(world.addJoiner(founders.getFirst()), world.addJoiner(founders.getFirst()));
       newcomers.forEach(Host::start);
@@ -89,7 +89,6 @@ class RestartTest {
       world.await(10_000, world::isWhole);
 
       List<Host> back = List.of(founders.get(1), newcomers.get(0), newcomers.get(1));
-      founders.getFirst().cutPower();
       back.forEach(Host::cutPower);
       back.get(0).disk.restore(Map.of());
       back.get(1).disk.restore(old.get(0));
@@ -298,7 +297,7 @@ class RestartTest {
 
   @Test
   void aNodeWhoseRosterNamesNobodyLeftIsCalledBack() {
-    World world = World.running(1, 3);
+    World world = World.running(1, 4);
     List<Host> founders = List.copyOf(world.hosts);
     Host sleeper = founders.getFirst();
     sleeper.kill();
@@ -306,7 +305,7 @@ class RestartTest {
       world.addJoiner(founders.getLast()).start();
     }
     world.run(2_000);
-    for (Host leaver : founders.subList(1, 3)) {
+    for (Host leaver : founders.subList(1, 4)) {
       world.hosts.getLast().membership().drain(world.id(leaver));
       world.await(3_000, () -> leaver.isRemoved);
       world.run(100);
@@ -341,7 +340,7 @@ class RestartTest {
     Host host = world.any();
     Roster foreign = World.running(1, 4).newest();
     WireWriter out = new WireWriter();
-    new Letter(foreign.cluster(), 99, new Message.Newest(foreign, false)).write(out);
+    new Letter(foreign.cluster(), 99, 0, new Message.Newest(foreign, false)).write(out);
     host.membership().receive("n:1", new WireReader(out.toBytes()));
     assertThat(host.log.getLast()).contains("another cluster");
     world.assertStill(11_000);

@@ -45,6 +45,9 @@ final class World {
   /** Messages that this picks vanish, and nobody is told. */
   BiPredicate<Host, Message> drops = (_, _) -> false;
 
+  /** Whether a test has gone past the bounds, so that a number may have two rosters. */
+  boolean mayBranch;
+
   int delayMillisMax = 2;
   long now;
   long messageCount;
@@ -197,7 +200,7 @@ final class World {
 
   void adopted(Roster roster) {
     Roster first = rosters.computeIfAbsent(roster.number(), _ -> roster);
-    if (!first.equals(roster)) {
+    if (!first.equals(roster) && !mayBranch) {
       throw new AssertionError("two rosters have the number " + roster.number() + ": " + this);
     }
   }

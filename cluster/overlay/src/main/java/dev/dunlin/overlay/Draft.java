@@ -235,7 +235,8 @@ final class Draft {
         before.places().fitTo(all, before.gridWidth()),
         before.shardsPerNode(),
         histories,
-        before.routing());
+        before.routing(),
+before.descent());
   }
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {

@@ -29,7 +29,8 @@ public record Roster(
     Places places,
     int shardsPerNode,
     Histories histories,
-    long routing) {
+    long routing,
+ Descent descent) {
   /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
@@ -50,7 +51,8 @@ public record Roster(
         Places.of(members, gridWidth),
         shards.size() / Math.max(1, members.size()),
         Histories.FIRST,
-        0);
+0,
+Descent.NONE);
   }
 
   Roster with(List<Shard> termed, long routingTerm) {
@@ -65,7 +67,12 @@ public record Roster(
         places,
         shardsPerNode,
         histories,
-        routingTerm);
+        routingTerm,
+descent);
+  }
+
+  public Roster with(Descent next) {
+    return new Roster(cluster, number, members, shards, gridWidth, standby, nextNodeNumber, places, shardsPerNode, histories, routing, next);
   }
 
   public Optional<Member> member(NodeId id) {

@@ -10,7 +10,10 @@ import java.util.OptionalLong;
 
 /** The binary form of a roster. Equal rosters give equal bytes. */
 public final class RosterCodec {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+
+  /** It has no descent. */
+  private static final int FORMAT_5_VERSION = 3;
 
   /** It has no histories and no terms. */
   private static final int RELEASED_VERSION = 1;
@@ -33,12 +36,14 @@ public final class RosterCodec {
             roster.histories().forks(),
             (fork, to) -> to.writeLong(fork.roster()).writeLong(fork.commonEpoch()))
         .writeLong(roster.histories().pendingSince().orElse(0))
-        .writeLong(roster.routing());
+        .writeLong(roster.routing())
+.writeLong(roster.descent().since())
+.writeList(roster.descent().revivals(), (mark, to) -> to.writeLong(mark.roster()).writeLong(mark.token()).writeBoolean(mark.isForced()));
   }
 
   public static Roster read(WireReader in) {
     int version = in.readInt();
-    if (version != FORMAT_VERSION && version != RELEASED_VERSION) {
+    if (version != FORMAT_VERSION && version != FORMAT_5_VERSION && version != RELEASED_VERSION) {
       throw new MalformedException("a roster has the unknown format version " + version);
     }
     boolean isReleased = version == RELEASED_VERSION;
@@ -53,7 +58,12 @@ public final class RosterCodec {
         new Places(in.readInts(), readNodes(in)),
         in.readInt(),
         isReleased ? Histories.FIRST : readHistories(in),
-        isReleased ? 0 : in.readLong());
+        isReleased ? 0 : in.readLong(),
+version == FORMAT_VERSION ? readDescent(in) : Descent.NONE);
+  }
+
+  private static Descent readDescent(WireReader in) {
+    return new Descent(in.readLong(), in.readList(each -> new Descent.Revival(each.readLong(), each.readLong(), each.readBoolean())));
   }
 
   private static Histories readHistories(WireReader in) {

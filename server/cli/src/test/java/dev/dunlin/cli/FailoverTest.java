@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.bench.support.Jdbc;
@@ -145,9 +146,12 @@ class FailoverTest {
     assertThat(number(0, "SELECT count(*) FROM dunlin.shards WHERE waiting_for IS NOT NULL"))
         .isPositive();
     leave("remove-node", 4, 0).assertFailure("could give up saved inputs");
-    for (int node = 4; node < 6; node++) {
-      Run.dunlin("remove-node", node, "--force", "--connect", address(0)).assertSuccess();
-    }
+    // Either may know of a roster that the others have forgotten, so both go at the same time.
+    CompletableFuture<Run> other =
+        CompletableFuture.supplyAsync(
+            () -> Run.dunlin("remove-node", 4, "--force", "--connect", address(0)));
+    Run.dunlin("remove-node", 5, "--force", "--connect", address(0)).assertSuccess();
+    other.join().assertSuccess();
     awaitSettled(0, 4);
     traffic.check(address(0));
   }

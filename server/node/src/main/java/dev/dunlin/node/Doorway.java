@@ -49,6 +49,7 @@ final class Doorway implements AutoCloseable {
   private volatile Supplier<Answer> introduction;
   private long refusalLoggedNanos = System.nanoTime() - REFUSAL_LOG_NANOS;
   private volatile @Nullable Services services;
+ private volatile @Nullable Address memberCalling;
 
   private record Services(Switchboard links, Consumer<ClientConnection> clients) {}
 
@@ -105,6 +106,11 @@ final class Doorway implements AutoCloseable {
 
   EventLoop loop() {
     return loop;
+  }
+
+  /** The last node that called before this one served, and that has a cluster. */
+  Optional<Address> memberCalling() {
+    return Optional.ofNullable(memberCalling);
   }
 
   void introduceAs(Supplier<Answer> answer) {
@@ -227,11 +233,20 @@ final class Doorway implements AutoCloseable {
       Greeting greeting;
       try {
         greeting = Greeting.read(body);
-      } catch (MalformedException e) {
+        if (greeting instanceof Greeting.Link && services == null) {
+          memberCalling = Address.parse(greeting.from());
+        }
+      } catch (MalformedException | IllegalArgumentException e) {
         refuse(context, String.valueOf(e.getMessage()));
         return;
       }
       Services ready = services;
+      if (memberCalling != null && introduction.get() instanceof Answer.Founder) {
+        // It has a cluster to join, and must not help to found another.
+        answered = true;
+        context.close();
+        return;
+      }
       if (!(greeting instanceof Greeting.Link link) || ready == null) {
         answerAndClose(context, introduction.get());
         return;

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import dev.dunlin.membership.Membership;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.MalformedException;
@@ -32,7 +33,8 @@ import java.util.stream.Stream;
  * in alike.
  *
  * <p>Otherwise the founder with the lowest address makes the first roster, once every founder has
- * said that it has none. It names the cluster at random, so that an earlier cluster at the same
+ * said that it has none, and has listened for long enough to be called by a cluster that counts it
+ * as a member. It names the cluster at random, so that an earlier cluster at the same
  * addresses can never be taken for this one.
  */
 final class Entrance {
@@ -79,7 +81,9 @@ final class Entrance {
   }
 
   /** Waits for as long as it takes. */
-  Identity enter(Optional<Tls> tls, EventLoop loop) throws InterruptedException {
+  Identity enter(Optional<Tls> tls, Doorway doorway) throws InterruptedException {
+ EventLoop loop = doorway.loop();
+ boolean haveListened = false;
     Greeting.Question question = new Greeting.Question(options.advertise().toString());
     Map<Address, Answer.Founder> heard = new HashMap<>();
     Map<Address, String> missing = new TreeMap<>();
@@ -88,7 +92,12 @@ final class Entrance {
     while (true) {
       missing.clear();
       heard.put(options.advertise(), own);
-      List<Address> due = toAsk().stream().filter(address -> !heard.containsKey(address)).toList();
+      List<Address> due =
+          Stream.concat(
+                  doorway.memberCalling().stream(),
+                  toAsk().stream().filter(address -> !heard.containsKey(address)))
+              .distinct()
+              .toList();
       List<FutureTask<Answer>> answers =
           due.stream()
               .map(address -> new FutureTask<>(() -> Inquiry.ask(address, question, tls, loop)))
@@ -123,7 +132,18 @@ final class Entrance {
             .removeIf(other -> !other.getValue().founders().contains(other.getKey().toString()));
         checkAgreement(heard, missing.isEmpty());
         if (heard.size() == listed.size() && listed.getFirst().equals(options.advertise())) {
-          return identityIn(found(heard));
+          if (!haveListened) {
+            // Founders that have all lost their folders look just like new ones.
+            Thread.sleep(Membership.LISTEN_MILLIS);
+            haveListened = true;
+            heard.clear();
+            continue;
+          }
+          if (doorway.memberCalling().isEmpty()) {
+            return identityIn(found(heard));
+          }
+        } else {
+          haveListened = false;
         }
       }
       if (System.nanoTime() - lastNotice > NOTICE_EVERY.toNanos()) {

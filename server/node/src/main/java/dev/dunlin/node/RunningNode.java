@@ -174,7 +174,7 @@ public final class RunningNode implements AutoCloseable {
     Answer introduction =
         stored.isPresent() ? new Answer.Founded(stored.get().first()) : entrance.introduction();
     Doorway doorway = keep(new Doorway(options.listen(), tls, introduction));
-    Identity identity = stored.isPresent() ? stored.get() : entrance.enter(tls, doorway.loop());
+    Identity identity = stored.isPresent() ? stored.get() : entrance.enter(tls, doorway);
     if (stored.isEmpty()) {
       entrance.checkOptions(identity);
       folder.writeIdentity(identity);

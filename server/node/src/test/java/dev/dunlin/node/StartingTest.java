@@ -64,6 +64,32 @@ class StartingTest {
   }
 
   @Test
+  void emptyFoundersJoinTheClusterThatCallsOneOfThem() throws Exception {
+    List<Address> all = Address.freeLoopbackRange(7);
+    List<Address> founders = all.subList(0, 3);
+    List<RunningNode> nodes = new ArrayList<>();
+    try {
+      nodes.addAll(startTogether("first", all, all));
+      long cluster = nodes.getFirst().database().status().roster().cluster();
+      Database witness = nodes.getLast().database();
+      while (!witness.status().ready()) {
+        Thread.sleep(5);
+      }
+      nodes.subList(0, 3).forEach(RunningNode::close);
+
+      nodes.addAll(startTogether("second", founders, founders));
+      for (RunningNode founder : nodes.subList(7, 10)) {
+        while (founder.database().status().roster().number() == 0) {
+          Thread.sleep(5);
+        }
+        assertThat(founder.database().status().roster().cluster()).isEqualTo(cluster);
+      }
+    } finally {
+      nodes.forEach(RunningNode::close);
+    }
+  }
+
+  @Test
   void foundersThatDisagreeAreToldAboutWhat() {
     List<Address> all = Address.freeLoopbackRange(4);
     NodeOptions options = options("n", all.getFirst(), all.subList(0, 3), "");
@@ -144,6 +170,16 @@ class StartingTest {
         Optional.empty(),
         List.of(),
         Settings.DEFAULT);
+  }
+
+  private List<RunningNode> startTogether(String folders, List<Address> some, List<Address> join) {
+    List<Future<RunningNode>> starts = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Address address : some) {
+        starts.add(threads.submit(() -> start(options(folders + address.port(), address, join, ""))));
+      }
+    }
+    return starts.stream().map(Future::resultNow).toList();
   }
 
   private static RunningNode start(NodeOptions options) throws IOException, InterruptedException {

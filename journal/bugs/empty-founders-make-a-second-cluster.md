@@ -1,0 +1,16 @@
+# Empty founders make a second cluster
+
+**Found by** an independent tester (a model) of durability, and by one who went through the journal's admitted gaps.
+
+**How it showed.** The three founders of a grown cluster were started with empty folders and their old `--join`. They founded a new cluster at the live one's addresses, and acknowledged writes.
+
+**Cause.** `Entrance` founded as soon as all listed nodes were blank. The live cluster called them, but a node with no identity turned those calls away.
+
+**Fix.** A blank node that is called by a member of some cluster joins that cluster, and answers no founder from then on. The first founder waits 1.2 s once all are there, and then asks them all again.
+A cluster calls its absent members every second.
+
+**Test.** `StartingTest.emptyFoundersJoinTheClusterThatCallsOneOfThem`.
+
+**Cost.** A founding takes 1.2 s longer.
+
+**Left.** Blank founders that no member can reach are in the same state as at a first start. Only an explicit order to found could tell the two apart.
