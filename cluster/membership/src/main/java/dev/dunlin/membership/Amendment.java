@@ -85,7 +85,7 @@ record Amendment(Roster changed, List<NodeId> left) {
         roster.shardsPerNode(),
         roster.histories(),
         roster.routing(),
-roster.descent());
+        roster.descent());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

@@ -1,7 +1,7 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Descent;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Descent;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Member;
 import java.util.LinkedHashMap;
@@ -125,7 +125,8 @@ final class Desk {
   }
 
   boolean hasNewcomers() {
-    return view.mayGrow() && filed.keySet().stream().anyMatch(from -> view.memberAt(from).isEmpty());
+    return view.mayGrow()
+        && filed.keySet().stream().anyMatch(from -> view.memberAt(from).isEmpty());
   }
 
   Optional<Amendment> draft(Predicate<String> isAbsent, boolean mayGrow, Descent descent) {
@@ -133,7 +134,7 @@ final class Desk {
         view.up.stream().filter(member -> isAbsent.test(member.address())).map(Member::id).toList();
     return drafter
         .draft(view.roster, evidence(mayGrow), absent)
-.map(next -> Amendment.between(view.roster, next.with(descent)));
+        .map(next -> Amendment.between(view.roster, next.with(descent)));
   }
 
   /** Why an amendment marks members down, as far as this desk knows. */

@@ -1,10 +1,10 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Roster;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.RosterCodec;
 
 /**
@@ -89,7 +89,8 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
     if (version != FORMAT_VERSION) {
       throw new MalformedException("it has the unknown format version " + version);
     }
-    return new Letter(in.readLong(), in.readLong(), in.readLong(), readMessage(in.readEnum(Kind.class), in));
+    return new Letter(
+        in.readLong(), in.readLong(), in.readLong(), readMessage(in.readEnum(Kind.class), in));
   }
 
   private static Message.OfRoster readRelayed(WireReader in) {

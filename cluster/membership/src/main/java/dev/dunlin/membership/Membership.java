@@ -1,6 +1,5 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Descent;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Loop;
@@ -11,6 +10,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.overlay.Awaited;
+import dev.dunlin.overlay.Descent;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
@@ -73,7 +73,7 @@ public final class Membership {
   private final Outbox out;
   private final RosterFile file;
   private final Rival rival;
- private final Drafter drafter;
+  private final Drafter drafter;
   private final Watch watch;
   private final Petitioner petitioner;
 
@@ -81,7 +81,10 @@ public final class Membership {
   private @Nullable Contact contact;
   private @Nullable Runnable onHandedOver;
 
-  /** Its disk is from before it joined, or from the founding. That is an old copy at worst, and not a wiped one. */
+  /**
+   * Its disk is from before it joined, or from the founding. That is an old copy at worst, and not
+   * a wiped one.
+   */
   private boolean startedAsNewcomer;
 
   private boolean wasNamed;
@@ -113,7 +116,7 @@ public final class Membership {
     self = new Self(origin, process, tempo, random, this::post);
     file = new RosterFile(disk, out::log);
     rival = new Rival(disk, out::log);
- drafter = new Drafter(placement);
+    drafter = new Drafter(placement);
     watch = new Watch(self);
     petitioner = new Petitioner(self, watch);
   }
@@ -144,7 +147,7 @@ public final class Membership {
     }
     Roster salvaged = Placement.salvage(stored.roster(), force, survivors.toArray(NodeId[]::new));
     new Rival(disk, _ -> {}).forget();
- file.replace(new RosterFile.Contents(salvaged, false, stored.member(), Pledge.NONE));
+    file.replace(new RosterFile.Contents(salvaged, false, stored.member(), Pledge.NONE));
     return salvaged;
   }
 
@@ -153,14 +156,14 @@ public final class Membership {
     startedAsNewcomer =
         file.contents()
             .map(RosterFile.Contents::roster)
-.filter(stored -> stored.number() == 1 || stored.memberAt(self.address()).isEmpty())
+            .filter(stored -> stored.number() == 1 || stored.memberAt(self.address()).isEmpty())
             .isPresent();
     file.contents()
         .ifPresentOrElse(
             stored -> adopt(stored.roster(), stored.isInterim(), stored.pledge()),
             () -> self.origin().founding().ifPresent(first -> adopt(first, false, Pledge.NONE)));
- rival.known().ifPresent(this::standAside);
- tick();
+    rival.known().ifPresent(this::standAside);
+    tick();
   }
 
   /** Throws {@link MalformedException}, having changed nothing, if the message cannot be read. */
@@ -242,7 +245,9 @@ public final class Membership {
 
   /** Whether a roster has named this process, and the newest does not. */
   boolean isVotedOut() {
-    return wasNamed && sitting != null && (sitting.view.seat.isEmpty() || rival.known().isPresent());
+    return wasNamed
+        && sitting != null
+        && (sitting.view.seat.isEmpty() || rival.known().isPresent());
   }
 
   /** The members whose silence keeps restarted nodes from deciding a roster. */
@@ -297,7 +302,7 @@ public final class Membership {
     }
     self.loop().schedule(TICK_MILLIS, this::tick);
     if (sitting != null && rival.known().isEmpty()) {
- watch.tick(sitting.view);
+      watch.tick(sitting.view);
       sitting.advance();
     }
     long now = self.now();
@@ -493,7 +498,9 @@ public final class Membership {
   private void send(String address, Message message) {
     post(
         address,
-        sitting == null ? new Letter(0, 0, 0, message) : Letter.under(sitting.view.roster, message));
+        sitting == null
+            ? new Letter(0, 0, 0, message)
+            : Letter.under(sitting.view.roster, message));
   }
 
   private void post(String address, Letter letter) {

@@ -1,7 +1,7 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Descent;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Descent;
 import dev.dunlin.overlay.Member;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,7 +131,7 @@ final class Proposer {
   private void proposeIfReady(Preparing preparing) {
     Quorum promises = preparing.promises;
     Set<NodeId> givenUp = desk.givenUp();
- if (!carries(promises, preparing.highest, givenUp)) {
+    if (!carries(promises, preparing.highest, givenUp)) {
       return;
     }
     long now = view.self.now();
@@ -143,21 +143,25 @@ final class Proposer {
     boolean listens = !promises.isBeyondDoubt() && view.roster.number() > 1;
     if (now < preparing.enoughMillis + desk.secondThoughtsMillis()
         || (hasWaited && now < preparing.lastNewMillis + stragglerMillis)
-|| (listens && now < view.adoptedMillis + Membership.LISTEN_MILLIS)
-|| (!mayGrow && desk.hasNewcomers() && now < preparing.lastNewMillis + WITNESS_MILLIS)) {
+        || (listens && now < view.adoptedMillis + Membership.LISTEN_MILLIS)
+        || (!mayGrow && desk.hasNewcomers() && now < preparing.lastNewMillis + WITNESS_MILLIS)) {
       return;
     }
     Optional<Amendment> amendment =
         preparing
             .highest
             .map(Pledge.Vote::amendment)
-            .or(() -> desk.draft(address -> hasWaited && !promises.has(address), mayGrow, descentAfter(promises)));
+            .or(() ->
+                desk.draft(
+                    address -> hasWaited && !promises.has(address),
+                    mayGrow,
+                    descentAfter(promises)));
     if (amendment.isPresent()) {
       enter(
           new Accepting(
               new Pledge.Vote(preparing.ballot, amendment.get()),
               new Quorum(view),
-givenUp,
+              givenUp,
               desk.grounds(amendment.get())));
     } else {
       phase = new Idle();

@@ -1,7 +1,7 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Founding;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import java.util.HashSet;
 import java.util.List;

@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 
 /**
  * The roster of another branch, to which this node's has yielded. Each branch may have saved inputs
- * that the other lacks, so only an operator can choose. Until then the node takes no part in either,
- * also after a restart, and changes none of its data.
+ * that the other lacks, so only an operator can choose. Until then the node takes no part in
+ * either, also after a restart, and changes none of its data.
  */
 final class Rival {
   private static final int NAMES_MAX = 8;

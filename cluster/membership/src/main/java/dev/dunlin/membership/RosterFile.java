@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RosterFile {
   private static final int FORMAT_VERSION = 1;
-  
+
   private static final int FRAME_BYTES = 2 * Integer.BYTES;
   private static final int PLEDGES_MAX = 64;
 
@@ -40,7 +40,7 @@ final class RosterFile {
   }
 
   private final Disk disk;
- private final String prefix;
+  private final String prefix;
   private long generation;
   private int pledgeCount;
   private @Nullable Contents contents;

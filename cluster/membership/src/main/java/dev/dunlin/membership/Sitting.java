@@ -1,8 +1,8 @@
 package dev.dunlin.membership;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.dunlin.overlay.Member;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -140,12 +140,14 @@ final class Sitting {
   /** A node that was away for long may know none of today's members, and could never ask them. */
   private void callAbsentees() {
     if (view.self.now() - calledMillis >= CALL_MILLIS / Tempo.slowdown(view.candidates.size())
- && view.seat.equals(Optional.of(view.candidates.getFirst()))) {
+        && view.seat.equals(Optional.of(view.candidates.getFirst()))) {
       calledMillis = view.self.now();
       List<Member> absent =
           new ArrayList<>(view.candidates.subList(view.up.size(), view.candidates.size()));
       Collections.shuffle(absent, view.self.random());
-      absent.stream().limit(CALLS_MAX).forEach(member -> view.sendDirectly(member.address(), new Message.Compare()));
+      absent.stream()
+          .limit(CALLS_MAX)
+          .forEach(member -> view.sendDirectly(member.address(), new Message.Compare()));
     }
   }
 

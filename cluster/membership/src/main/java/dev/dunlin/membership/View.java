@@ -1,8 +1,8 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Founding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import java.util.Comparator;

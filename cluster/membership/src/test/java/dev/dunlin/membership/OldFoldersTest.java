@@ -1,17 +1,16 @@
 package dev.dunlin.membership;
 
-import java.util.ArrayList;
-import dev.dunlin.overlay.Placement;
-import dev.dunlin.overlay.Origin;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Origin;
+import dev.dunlin.overlay.Placement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,12 +51,13 @@ class OldFoldersTest {
     List<Host> deaf = new ArrayList<>();
     world.drops =
         (to, message) ->
-            message instanceof Message.Accept && (deaf.isEmpty() ? deaf.add(to) : deaf.contains(to));
+            message instanceof Message.Accept
+                && (deaf.isEmpty() ? deaf.add(to) : deaf.contains(to));
     Host joiner = world.addJoiner(world.hosts.getFirst());
     joiner.start();
     world.await(5_000, () -> !deaf.isEmpty());
- Host third = deaf.getFirst();
- NodeId thirdId = world.id(third);
+    Host third = deaf.getFirst();
+    NodeId thirdId = world.id(third);
     third.cutPower();
     world.assertStill(20_000);
     assertThat(founders.stream().filter(Host::isRunning).toList().getFirst().membership().awaited())
@@ -146,8 +146,9 @@ class OldFoldersTest {
   }
 
   @Test
-  void salvageLetsARevivedBranchGoOn() { World world = World.running(1, 3);
- world.placement = Placement::next;
+  void salvageLetsARevivedBranchGoOn() {
+    World world = World.running(1, 3);
+    world.placement = Placement::next;
     List<Host> founders = List.copyOf(world.hosts);
     branch(world, 0);
     world.heal();
@@ -203,10 +204,14 @@ class OldFoldersTest {
     for (Host host : hosts) {
       host.kill();
       host.disk.restore(copies.getOrDefault(host, Map.of()));
-      host.origin = new Origin(host.address, host.origin.machine(), "", Optional.empty(), List.of("n:0", "n:1", "n:2"));
+      host.origin =
+          new Origin(
+              host.address,
+              host.origin.machine(),
+              "",
+              Optional.empty(),
+              List.of("n:0", "n:1", "n:2"));
     }
     hosts.forEach(Host::start);
   }
-
-  
 }

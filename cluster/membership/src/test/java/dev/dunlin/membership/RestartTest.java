@@ -79,7 +79,7 @@ class RestartTest {
   void newcomersThatLostPowerBeforeTheyStoredTheirSeatAreNotTakenForWiped() {
     for (int seed = 0; seed < 20; seed++) {
       World world = World.running(seed, 3);
- List<Host> founders = List.copyOf(world.hosts);
+      List<Host> founders = List.copyOf(world.hosts);
       List<Host> newcomers =
           List.of(world.addJoiner(founders.getFirst()), world.addJoiner(founders.getFirst()));
       newcomers.forEach(Host::start);

@@ -236,7 +236,7 @@ final class Draft {
         before.shardsPerNode(),
         histories,
         before.routing(),
-before.descent());
+        before.descent());
   }
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {

@@ -86,7 +86,8 @@ public final class Placement {
     }
     long number = roster.number() + SALVAGE_JUMP;
     draft.histories = draft.histories.beginIn(number);
-    return Terms.assign(roster, draft.build(number), List.of()).with(new Descent(number, List.of()));
+    return Terms.assign(roster, draft.build(number), List.of())
+        .with(new Descent(number, List.of()));
   }
 
   /** Returns the members whose process has ended, whether or not another has taken its place. */

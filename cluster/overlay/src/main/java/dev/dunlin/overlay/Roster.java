@@ -30,7 +30,7 @@ public record Roster(
     int shardsPerNode,
     Histories histories,
     long routing,
- Descent descent) {
+    Descent descent) {
   /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
@@ -51,8 +51,8 @@ public record Roster(
         Places.of(members, gridWidth),
         shards.size() / Math.max(1, members.size()),
         Histories.FIRST,
-0,
-Descent.NONE);
+        0,
+        Descent.NONE);
   }
 
   Roster with(List<Shard> termed, long routingTerm) {
@@ -68,11 +68,23 @@ Descent.NONE);
         shardsPerNode,
         histories,
         routingTerm,
-descent);
+        descent);
   }
 
   public Roster with(Descent next) {
-    return new Roster(cluster, number, members, shards, gridWidth, standby, nextNodeNumber, places, shardsPerNode, histories, routing, next);
+    return new Roster(
+        cluster,
+        number,
+        members,
+        shards,
+        gridWidth,
+        standby,
+        nextNodeNumber,
+        places,
+        shardsPerNode,
+        histories,
+        routing,
+        next);
   }
 
   public Optional<Member> member(NodeId id) {

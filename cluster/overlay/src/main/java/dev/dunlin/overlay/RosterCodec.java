@@ -37,8 +37,11 @@ public final class RosterCodec {
             (fork, to) -> to.writeLong(fork.roster()).writeLong(fork.commonEpoch()))
         .writeLong(roster.histories().pendingSince().orElse(0))
         .writeLong(roster.routing())
-.writeLong(roster.descent().since())
-.writeList(roster.descent().revivals(), (mark, to) -> to.writeLong(mark.roster()).writeLong(mark.token()).writeBoolean(mark.isForced()));
+        .writeLong(roster.descent().since())
+        .writeList(
+            roster.descent().revivals(),
+            (mark, to) ->
+                to.writeLong(mark.roster()).writeLong(mark.token()).writeBoolean(mark.isForced()));
   }
 
   public static Roster read(WireReader in) {
@@ -59,11 +62,14 @@ public final class RosterCodec {
         in.readInt(),
         isReleased ? Histories.FIRST : readHistories(in),
         isReleased ? 0 : in.readLong(),
-version == FORMAT_VERSION ? readDescent(in) : Descent.NONE);
+        version == FORMAT_VERSION ? readDescent(in) : Descent.NONE);
   }
 
   private static Descent readDescent(WireReader in) {
-    return new Descent(in.readLong(), in.readList(each -> new Descent.Revival(each.readLong(), each.readLong(), each.readBoolean())));
+    return new Descent(
+        in.readLong(),
+        in.readList(
+            each -> new Descent.Revival(each.readLong(), each.readLong(), each.readBoolean())));
   }
 
   private static Histories readHistories(WireReader in) {

@@ -49,7 +49,7 @@ final class Doorway implements AutoCloseable {
   private volatile Supplier<Answer> introduction;
   private long refusalLoggedNanos = System.nanoTime() - REFUSAL_LOG_NANOS;
   private volatile @Nullable Services services;
- private volatile @Nullable Address memberCalling;
+  private volatile @Nullable Address memberCalling;
 
   private record Services(Switchboard links, Consumer<ClientConnection> clients) {}
 

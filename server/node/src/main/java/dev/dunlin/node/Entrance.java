@@ -1,10 +1,10 @@
 package dev.dunlin.node;
 
-import dev.dunlin.membership.Membership;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.membership.Membership;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
@@ -34,8 +34,8 @@ import java.util.stream.Stream;
  *
  * <p>Otherwise the founder with the lowest address makes the first roster, once every founder has
  * said that it has none, and has listened for long enough to be called by a cluster that counts it
- * as a member. It names the cluster at random, so that an earlier cluster at the same
- * addresses can never be taken for this one.
+ * as a member. It names the cluster at random, so that an earlier cluster at the same addresses can
+ * never be taken for this one.
  */
 final class Entrance {
   private static final System.Logger LOG = System.getLogger(Entrance.class.getName());
@@ -82,8 +82,8 @@ final class Entrance {
 
   /** Waits for as long as it takes. */
   Identity enter(Optional<Tls> tls, Doorway doorway) throws InterruptedException {
- EventLoop loop = doorway.loop();
- boolean haveListened = false;
+    EventLoop loop = doorway.loop();
+    boolean haveListened = false;
     Greeting.Question question = new Greeting.Question(options.advertise().toString());
     Map<Address, Answer.Founder> heard = new HashMap<>();
     Map<Address, String> missing = new TreeMap<>();

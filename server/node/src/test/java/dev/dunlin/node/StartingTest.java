@@ -176,7 +176,8 @@ class StartingTest {
     List<Future<RunningNode>> starts = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Address address : some) {
-        starts.add(threads.submit(() -> start(options(folders + address.port(), address, join, ""))));
+        starts.add(
+            threads.submit(() -> start(options(folders + address.port(), address, join, ""))));
       }
     }
     return starts.stream().map(Future::resultNow).toList();

@@ -307,7 +307,7 @@ class FaultCasesTest {
   }
 
   private static void remove(Stage stage, NodeId node) {
-    stage.cluster.processes().forEach(process -> process.database().remove(node, true));
+    stage.cluster.processes().forEach(process -> process.database().remove(node, false));
   }
 
   /** What it has sent is lost with it, and a node that has left is switched off. */
@@ -327,9 +327,14 @@ class FaultCasesTest {
     stage.cluster.retire(first.machine(), Cluster.Ending.POWER_OFF);
     stage.cluster.retire(left, Cluster.Ending.POWER_OFF);
     stage.cluster.addMachine();
+    // The two that are left must decide this alone, and only then may the new node join.
+    assertThat(
+            stage.scheduler.runUntil(
+                () -> !rosters.newest().member(id).orElseThrow().isUp(), 10 * SECOND))
+        .isTrue();
+    remove(stage, id);
     stage.awaitServiceWithout(first.machine());
     stage.cluster.network().free(split);
-    remove(stage, id);
   }
 
   private static void play(Consumer<Stage> script) {
