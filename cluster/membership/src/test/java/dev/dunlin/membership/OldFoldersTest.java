@@ -27,7 +27,7 @@ class OldFoldersTest {
       Host away = world.hosts.getLast();
       Host asked = world.hosts.getFirst();
       away.cutPower();
-      world.run(seed % 2 * 5_000);
+      world.run(seed % 2 * 5_000L);
       Host joiner = world.addJoiner(asked);
       joiner.start();
       world.run(20_000);
