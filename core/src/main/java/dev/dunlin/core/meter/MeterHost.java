@@ -71,6 +71,11 @@ public class MeterHost {
     return recentBytesMax;
   }
 
+  /** How much of one relation's version a shard may send to subscribers unasked. */
+  public long pushBytesMax(long usualBytes) {
+    return usualBytes;
+  }
+
   /**
    * Tells the node's other shards what a meter has stopped, so that they need not find it out too.
    */

@@ -60,14 +60,6 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
     return marks != null && IntStream.range(0, marks.length).anyMatch(row -> marks[row] == halted);
   }
 
-  /** For a subscriber who is given the sign, and hears of no reason. */
-  public static SqlException halted(String view) {
-    return new SqlException(
-            SqlState.SUSPENDED,
-            "materialized view \"%s\" was suspended, and lacks its next changes".formatted(view))
-        .withDetail("Once dunlin.queries shows it as live, subscribe anew.");
-  }
-
   /** What the view's readers are told. */
   public SqlException error(String view) {
     return new SqlException(

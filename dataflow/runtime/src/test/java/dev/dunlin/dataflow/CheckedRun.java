@@ -141,6 +141,16 @@ final class CheckedRun implements FakeCluster.Observer {
         tell(each -> each.moveCursor(scan.operator(), to));
       }
     }
+    open();
+  }
+
+  /** Runs to the end of an epoch in which no scan moves. */
+  void epochWithNoStep() {
+    open();
+    cluster.settle();
+  }
+
+  private void open() {
     Set<RelationId> watched = new HashSet<>();
     Map<RelationId, List<Batch>> expected = new TreeMap<>();
     for (Relation.View view : views.values()) {

@@ -91,6 +91,24 @@ class HotKeysTest {
   }
 
   @Test
+  void aViewThatReadsOneMoreColumnOfTheSmallSideRevisesNoRowOfTheJoin() {
+    run.buildSlowly(T);
+    add("SELECT t.id, u.b FROM t JOIN u ON u.id = t.a");
+    fillKeys();
+    run.change(T, rows(5 * EPOCH_ROWS, 0));
+    run.finish();
+    long before = run.cluster().rowsOf(join());
+
+    add("SELECT u.s, count(*) FROM t JOIN u ON u.id = t.a GROUP BY 1");
+    run.epochWithNoStep();
+
+    assertThat(run.cluster().rowsOf(join()) - before)
+        .as("rows taken and given")
+        .isLessThanOrEqualTo(2L * KEYS * SHARDS);
+    assertThat(run.finish()).isPositive();
+  }
+
+  @Test
   void onlyTheRowsSinceTheSmallSideStoppedGrowingSpeakForCopies() {
     add(TOTALS);
     fillKeys();

@@ -97,7 +97,7 @@ final class Rebuilds {
     }
     retries.keySet().retainAll(builds);
     answered.keySet().retainAll(builds);
-    stride.setCareful(!retries.isEmpty());
+    stride.setFloods(retries.values().stream().reduce(0, Math::max));
   }
 
   /** The latest passing suspension among the views of a build. */

@@ -46,6 +46,12 @@ final class Stride {
 
   private static final double GROWTH_MAX = 8;
 
+  /** Each flood of a build makes its steps so many times smaller. */
+  private static final double SHRINKING = 3;
+
+  /** How much of what earlier steps have cost still counts after the next. */
+  private static final double KEPT_PART = 0.75;
+
   /** Nothing says beforehand how wide a table's rows are, or how many views take each. */
   private static final double FIRST_ROWS = 32;
 
@@ -67,8 +73,10 @@ final class Stride {
   private double rowsMax = Double.POSITIVE_INFINITY;
 
   private double lastRows;
+  private double weighedRows;
+  private double weighedLoad;
   private long weighedEpoch;
-  private boolean isCareful;
+  private int floods;
 
   private Map<Integer, Long> ends = Map.of();
   private List<BuildOrder.Move> unapplied = List.of();
@@ -115,11 +123,12 @@ final class Stride {
   }
 
   /**
-   * While it is careful, a scan starts with one row, and only the smallest moves. A join then has
-   * all of its small side before the large one comes, so that no row brings millions of others.
+   * Takes how often a build under way has had to start over. After the first time, a scan starts
+   * with one row, and only the smallest moves. A join then has all of its small side before the
+   * large one comes, so that no row brings millions of others.
    */
-  void setCareful(boolean careful) {
-    isCareful = careful;
+  void setFloods(int count) {
+    floods = count;
   }
 
   /** Takes what the last step has cost some shards. */
@@ -129,16 +138,20 @@ final class Stride {
         .max(Comparator.comparingDouble(Survey.ScanStep::load))
         .ifPresent(step -> {
           weighedEpoch = step.epoch();
-          double fitting = step.load() > 0 ? lastRows * LOAD_MAX / step.load() : Double.MAX_VALUE;
-          // A few rows say little about many.
-          rowsMax = Math.max(1, Math.min(fitting, GROWTH_MAX * Math.max(1, lastRows)));
+          // One step may have had few rows on this node by chance, and a few say little about many.
+          weighedRows = KEPT_PART * weighedRows + lastRows;
+          weighedLoad = KEPT_PART * weighedLoad + step.load();
+          double fitting =
+              weighedLoad > 0 ? weighedRows * LOAD_MAX / weighedLoad : Double.MAX_VALUE;
+          double grown = GROWTH_MAX * Math.max(1, lastRows);
+          rowsMax = Math.max(1, Math.min(fitting / Math.pow(SHRINKING, floods), grown));
         });
   }
 
   /** The next step. {@code tableRows} are those of one shard. */
   List<BuildOrder.Move> step(List<Scan> all, Map<RelationId, Long> tableRows) {
     List<Scan> scans =
-        isCareful
+        floods > 0
             ? all.stream().min(Comparator.comparingLong(scan -> rowsOf(scan, tableRows))).stream()
                 .toList()
             : all;
@@ -147,7 +160,9 @@ final class Stride {
       if (scan.end() > ends.getOrDefault(scan.operator(), 0L)) {
         scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : FIRST_SCALE);
         scaleMin = FIRST_SCALE;
-        rowsMax = isCareful ? 1 : Math.min(rowsMax, FIRST_ROWS);
+        rowsMax = floods > 0 ? 1 : Math.min(rowsMax, FIRST_ROWS);
+        weighedRows = 0;
+        weighedLoad = 0;
       }
     }
     scale = Math.clamp(scale, amplified ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);

@@ -41,7 +41,11 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Definitions {
   private record Pending(
-      long hash, Bytes command, long startedAtMillis, CompletableFuture<Database.Defined> result) {}
+      long hash,
+      Bytes command,
+      long weight,
+      long startedAtMillis,
+      CompletableFuture<Database.Defined> result) {}
 
   private final Desk desk;
   private final Gathers gathers;
@@ -51,6 +55,7 @@ final class Definitions {
   private final Set<Long> building = new LinkedHashSet<>();
 
   private final Set<Long> starved = new HashSet<>();
+  private final CatalogWeight catalogWeight = new CatalogWeight();
 
   Definitions(Desk desk, Gathers gathers) {
     this.desk = desk;
@@ -104,6 +109,18 @@ final class Definitions {
       result.completeExceptionally(diskFull());
       return;
     }
+    long weight = CatalogWeight.of(definition);
+    try {
+      if (weight > 0) {
+        catalogWeight.checkRoomFor(
+            weight + pending.values().stream().mapToLong(Pending::weight).sum(),
+            desk.rules(),
+            desk.memory.heapBytes());
+      }
+    } catch (SqlException error) {
+      result.completeExceptionally(error);
+      return;
+    }
     String name =
         switch (definition) {
           case Definition.Create create -> create.relation().name();
@@ -116,7 +133,8 @@ final class Definitions {
           case Definition.Drop drop -> drop.names().getFirst();
         };
     Pending entry =
-        new Pending(Hashing.combine(0, Hashing.word(name)), command, desk.nowMillis(), result);
+        new Pending(
+            Hashing.combine(0, Hashing.word(name)), command, weight, desk.nowMillis(), result);
     pending.put(ticket, entry);
     if (builds) {
       building.add(ticket);
@@ -132,7 +150,7 @@ final class Definitions {
         return entry;
       }
       Bytes command = new Bytes(new Command.Build(new BuildOrder.Cancel(ticket)).encode());
-      Pending canceled = new Pending(entry.hash(), command, entry.startedAtMillis(), result);
+      Pending canceled = new Pending(entry.hash(), command, 0, entry.startedAtMillis(), result);
       send(canceled);
       return canceled;
     });

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.message.FeedParcels;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Violations;
@@ -158,8 +159,13 @@ final class Feed {
 
   private void give(List<Tagged> changes) {
     version++;
+    boolean areTooMany = FeedParcels.areTooMany(changes);
     for (Subscriber subscriber : subscribers) {
-      subscriber.version(version, changes);
+      if (areTooMany) {
+        subscriber.missLarge(version);
+      } else {
+        subscriber.version(version, changes);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
@@ -32,14 +33,15 @@ final class Outlet implements Subscription {
     SWITCH
   }
 
-  /** {@code rows} is null for a version with no changes. */
+  /** {@code rows} is null for a version with no changes. Unless it is whole, more of it follows. */
   private record Version(
       long number,
       int queryVersion,
       Cause cause,
       ChangeOp removal,
       @Nullable List<Tagged> rows,
-      long bytes) {}
+      long bytes,
+      boolean isWhole) {}
 
   private static final long BEHIND_BYTES_MAX = 64L << 20;
 
@@ -131,6 +133,21 @@ final class Outlet implements Subscription {
 
   synchronized void add(
       long version, int queryVersion, Cause cause, @Nullable List<Tagged> rows, long rowBytes) {
+    add(version, queryVersion, cause, rows, rowBytes, true);
+  }
+
+  /** Adds all changes of some keys in a version, whose last ones come by {@link #add}. */
+  synchronized void addSlice(long version, int queryVersion, Cause cause, List<Tagged> rows) {
+    add(version, queryVersion, cause, rows, 0, false);
+  }
+
+  private synchronized void add(
+      long version,
+      int queryVersion,
+      Cause cause,
+      @Nullable List<Tagged> rows,
+      long rowBytes,
+      boolean isWhole) {
     if (end != null || isHalted) {
       return;
     }
@@ -149,7 +166,8 @@ final class Outlet implements Subscription {
             cause,
             expires ? ChangeOp.EXPIRE : ChangeOp.DELETE,
             rows,
-            rowBytes));
+            rowBytes,
+            isWhole));
     bytes += rowBytes;
     if (rows == null && progressGapMillis > 0) {
       long nowMillis = desk.nowMillis();
@@ -214,8 +232,8 @@ final class Outlet implements Subscription {
       } else {
         Runnable pairing =
             Desk.completing(
-                unlessHalted(waiting),
-                () -> pair(version, rows.stream().map(Tagged::rows).toList(), true));
+                unlessHalted(waiting, version),
+                () -> pair(version, rows.stream().map(Tagged::rows).toList(), version.isWhole()));
         tasks.accept(pairing);
       }
     }
@@ -224,7 +242,8 @@ final class Outlet implements Subscription {
   /**
    * A result for a reader, who is to wait for the reason if it turns out that the view has halted.
    */
-  private CompletableFuture<Changes> unlessHalted(CompletableFuture<Changes> waiting) {
+  private CompletableFuture<Changes> unlessHalted(
+      CompletableFuture<Changes> waiting, Version version) {
     CompletableFuture<Changes> paired = new CompletableFuture<>();
     var _ =
         paired.whenComplete((changes, failure) -> {
@@ -232,7 +251,7 @@ final class Outlet implements Subscription {
             waiting.complete(changes);
           } else if (failure instanceof SqlException error
               && error.state().equals(SqlState.SUSPENDED)) {
-            awaitReason(waiting, error);
+            awaitReason(waiting, version);
           } else {
             waiting.completeExceptionally(failure);
           }
@@ -243,14 +262,23 @@ final class Outlet implements Subscription {
   /**
    * The view may have run away, be built again or be dropped. Its feed then ends and says which.
    */
-  private synchronized void awaitReason(
-      CompletableFuture<Changes> waiting, SqlException otherwise) {
+  private synchronized void awaitReason(CompletableFuture<Changes> waiting, Version version) {
     isHalted = true;
     versions.clear();
     bytes = 0;
     reader = waiting;
     serve();
-    desk.hub.execute(() -> desk.hub.schedule(REASON_WAIT_MILLIS, () -> end(otherwise)));
+    boolean isPast =
+        desk.rules().catalog().findByOrigin(relation.origin()).orElse(null)
+                instanceof Relation.View live
+            && live.queryVersion() > version.queryVersion();
+    SqlException gap =
+        new SqlException(
+                SqlState.VERSION_TOO_OLD,
+                "\"%s\" was suspended at version %d, and lacks its changes from there"
+                    .formatted(relation.name(), version.number()))
+            .withDetail("Subscribe again, and start from a new snapshot.");
+    desk.hub.execute(() -> desk.hub.schedule(isPast ? 0 : REASON_WAIT_MILLIS, () -> end(gap)));
   }
 
   private Changes progress(Version version) {
@@ -270,7 +298,7 @@ final class Outlet implements Subscription {
   private Changes pair(Version version, List<Batch> rows, boolean endsVersion) {
     if (rows.stream().anyMatch(Suspension::isSignIn)) {
       if (version.cause() != Cause.SWITCH) {
-        throw Suspension.halted(relation.name());
+        throw Marks.exception(Marks.halted());
       }
       SqlException reason = differenceTooLarge(version.number());
       cutOff(reason);
@@ -302,7 +330,8 @@ final class Outlet implements Subscription {
   private synchronized Changes nextPart(ChangePairing pairing) {
     Changes part = pairing.next();
     begun = pairing.isDone() ? null : pairing;
-    if (part.complete() && part.version() >= fetchedThrough) {
+    if ((part.complete() && part.version() >= fetchedThrough)
+        || (begun == null && versions.isEmpty())) {
       fetchedBytes = 0;
     }
     return part;

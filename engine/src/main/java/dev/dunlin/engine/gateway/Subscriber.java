@@ -27,13 +27,16 @@ import org.jspecify.annotations.Nullable;
  * versions after some base. What the subscriber lacks up to that base is fetched from the shards.
  * One that is far behind first fetches pages of versions, as it reads them, until it is near the
  * feed. If the feed skips versions, it does the same, and keeps all that it has fetched or is
- * fetching.
+ * fetching. A version that is too large to hold is fetched in slices, as those are read.
  */
 final class Subscriber {
   private static final long NO_VERSION = -1;
 
   private static final long FIRST_PAGE_VERSIONS = 64;
   private static final int PAGE_GROWTH_MAX = 4;
+
+  /** A slice of a large version is about this part of how far it may fall behind. */
+  private static final int SLICE_PART = 8;
 
   /** Stands for the base while it takes nothing from the feed. */
   private static final long UNJOINED = Long.MAX_VALUE;
@@ -47,6 +50,7 @@ final class Subscriber {
   private final Desk desk;
   private final Gathers gathers;
   private final HistoryReads history;
+  private final LargeVersions large;
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
 
@@ -95,6 +99,7 @@ final class Subscriber {
 
     this.desk = desk;
     this.history = history;
+    large = new LargeVersions(relation);
     outlet = new Outlet(relation, desk);
     this.gathers = gathers;
     queryVersions = QueryVersions.first(relation, 0);
@@ -137,6 +142,13 @@ final class Subscriber {
     }
   }
 
+  /** The feed's next version has too many changes to come by it. */
+  void missLarge(long version) {
+    large.add(version);
+    missThrough(version);
+    attach(version, queryVersions);
+  }
+
   private void join(Cluster cluster) {
     Optional<Relation> live = cluster.rules().catalog().findByOrigin(relation.origin());
     if (live.isEmpty() || !claim.isReached(cluster)) {
@@ -147,8 +159,10 @@ final class Subscriber {
       fetchSnapshot(live.get(), cluster.versionWithAllSaved());
     } else if (given >= feedVersion) {
       base = given;
-    } else if (feedVersion - given > pageVersions) {
-      fetchHistory(given + pageVersions);
+    } else if (large.firstAfter(given) == given + 1) {
+      fetchSlice(given + 1);
+    } else if (feedVersion - given > pageVersions || large.firstAfter(given) <= feedVersion) {
+      fetchHistory(Math.min(given + pageVersions, large.firstAfter(given) - 1));
     } else {
       base = feedVersion;
       fetchHistory(base);
@@ -232,11 +246,44 @@ final class Subscriber {
       pageVersions = 1;
       detach();
     } else if (isTooLarge) {
-      outlet.end(error);
+      large.add(given + 1);
+      detach();
     } else {
       base = Math.min(base, feedVersion);
       fetchDifference();
     }
+  }
+
+  private void fetchSlice(long version) {
+    long wantedBytes = outlet.bytesMax() / SLICE_PART;
+    if (outlet.fetchedBytes() > wantedBytes) {
+      return;
+    }
+    int number = ++fetchCount;
+    fetch = () -> {};
+    history.read(
+        large.nextSlice(version),
+        rows -> {
+          if (number != fetchCount) {
+            return;
+          }
+          if (large.took(heapBytes(rows), wantedBytes)) {
+            caughtUp(version, Map.of(version, rows));
+          } else {
+            fetch = null;
+            outlet.fetched(version, heapBytes(rows));
+            outlet.addSlice(version, queryVersions.at(version).number(), causeOf(version), rows);
+            attach(feedVersion, queryVersions);
+          }
+        },
+        error -> {
+          if (number == fetchCount) {
+            detach();
+            if (!HistoryReads.isTooLarge(error) || !large.shrink()) {
+              outlet.end(error);
+            }
+          }
+        });
   }
 
   /** Takes the query versions, which are known before any version that they govern is given. */
@@ -386,10 +433,12 @@ final class Subscriber {
   private void give(long version, @Nullable List<Tagged> rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
     given = version;
-    Outlet.Cause cause =
-        queryVersions.switchesAt(version)
-            ? Outlet.Cause.SWITCH
-            : version == netVersion ? Outlet.Cause.SEVERAL_EPOCHS : Outlet.Cause.INPUTS;
-    outlet.add(version, queryVersions.at(version).number(), cause, rows, bytes);
+    outlet.add(version, queryVersions.at(version).number(), causeOf(version), rows, bytes);
+  }
+
+  private Outlet.Cause causeOf(long version) {
+    return queryVersions.switchesAt(version)
+        ? Outlet.Cause.SWITCH
+        : version == netVersion ? Outlet.Cause.SEVERAL_EPOCHS : Outlet.Cause.INPUTS;
   }
 }

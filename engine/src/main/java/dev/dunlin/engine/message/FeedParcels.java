@@ -32,6 +32,16 @@ public final class FeedParcels {
         .add(1, (long) relation.number(), changes.encodedRows());
   }
 
+  /** Says that a relation's changes are too many to send, and have to be fetched. */
+  public void addTooMany(NodeId to, RelationId relation) {
+    add(to, relation, new Tagged(0, new Bytes(new byte[0]), Optional.empty()));
+  }
+
+  /** Whether some shard has said that of a version. */
+  public static boolean areTooMany(List<Tagged> changes) {
+    return changes.stream().anyMatch(part -> part.sizeBytes() == 0);
+  }
+
   public List<Section> sections() {
     List<Section> sections = new ArrayList<>(byNode.size());
     byNode.forEach((node, rows) ->

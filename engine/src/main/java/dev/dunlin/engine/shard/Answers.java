@@ -111,9 +111,10 @@ final class Answers {
     List<Tagged> answer = new ArrayList<>();
     for (int place = 0; place < question.ranges().size(); place++) {
       ChangeRange range = question.ranges().get(place);
-      for (Tagged changes :
+      for (Tagged all :
           kept.between(range.relation(), range.after(), range.through(), rules.watches())
               .orElseGet(() -> List.of(Tagged.of(ChangeRange.NOT_KEPT, Batch.empty(List.of()))))) {
+        Tagged changes = range.select(all);
         allowance.take(changes);
         answer.add(changes.withTag(ChangeRange.tag(place, changes.tag())));
       }

@@ -6,6 +6,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.message.FeedParcels;
 import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.engine.message.Tagged;
@@ -20,6 +21,9 @@ import java.util.Map;
 
 /** Gathers the changes of one shard's watched relations, for their subscribers' nodes. */
 final class Outputs {
+  /** A small view may have all its changes on one shard. */
+  private static final long PUSH_BYTES_MIN = 1 << 20;
+
   private record StageEpoch(int stage, long epoch) {}
 
   private record Part(RelationId origin, Batch changes) {}
@@ -27,9 +31,18 @@ final class Outputs {
   private final Map<StageEpoch, List<Part>> gathering = new HashMap<>();
 
   private final History history;
+  private volatile long pushBytesMax = PUSH_BYTES_MIN;
 
   Outputs(History history) {
     this.history = history;
+  }
+
+  /**
+   * How much of one relation's version it may send unasked. A subscriber's node takes all shards'
+   * parts at once. Any thread may call.
+   */
+  void limitTo(long bytes) {
+    pushBytesMax = Math.max(PUSH_BYTES_MIN, bytes);
   }
 
   void add(RelationId relation, long epoch, Batch changes, Rules rules) {
@@ -65,10 +78,16 @@ final class Outputs {
       RelationId relation = gathered.get(index).origin();
       parts.add(gathered.get(index).changes());
       if (index + 1 == gathered.size() || !gathered.get(index + 1).origin().equals(relation)) {
-        for (Tagged kept :
-            history.keep(relation, epoch, shortened(Batch.concat(parts), relation, rules))) {
-          for (NodeId node : requireNonNull(rules.watches().byRelation().get(relation)).pushTo()) {
-            parcels.add(node, relation, kept);
+        List<Tagged> kept =
+            history.keep(relation, epoch, shortened(Batch.concat(parts), relation, rules));
+        boolean areTooMany =
+            kept.stream().mapToLong(Tagged::sizeBytes).sum()
+                > MeterHost.current().pushBytesMax(pushBytesMax);
+        for (NodeId node : requireNonNull(rules.watches().byRelation().get(relation)).pushTo()) {
+          if (areTooMany) {
+            parcels.addTooMany(node, relation);
+          } else {
+            kept.forEach(part -> parcels.add(node, relation, part));
           }
         }
         parts = new ArrayList<>();

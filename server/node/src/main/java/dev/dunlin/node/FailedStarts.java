@@ -20,15 +20,16 @@ final class FailedStarts {
   /** For any other end in a replay. It is most likely a kill, but one huge array can do it too. */
   private static final int UNEXPLAINED = 1;
 
-  private static final int COUNT_TO_GIVE_UP = 2 * OWN_FAULT;
-
+  private final int countToGiveUp;
   private final NumbersFile file;
   private volatile int count;
   private volatile boolean isReplaying;
   private boolean isCrowded;
   private boolean isFinal;
 
-  FailedStarts(Path path) {
+  /** If it {@code hasCulprit}, which is barred from this start on, that gets one try first. */
+  FailedStarts(Path path, boolean hasCulprit) {
+    countToGiveUp = (hasCulprit ? 3 : 2) * OWN_FAULT;
     file = new NumbersFile(path);
     count = file.read().stream().findFirst().orElse(0);
     if (replaysTablesOnly()) {
@@ -40,7 +41,7 @@ final class FailedStarts {
 
   /** Any thread may ask. */
   boolean replaysTablesOnly() {
-    return count >= COUNT_TO_GIVE_UP;
+    return count >= countToGiveUp;
   }
 
   void noteReplay() {

@@ -41,6 +41,10 @@ final class Suspects {
     return !barred.isEmpty() && barred.contains(operator);
   }
 
+  boolean barsAny() {
+    return !barred.isEmpty();
+  }
+
   /** Names the operators that would be to blame if the node ended now. */
   synchronized void suspect(Set<Integer> operators) {
     if (System.nanoTime() - startNanos > MEMORY.toNanos()) {

@@ -54,7 +54,7 @@ final class Workers implements AutoCloseable {
   /** {@code directory} keeps what its next start should know of how it has ended. */
   Workers(int cores, Path directory, Guard guard) {
     suspects = new Suspects(directory.resolve("suspects"));
-    failedStarts = new FailedStarts(directory.resolve("failed-starts"));
+    failedStarts = new FailedStarts(directory.resolve("failed-starts"), suspects.barsAny());
     this.guard = guard;
     long heapBytes = Runtime.getRuntime().maxMemory();
     StatementMemory memory = new StatementMemory(heapBytes / STATEMENT_PART);

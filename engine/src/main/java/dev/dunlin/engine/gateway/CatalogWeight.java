@@ -1,0 +1,84 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+
+/**
+ * Bounds the memory that all definitions take together. Every node holds them all, planned and
+ * compiled, and does so again at each start. So one that does not fit must never be logged.
+ */
+final class CatalogWeight {
+  private static final int HEAP_PART = 5;
+
+  /** Its text and its plan are held as objects, in the log's notice and in a recap. */
+  private static final int COPIES = 4;
+
+  /** A term of a materialized view is also compiled, and may be in an index. */
+  private static final int TERM_BYTES = 128;
+
+  private IdentityHashMap<Relation, Long> weighed = new IdentityHashMap<>();
+
+  /** What a definition adds, or 0 if it is of a kind that adds next to nothing. */
+  static long of(Definition definition) {
+    if (definition instanceof Definition.Create create) {
+      return of(create.relation());
+    } else if (definition instanceof Definition.Replace replace) {
+      return replace.views().stream().mapToLong(CatalogWeight::of).sum();
+    }
+    return definition instanceof Definition.ReplacePlain replace ? of(replace.view()) : 0;
+  }
+
+  /** Throws an error for the client if there is no room for so many more bytes. */
+  void checkRoomFor(long bytes, Rules rules, long heapBytes) {
+    List<Relation> all = new ArrayList<>(rules.catalog().relations());
+    rules.building().forEach(change -> all.addAll(change.views()));
+    IdentityHashMap<Relation, Long> now = new IdentityHashMap<>(all.size());
+    long total = bytes;
+    for (Relation relation : all) {
+      long own = weighed.computeIfAbsent(relation, CatalogWeight::of);
+      now.put(relation, own);
+      total += own;
+    }
+    weighed = now;
+    if (total > heapBytes / HEAP_PART) {
+      throw new SqlException(
+              SqlState.LIMIT_EXCEEDED,
+              "with this one, the definitions of tables and views would take over %d MB of each node's memory"
+                  .formatted((heapBytes / HEAP_PART) >> 20))
+          .withDetail(
+              "Drop some, keep long lists of constants in a table, or give the nodes more memory.");
+    }
+  }
+
+  private static long of(Relation relation) {
+    WireWriter encoded = new WireWriter();
+    DefinitionCodec.writeRelation(relation, encoded);
+    long[] terms = {0};
+    if (relation instanceof Relation.View view) {
+      var _ =
+          Rels.mapExpressions(
+              view.query(),
+              expression -> {
+                terms[0] += termsOf(expression);
+                return expression;
+              });
+    }
+    return (long) COPIES * encoded.toBytes().length + TERM_BYTES * terms[0];
+  }
+
+  private static long termsOf(Expr expression) {
+    return expression instanceof Expr.Call call
+        ? 1 + call.arguments().stream().mapToLong(CatalogWeight::termsOf).sum()
+        : 1;
+  }
+}

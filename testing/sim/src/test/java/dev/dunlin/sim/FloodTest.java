@@ -1,0 +1,176 @@
+package dev.dunlin.sim;
+
+import static dev.dunlin.sim.Payments.JOINED;
+import static dev.dunlin.sim.Payments.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.build.BuildSettings;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Whatever brings a stage more rows than it may hold, views end up right with no operator. */
+class FloodTest {
+  private static final int ROWS = 20_000;
+  private static final long PASS_BYTES = 100_000;
+  private static final String CONVERTED = "SELECT id, amount * rate AS usd" + JOINED;
+
+  private final Payments shop =
+      new Payments(
+          Settings.DEFAULT.withBuilds(new BuildSettings(1000, 1, Long.MAX_VALUE, 100)), 1L << 30);
+  private final Console console = shop.console;
+
+  @Test
+  void manyViewsThatEachHoldLittleAreBuiltAgain() {
+    shop.load(0, 1_000);
+    List<String> views = IntStream.range(0, 40).mapToObj(view -> "v" + view).toList();
+    views.forEach(view ->
+        shop.view(view, "SELECT id, amount * rate AS usd, '%s' AS own".formatted(view) + JOINED));
+    shop.limitPasses(400_000);
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+
+    assertThat(views)
+        .allMatch(view -> shop.count("SELECT id FROM " + view + " WHERE usd = 6") == 1_000);
+    assertThat(views).anyMatch(view -> shop.find(view).queryVersion() == 2);
+  }
+
+  @Test
+  void aBuildOverOneHotKeyGetsAJoinOfItsOwnAndTheOtherViewsGoOn() {
+    shop.load(0, ROWS);
+    shop.view("total", "SELECT sum(amount * rate) AS usd" + JOINED);
+    shop.limitPasses(PASS_BYTES);
+    shop.view("converted", CONVERTED);
+
+    assertThat(shop.count("SELECT id FROM converted WHERE usd = 2")).isEqualTo(ROWS);
+    assertThat(shop.find("total").queryVersion()).isOne();
+    assertThat(joinOf("converted")).isNotEqualTo(joinOf("total"));
+  }
+
+  @Test
+  void aCorrectionIsBoundedWhileAnotherViewIsBuilt() {
+    shop.load(0, ROWS);
+    shop.view("converted", CONVERTED);
+    shop.limitPasses(PASS_BYTES);
+    CompletableFuture<?> build = shop.startView("other", "SELECT id, amount + rate AS n" + JOINED);
+    console.scheduler.runUntil(() -> !shop.database().viewStates().isEmpty(), SECOND);
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    console.await(build);
+
+    assertThat(shop.count("SELECT id FROM other WHERE n = 5")).isEqualTo(ROWS);
+    assertThat(shop.count("SELECT id FROM converted WHERE usd = 6")).isEqualTo(ROWS);
+    assertThat(shop.find("converted").queryVersion()).isGreaterThan(1);
+  }
+
+  @Test
+  void aSmallTableOfWideRowsIsTakenInSlices() {
+    shop.load(0, 600, id -> "(%d, 0, 2, '%s')".formatted(id, "x".repeat(5_000)));
+    shop.limitPasses(PASS_BYTES);
+    shop.view("memos", "SELECT id, memo FROM pay WHERE amount > 0");
+
+    assertThat(shop.count("SELECT id FROM memos")).isEqualTo(600);
+    assertThat(shop.find("memos").queryVersion()).as("its first try has flooded").isEqualTo(2);
+  }
+
+  @Test
+  void aBuildThatNoSliceMakesSmallFailsItsStatement() {
+    shop.load(0, ROWS);
+    shop.limitPasses(PASS_BYTES);
+    CompletableFuture<?> build =
+        shop.startView(
+            "v",
+            "SELECT n, max(id) FROM (SELECT id, row_number() OVER (ORDER BY id) AS n FROM pay) s GROUP BY 1");
+
+    assertThat(console.outcome(build)).isEqualTo(SqlState.LIMIT_EXCEEDED);
+    assertThat(shop.count("SELECT id FROM pay")).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aDropOfOneViewDoesNotEndTheRebuildOfTheOthers() {
+    shop.load(0, ROWS);
+    shop.view("kept", CONVERTED);
+    shop.view("dropped", "SELECT id, amount + rate AS n" + JOINED);
+    shop.limitPasses(PASS_BYTES);
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    console.awaitUntil(() ->
+        shop.database().viewStates().stream().filter(ViewState.Building.class::isInstance).count()
+            == 2);
+    shop.define("DROP MATERIALIZED VIEW dropped");
+
+    assertThat(shop.count("SELECT id FROM kept WHERE usd = 6")).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aReaderThatHasRunAwayDoesNotKeepItsInputFromComingBack() {
+    shop.load(0, ROWS);
+    shop.view("converted", CONVERTED);
+    CompletableFuture<?> runaway =
+        shop.startView(
+            "pairs", "SELECT a.id + b.id AS n FROM converted a JOIN converted b USING (usd)");
+    assertThat(console.outcome(runaway)).isEqualTo(SqlState.LIMIT_EXCEEDED);
+    shop.limitPasses(PASS_BYTES);
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+
+    assertThat(shop.count("SELECT id FROM converted WHERE usd = 6")).isEqualTo(ROWS);
+    assertThat(console.outcome(console.startRead(shop.database(), "SELECT * FROM pairs", 0)))
+        .isEqualTo(SqlState.SUSPENDED);
+  }
+
+  @Test
+  void oneNodeThatReplaysOnlyItsTablesLosesNoRowAndHasTheViewsBuiltAgain() {
+    shop.view("converted", CONVERTED);
+    shop.view("above", "SELECT usd, count(*) AS n FROM converted GROUP BY 1");
+    shop.load(0, 5_000);
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    shop.restartAll();
+    console
+        .cluster
+        .processes()
+        .getLast()
+        .setMeters(
+            new MeterHost(MeterHost.current().statementMemory()) {
+              @Override
+              public boolean replaysTablesOnly() {
+                return true;
+              }
+            });
+    console.awaitUntil(console.cluster::isHealthy);
+
+    assertThat(shop.count("SELECT id FROM pay")).isEqualTo(5_000);
+    assertThat(shop.count("SELECT * FROM above WHERE usd = 6 AND n = 5000")).isOne();
+    assertThat(shop.find("above").queryVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void definitionsThatWouldFillTheHeapAreRefused() {
+    Payments small = new Payments(Settings.DEFAULT, 16 << 20);
+    List<String> outcomes =
+        IntStream.range(0, 8)
+            .mapToObj(view -> {
+              String list =
+                  IntStream.range(0, 5_000)
+                      .mapToObj(n -> "" + (8 * n + view))
+                      .collect(Collectors.joining(","));
+              return small.console.outcome(
+                  small.startView("v" + view, "SELECT id FROM pay WHERE amount IN (" + list + ")"));
+            })
+            .toList();
+
+    assertThat(outcomes).startsWith(Console.DONE).endsWith(SqlState.LIMIT_EXCEEDED);
+    small.define("DROP MATERIALIZED VIEW v0");
+    small.view("short", "SELECT id FROM pay WHERE amount IN (1, 2)");
+  }
+
+  private String joinOf(String view) {
+    return shop.database().explain(shop.find(view).id()).stream()
+        .filter(line -> line.contains("Join"))
+        .findFirst()
+        .orElseThrow()
+        .strip();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.dunlin.sim;
+
+import static dev.dunlin.sim.Payments.JOINED;
+import static dev.dunlin.sim.Payments.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.sim.check.TinyLimits;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** No count or limit of one process decides what a view holds, whoever has run its epochs. */
+class KeptRowsTest {
+  private static final Map<String, String> VIEWS =
+      new TreeMap<>(
+          Map.of(
+              "kept",
+              "SELECT id, amount FROM pay WHERE amount > 0",
+              "keyless",
+              "SELECT id % 50 AS a, amount AS b FROM pay",
+              "converted",
+              "SELECT id, amount * rate AS usd" + JOINED,
+              "above",
+              "SELECT usd, count(*) AS n FROM converted GROUP BY 1",
+              "grouped",
+              "SELECT id / 3 AS k, max(amount * rate) AS m" + JOINED + " GROUP BY 1",
+              "totals",
+              "SELECT cur, sum(amount * rate) AS usd" + JOINED + " GROUP BY 1"));
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 8));
+  }
+
+  @Test
+  void aBulkLoadWhileShardsSplitLeavesEveryRowInEveryView() {
+    Payments shop = new Payments(Settings.DEFAULT, 1L << 30);
+    Cluster cluster = shop.console.cluster;
+    List<String> views = IntStream.range(0, 16).mapToObj(view -> "v" + view).toList();
+    for (int view = 0; view < views.size(); view++) {
+      shop.view(views.get(view), "SELECT id, amount FROM pay WHERE amount > " + -view);
+    }
+    int shardCount = cluster.rosters().newest().shards().size();
+    cluster.addMachine();
+    cluster.addMachine();
+    shop.console.awaitUntil(
+        () -> cluster.rosters().newest().shards().stream().anyMatch(Shard::splitting));
+    int rows = 0;
+    while (cluster.rosters().newest().shards().size() == shardCount) {
+      shop.load(rows, rows + 10_000);
+      rows += 10_000;
+    }
+    shop.console.awaitUntil(cluster::isHealthy);
+
+    for (String view : views) {
+      assertThat(shop.count("SELECT id FROM " + view)).as(view).isEqualTo(rows);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void viewsEqualTheirQueriesThroughFloodsAndFaults(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Payments shop =
+        new Payments(Settings.DEFAULT.withBuilds(new BuildSettings(50, 1, 200, 100)), 1L << 30);
+    Cluster cluster = shop.console.cluster;
+    shop.write("INSERT INTO fx VALUES (1, 1, 'one')");
+    List.of("kept", "keyless", "converted", "above", "grouped", "totals")
+        .forEach(view -> shop.view(view, VIEWS.get(view)));
+    int rows = 0;
+    for (int round = 0; round < 8; round++) {
+      cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
+      shop.load(rows, rows + 400, id -> "(%d, %d, %d, '')".formatted(id, id % 7 / 6, id % 9));
+      rows += 400;
+      shop.write("UPDATE fx SET rate = %d WHERE cur = %d".formatted(round + 2, random.nextInt(2)));
+      shop.console.scheduler.runFor(random.nextLong(random.nextBoolean() ? 50_000 : SECOND));
+      disturb(shop, random);
+      cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
+      shop.console.awaitUntil(cluster::isServing);
+      if (random.nextBoolean()) {
+        compare(shop);
+      }
+    }
+    shop.console.awaitUntil(cluster::isHealthy);
+    compare(shop);
+    assertThat(shop.find("converted").queryVersion()).isGreaterThan(1);
+  }
+
+  private static void disturb(Payments shop, SplittableRandom random) {
+    Cluster cluster = shop.console.cluster;
+    Machine machine = cluster.machines().get(random.nextInt(1, 3));
+    switch (random.nextInt(4)) {
+      case 0 -> shop.restartAll();
+      case 1 -> cluster.addMachine();
+      default -> {
+        cluster.stop(machine, Cluster.Ending.KILL);
+        shop.console.scheduler.runFor(random.nextLong(3 * SECOND));
+        cluster.start(machine);
+      }
+    }
+  }
+
+  private static void compare(Payments shop) {
+    shop.console.awaitUntil(() -> shop.database().viewStates().isEmpty());
+    VIEWS.forEach((view, query) -> {
+      String differences =
+          "(SELECT * FROM %1$s EXCEPT ALL %2$s) UNION ALL (%2$s EXCEPT ALL SELECT * FROM %1$s)"
+              .formatted(view, query);
+      assertThat(shop.count(differences)).as(view).isZero();
+    });
+  }
+}
