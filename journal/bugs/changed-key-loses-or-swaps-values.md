@@ -1,6 +1,6 @@
 # A row whose key changed lost its large values, or got another row's
 
-Found by an independent tester (a model) of the connectors, and twice more by an independent tester (a model) of the clients.
+Found by an independent tester (a model) of the connectors, and twice more by an independent tester (a model) of the clients. One of the drivers found it again, with several partitions and no fault.
 
 **How it showed.** After a node's kill, one row of 8,000 was under neither key, or archived rows had the text of the rows that took their old keys. The same followed when Connect sent a change of key again.
 

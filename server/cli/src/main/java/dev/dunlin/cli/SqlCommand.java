@@ -3,6 +3,7 @@ package dev.dunlin.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.cli.shell.CopyData;
+import dev.dunlin.cli.shell.PipedInput;
 import dev.dunlin.cli.shell.Script;
 import dev.dunlin.cli.shell.Shell;
 import dev.dunlin.node.Address;
@@ -101,7 +102,7 @@ final class SqlCommand implements Callable<Integer> {
 
     if (sources.isEmpty()) {
       if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
-        return run(shell, System.in, "stdin", false);
+        return run(shell, new PipedInput(System.in), "stdin", false);
       }
       try (Terminal terminal = TerminalBuilder.builder().system(true).dumb(true).build()) {
         return shell.interact(terminal);
@@ -119,10 +120,14 @@ final class SqlCommand implements Callable<Integer> {
     if (source.file == null) {
       byte[] sql = requireNonNull(source.sql).getBytes(StandardCharsets.UTF_8);
       return shell.run(
-          Script.of(new ByteArrayInputStream(sql)), "", () -> CopyData.of(System.in), true);
+          Script.of(new ByteArrayInputStream(sql)),
+          "",
+          () -> CopyData.of(new PipedInput(System.in)),
+          true);
     }
     try (InputStream bytes = Files.newInputStream(source.file)) {
-      return run(shell, bytes, source.file.toString(), Files.isRegularFile(source.file));
+      boolean isFile = Files.isRegularFile(source.file);
+      return run(shell, isFile ? bytes : new PipedInput(bytes), source.file.toString(), isFile);
     }
   }
 

@@ -79,6 +79,32 @@ class SqlCommandTest {
   }
 
   @Test
+  void aStatementThatCtrlCHasCutShortDoesNotRun() throws Exception {
+    sql("-c", "CREATE TABLE kept (id INT)").assertSuccess();
+    for (int round = 0; round < 3; round++) {
+      Process shell =
+          new ProcessBuilder(
+                  ProcessHandle.current().info().command().orElseThrow(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Main.class.getName(),
+                  "sql",
+                  "--connect=" + node())
+              .start();
+      shell
+          .getOutputStream()
+          .write(
+              "INSERT INTO kept VALUES (1);\nDELETE FROM kept\n".getBytes(StandardCharsets.UTF_8));
+      shell.getOutputStream().flush();
+      assertThat(shell.inputReader().readLine()).isEqualTo("INSERT 0 1");
+      // This sends a signal and closes the pipe, as Ctrl-C does by ending the other program.
+      shell.destroy();
+      shell.waitFor();
+    }
+    assertThat(sql("-c", "SELECT count(*) * 111 FROM kept").assertSuccess()).contains("333");
+  }
+
+  @Test
   void nothingRunsAfterOutputWasLost() throws Exception {
     sql("-c", "CREATE TABLE exported (id INT); INSERT INTO exported VALUES (7007)").assertSuccess();
     Writer closed = Writer.nullWriter();

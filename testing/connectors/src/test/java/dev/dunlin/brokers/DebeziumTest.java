@@ -148,6 +148,15 @@ class DebeziumTest {
         List.of("2018-06-20 15:13:16.945104|2018-06-20 15:13:16.945|10:00:05.123"));
   }
 
+  @Test
+  void microsecondsOfTheSeventiesDoNotPassForMilliseconds(Rig rig) throws Exception {
+    Feed feed = new Feed(rig, "seventies", false, 1, 2, ", timestamps = 'millis'");
+    feed.event(1, "c", null, "{'id':1,'made':168480000000000}");
+    feed.event(2, "c", null, "{'id':2,'made':168480000000}");
+    rig.awaitRead("seventies");
+    assertThat(rig.sql("SELECT id, made FROM seventies")).containsExactly("2|1975-05-05 00:00:00");
+  }
+
   private record Feed(Rig rig, String name, boolean hasSchemas) {
     Feed(Rig rig, String name, boolean hasSchemas, int partitions, int scale, String options)
         throws Exception {

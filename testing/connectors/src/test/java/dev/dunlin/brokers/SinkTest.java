@@ -103,6 +103,26 @@ class SinkTest {
   }
 
   @Test
+  void aSinkGoesOnOnceItsSuspendedViewIsBuiltAgain(Rig rig) throws Exception {
+    rig.createTopic("pairs", 1);
+    rig.sql("CREATE TABLE paired (id INT PRIMARY KEY, k INT); INSERT INTO paired VALUES (0, 0)");
+    String view =
+        "MATERIALIZED VIEW pairs AS SELECT a.k, count(*) FROM paired a JOIN paired b ON a.k = b.k AND a.id + b.id >= 0 GROUP BY 1";
+    rig.sql("CREATE " + view);
+    rig.sql("CREATE SINK pairs FROM pairs WITH (" + rig.options("pairs") + ")");
+    try (SinkReader reader = new SinkReader(rig, "pairs", "read_committed")) {
+      Rig.await(reader::rows, List.of("0|1"));
+      rig.sql("INSERT INTO paired SELECT g, 1 FROM generate_series(1, 40000) g");
+      rig.awaitRows(
+          "SELECT state, last_error LIKE '%suspended%' FROM dunlin.sinks WHERE name = 'pairs'",
+          "stalled|t");
+      rig.sql("DELETE FROM paired WHERE id <> 1");
+      rig.sql("CREATE OR REPLACE " + view);
+      Rig.await(reader::rows, List.of("1|1"));
+    }
+  }
+
+  @Test
   void anAddedColumnReachesTheTopic(Rig rig) throws Exception {
     rig.createTopic("widened", 1);
     rig.sql("CREATE TABLE widened (id INT PRIMARY KEY); INSERT INTO widened VALUES (1), (2)");

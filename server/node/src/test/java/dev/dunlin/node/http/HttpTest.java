@@ -162,6 +162,15 @@ class HttpTest {
   }
 
   @Test
+  void noColumnPassesForTheOperation() throws Exception {
+    first.sql(
+        "CREATE TABLE audit (id INT PRIMARY KEY, _op TEXT); INSERT INTO audit VALUES (1, 'delete')");
+    HttpResponse<Stream<String>> response = first.follow("/v1/subscribe/audit");
+    response.body().close();
+    assertThat(response.statusCode()).isEqualTo(400);
+  }
+
+  @Test
   void csvGoesByItsHeader() throws Exception {
     first.sql(
         "CREATE TABLE \"Shop list\" (id INT PRIMARY KEY, name TEXT, token UUID DEFAULT gen_random_uuid())");

@@ -97,6 +97,18 @@ class UsersTest {
   }
 
   @Test
+  void aBarredUsersIdleSessionsEnd() throws Exception {
+    String sessions = "SELECT count(*) FROM pg_stat_activity WHERE usename IN ('ann', 'bob')";
+    assertThat(rows(admin, sessions)).containsExactly("2");
+    run(admin, "ALTER USER ann NOLOGIN; DROP USER bob");
+    while (!rows(admin, sessions).equals(List.of("0"))) {
+      Thread.sleep(100);
+    }
+    run(admin, "ALTER USER ann LOGIN");
+    assertThatThrownBy(() -> run(ann, "SELECT 1")).isInstanceOf(SQLException.class);
+  }
+
+  @Test
   void aGrantDoesNotReachBackBeforeIt() throws SQLException {
     String before = rows(admin, "SELECT _version FROM secret").getFirst();
     run(admin, "UPDATE secret SET word = 'masked'");

@@ -170,7 +170,7 @@ public final class DirectSession {
    */
   private SqlException readAll() throws IOException, InterruptedException {
     SlowInput input = new SlowInput(connection.input(), this::speakUp);
-    try (Seats.Seat _ = seats.take();
+    try (Seats.Seat _ = seats.take(principal, connection);
         reading) {
       for (boolean first = true; ; first = false) {
         reading.close();

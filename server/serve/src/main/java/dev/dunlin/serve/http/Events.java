@@ -107,6 +107,7 @@ final class Events implements Replies {
   @Override
   public void rowDescription(List<Field> fields, Formats formats) {
     List<Field> own = fields.subList(LABEL_COLUMNS, fields.size());
+    JsonCells.checkNoOpColumn(own);
     out.writeRaw(RETRY + "event: columns\ndata: ").writeStartObject();
     json.writeColumns(own);
     Optional<List<Integer>> key =

@@ -156,7 +156,7 @@ public final class HttpServer {
       }
       Principal principal = hasTls ? logIn(exchange) : trust(exchange);
       if (seat == null) {
-        seat = seats.take();
+        seat = seats.take(principal, connection);
         connection.admit();
       }
       route(exchange, principal, database);

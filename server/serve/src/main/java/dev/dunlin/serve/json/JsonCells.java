@@ -1,8 +1,11 @@
 package dev.dunlin.serve.json;
 
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import java.time.ZoneId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -23,6 +26,15 @@ public final class JsonCells {
       case JSONB -> out.writeRawValue((String) cell);
       case TIMESTAMP, TIMESTAMPTZ -> out.writeString(iso(TextFormat.format(type, cell, zone)));
       default -> out.writeString(TextFormat.format(type, cell, zone));
+    }
+  }
+
+  /** A change is one object, with its operation as the field {@code _op} beside the columns. */
+  public static void checkNoOpColumn(List<Field> columns) {
+    if (columns.stream().anyMatch(column -> column.name().equals("_op"))) {
+      throw SqlException.notSupported("sending the changes of a column named \"_op\" as JSON")
+          .withDetail(
+              "It would take the place of the operation. Use a view that gives it another name.");
     }
   }
 

@@ -7,6 +7,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.JsonCells;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -18,6 +19,12 @@ public final class Preflight {
   /** Blocks. The caller has checked that the user may make this node connect out. */
   public static ConnectorChange check(ConnectorChange change, Catalog catalog) {
     Connectors after = catalog.connectors().after(change, catalog);
+    if (change instanceof ConnectorChange.Create(Connector sink, boolean _)
+        && sink.kind() == Connector.Kind.SINK) {
+      catalog
+          .find(sink.relation())
+          .ifPresent(relation -> JsonCells.checkNoOpColumn(relation.fields()));
+    }
     return switch (change) {
       case ConnectorChange.Create create ->
           new ConnectorChange.Create(

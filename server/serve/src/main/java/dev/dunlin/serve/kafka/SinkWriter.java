@@ -5,10 +5,12 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.serve.json.JsonCells;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +84,7 @@ final class SinkWriter {
     }
     ConnectorTables.check(sink, catalog);
     relation = catalog.find(sink.relation()).orElseThrow();
+    JsonCells.checkNoOpColumn(relation.fields());
     shape = topic.shape();
     tail = new TopicTail(shift, topic, shape.partitions(), producer);
     bookmarkPrefix = sink.id() + " " + shape.id() + " ";
@@ -164,6 +167,9 @@ final class SinkWriter {
             new SinkRecords(shift.connector, relation, bookmark.partitionCount(), errors.get()))) {
       return;
     }
+    // A suspended view fails here, before the whole topic is read in vain.
+    var _ =
+        shift.read(new Query(relation.scan(), relation.fields(), List.of(), 0, 1).keepingErrors());
     try (TopicKeys old = new TopicKeys(shift)) {
       old.read(topic, consumer, shape.partitions());
       old.incomplete().addAll(lost);
@@ -189,7 +195,9 @@ final class SinkWriter {
       try {
         changes = shift.await(subscription.next());
       } catch (SqlException error) {
-        if (isGap(error)) {
+        // The changes may hold a suspension that is over, or a version too large to fetch.
+        if (isGap(error)
+            || List.of(SqlState.SUSPENDED, SqlState.LIMIT_EXCEEDED).contains(error.state())) {
           return false;
         }
         throw error;

@@ -25,6 +25,8 @@ final class TimeUnits {
       Pattern.compile("\\s*(?:(.+):)?(millis|micros|nanos)\\s*", Pattern.CASE_INSENSITIVE);
   private static final String ALL = "";
   private static final long YEAR_1 = LocalDate.of(1, 1, 1).toEpochDay() * Timestamps.DAY;
+  private static final long YEAR_1800 = LocalDate.of(1800, 1, 1).toEpochDay() * Timestamps.DAY;
+  private static final long YEAR_2200 = LocalDate.of(2200, 1, 1).toEpochDay() * Timestamps.DAY;
   private static final long YEAR_10000 = LocalDate.of(10_000, 1, 1).toEpochDay() * Timestamps.DAY;
 
   private final Map<String, String> byColumn = new HashMap<>();
@@ -52,7 +54,7 @@ final class TimeUnits {
     long micros = ConnectValues.micros(count, unit);
     boolean fitsAnother =
         unit.equals("millis")
-            ? micros < YEAR_1 || micros >= YEAR_10000
+            ? micros < YEAR_1800 || micros >= YEAR_2200
             : micros >= YEAR_1 / 1000 && micros < YEAR_10000 / 1000;
     if (mayBeMixed && fitsAnother && count != 0 && !byColumn.containsKey(column.name())) {
       throw unknown(column);

@@ -148,6 +148,30 @@ public final class Principal {
     }
   }
 
+  /** Whether it is the administrator of the nodes' credentials, whom no statement can bar. */
+  public boolean isBuiltIn() {
+    return id == User.ADMIN.id() && knowsAllUsers == null && !isAnonymous;
+  }
+
+  /** Says false also if that cannot be told now. */
+  public boolean administers() {
+    try {
+      return user().has(Power.SUPERUSER);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** Whether its user is known to have been dropped, or may no longer log in. */
+  public boolean isBarred() {
+    try {
+      return !isAdmin()
+          && catalog.get().access().user(id).filter(user -> user.has(Power.LOGIN)).isEmpty();
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   public void checkAdministers(String what) {
     if (!user().has(Power.SUPERUSER)) {
       throw Permissions.denied(what);

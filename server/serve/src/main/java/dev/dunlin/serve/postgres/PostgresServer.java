@@ -14,6 +14,7 @@ import dev.dunlin.serve.wire.FatalException;
 import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Message;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -68,10 +69,13 @@ public final class PostgresServer {
         Map<String, String> parameters = readParameters(code, packet, backend);
         Principal principal =
             SaslLogin.run(parameters.getOrDefault("user", "dunlin"), connection, backend, logins);
-        try (Seats.Seat _ = seats.take();
+        try (Seats.Seat _ = seats.take(principal, connection);
             Frontend frontend = new Frontend(input, memory)) {
           connection.admit();
           converse(database, principal, parameters, frontend, backend);
+        } catch (EOFException ended) {
+          // Its seat ends the input of a user who is barred.
+          throw principal.whyEnded().map(FatalException::new).orElseThrow(() -> ended);
         }
       }
     } catch (SqlException error) {

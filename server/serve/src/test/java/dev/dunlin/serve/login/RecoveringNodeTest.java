@@ -35,7 +35,7 @@ class RecoveringNodeTest {
 
   private Catalog known = new OneTable(Access.NONE);
 
-  private record OneTable(Access access) implements Catalog {
+  record OneTable(Access access) implements Catalog {
     @Override
     public Optional<Relation> find(String name) {
       return Optional.of(TABLE);
