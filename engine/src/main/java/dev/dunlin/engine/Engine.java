@@ -50,6 +50,7 @@ public final class Engine {
       "this node has stopped its shards, and waits for a roster that starts them again";
 
   static final long TICK_MILLIS = 100;
+  private static final int TICKS_PER_REVIEW = 10;
   private static final int TICKS_PER_SWEEP = 100;
 
   /** Well under the time after which a gateway gives a write up. */
@@ -401,7 +402,10 @@ public final class Engine {
           .commonEpoch()
           .ifPresent(epoch -> membership.reportCommonEpoch(rosterNumber, epoch));
     }
-    if (++ticks % TICKS_PER_SWEEP == 0) {
+    if (++ticks % TICKS_PER_REVIEW == 0) {
+      keeper.review();
+    }
+    if (ticks % TICKS_PER_SWEEP == 0) {
       keeper.sweep();
     }
     environment.hub().schedule(TICK_MILLIS, this::tick);

@@ -41,7 +41,7 @@ final class Keeper implements Archive {
     void damaged();
   }
 
-  /** A node that returns within this time finds its files still there. */
+  /** A node that returns within this time finds its files still there, if there is room. */
   private static final long UNWANTED_KEEP_MILLIS = 10 * 60_000;
 
   private final Environment environment;
@@ -69,6 +69,10 @@ final class Keeper implements Archive {
   /** The live work is late. */
   void giveWay() {
     onKeeper(Checkpoints::giveWay);
+  }
+
+  void review() {
+    onKeeper(Checkpoints::review);
   }
 
   void pause(long millis) {
@@ -104,7 +108,7 @@ final class Keeper implements Archive {
           unwantedSinceMillis.remove(shard);
         } else if (loop.nowMillis()
                 - unwantedSinceMillis.computeIfAbsent(shard, _ -> loop.nowMillis())
-            > UNWANTED_KEEP_MILLIS) {
+            >= (environment.disks().room().isShort() ? 0 : UNWANTED_KEEP_MILLIS)) {
           files.discard(shard);
         }
       }
@@ -153,6 +157,7 @@ final class Keeper implements Archive {
         checkpoints =
             new Checkpoints(
                 environment.disks().checkpoints(),
+                environment.disks().room(),
                 loop,
                 environment.mergers(),
                 new FromCheckpoints(),

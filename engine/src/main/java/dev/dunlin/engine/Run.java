@@ -206,6 +206,11 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   @Override
+  public long diskRoomBytes() {
+    return epochs.diskRoomBytes();
+  }
+
+  @Override
   public boolean isShortOf(Shortage shortage) {
     return epochs.isShortOf(shortage);
   }

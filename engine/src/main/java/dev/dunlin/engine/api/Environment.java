@@ -1,5 +1,6 @@
 package dev.dunlin.engine.api;
 
+import dev.dunlin.checkpoint.Room;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.Offload;
@@ -8,7 +9,6 @@ import dev.dunlin.core.disk.Scratch;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -71,11 +71,9 @@ public record Environment(
    * @param log used on the hub
    * @param checkpoints used on the keeper
    * @param cold for results and transactions that do not fit in memory
-   * @param isNearlyFull whether too little room is left to take more input. Called on the hub,
-   *     often
+   * @param room what is left of the disk that they are on
    */
-  public record Disks(
-      Disk roster, Disk log, Disk checkpoints, Scratch cold, BooleanSupplier isNearlyFull) {}
+  public record Disks(Disk roster, Disk log, Disk checkpoints, Scratch cold, Room room) {}
 
   /** Hears what the node's operator should know. */
   public interface Observer {

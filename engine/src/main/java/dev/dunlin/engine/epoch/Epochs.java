@@ -177,6 +177,11 @@ public final class Epochs {
     return expiry.clockMicros();
   }
 
+  /** What changes may still take on the fullest disk. */
+  public long diskRoomBytes() {
+    return Shortage.diskRoomIn(shortages);
+  }
+
   public boolean isShortOf(Shortage shortage) {
     return (shortages & shortage.bit()) != 0;
   }
@@ -340,6 +345,11 @@ public final class Epochs {
       straggling.heard(barrier.nodesByCost());
       shortages = barrier.shortages();
       headroom.heard(shortages);
+      expiry.setHeld(diskRoomBytes() == 0);
+      if (isShortOf(Shortage.DISK)) {
+        // Files are merged, and let go of, only as cuts get safe.
+        pace.tookInput();
+      }
       headroom.review();
       pace.setHurried(headroom.isTight());
       if (headroom.wantsEpochs()) {

@@ -59,6 +59,8 @@ final class Expiry {
   private final Map<ShardId, Logged> logged = new HashMap<>();
   private ClusterTime time = ClusterTime.UNKNOWN;
 
+  private boolean isHeld;
+
   Expiry(Residents residents, InputLog log) {
     this.residents = residents;
     this.log = log;
@@ -70,6 +72,11 @@ final class Expiry {
 
   void setTime(ClusterTime heard) {
     time = heard;
+  }
+
+  /** A row that expires first takes more room, as a deleted one does. */
+  void setHeld(boolean isDiskFull) {
+    isHeld = isDiskFull;
   }
 
   boolean isForExpiry(long epoch) {
@@ -142,7 +149,7 @@ final class Expiry {
   }
 
   private boolean isDue(ExpiryPlan.Due due) {
-    return clockMicros() > due.afterMicros();
+    return !isHeld && clockMicros() > due.afterMicros();
   }
 
   private void forgetIfDue(ShardId shard, ExpiryPlan plan, boolean isBehind) {

@@ -42,6 +42,7 @@ final class Budget {
   /** What a row may cause in a table that has yet to show it. */
   private static final long UNKNOWN_ROW_BYTES = 2_000;
 
+  private static final int DISK_ROOM_PARTS = 4;
   private static final int KNOWN_TABLES_MAX = 4_096;
 
   private record Saved(long rows, long bytes, long admittedAtMillis) {}
@@ -77,6 +78,11 @@ final class Budget {
     return rows < rowsMax + backlogRowsMax
         && bytes < bytesMax
         && (rows < ROWS_MIN || (double) rows * bytesCausedByRow < (double) causedBytesMax);
+  }
+
+  /** Every gateway has the same room to go by, so each takes a small part of it. */
+  boolean fitsOnDisk(long roomBytes, double bytesCausedByRow) {
+    return (double) bytes + (double) rows * bytesCausedByRow < (double) roomBytes / DISK_ROOM_PARTS;
   }
 
   /**

@@ -29,6 +29,11 @@ public interface Cluster {
   /** Whether any owner is short of this. */
   boolean isShortOf(Shortage shortage);
 
+  /** What changes may still take on the fullest disk. */
+  default long diskRoomBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** How many bytes of changes one row of input has lately caused, going by this node's shards. */
   double bytesCausedByRow();
 

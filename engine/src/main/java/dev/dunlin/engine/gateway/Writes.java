@@ -119,7 +119,9 @@ final class Writes {
   }
 
   private boolean hasRoom(Cluster cluster) {
-    return !cluster.isShortOf(Shortage.RECENT) && budget.hasRoom(cluster.bytesCausedByRow());
+    return !cluster.isShortOf(Shortage.RECENT)
+        && budget.fitsOnDisk(cluster.diskRoomBytes(), cluster.bytesCausedByRow())
+        && budget.hasRoom(cluster.bytesCausedByRow());
   }
 
   /** Pieces keep their names, so one that was logged before is not applied again. */
@@ -219,6 +221,7 @@ final class Writes {
 
   void tick() {
     registrations.tick();
+    Cluster cluster = desk.cluster();
     long now = desk.nowMillis();
     for (PendingWrite write : List.copyOf(pending)) {
       if (hasWaitedTooLong(desk, write.movedAtMillis)) {
@@ -227,8 +230,14 @@ final class Writes {
             write.isInDoubt()
                 ? Violations.unknownOutcome("the cluster did not answer")
                 : desk.outage());
+      } else if (cluster != null && isStarved(write, cluster)) {
+        fail(
+            write,
+            write.isInDoubt()
+                ? Violations.unknownOutcome("a node's disk ran out of room for it")
+                : barred(cluster));
       } else if (write.phase == PendingWrite.Phase.QUEUED
-          && desk.cluster() != null
+          && cluster != null
           && now - write.movedAtMillis > stalls.roomWaitMillis(now) + graceMillis()) {
         shedding.refusedOne(now);
         fail(write, overloaded());
@@ -448,8 +457,16 @@ final class Writes {
 
   /** Deletes are how room is made, and the reserve of the disk is for them too. */
   private static boolean isBarred(PendingWrite write, Cluster cluster) {
-    return (cluster.isShortOf(Shortage.DISK) && !write.onlyDeletes)
+    return cluster.isShortOf(write.onlyDeletes ? Shortage.DISK_FOR_DELETES : Shortage.DISK)
         || outgrowsMemory(write, cluster);
+  }
+
+  /** Whether it waits for room that will not come. */
+  private boolean isStarved(PendingWrite write, Cluster cluster) {
+    return write.phase == PendingWrite.Phase.QUEUED
+        ? isBarred(write, cluster)
+        : cluster.isShortOf(Shortage.DISK_FOR_DELETES)
+            && paused.stream().anyMatch(entry -> entry.write().equals(write));
   }
 
   /** Only a shard knows whether a row is new, so any write that is no delete may grow the state. */

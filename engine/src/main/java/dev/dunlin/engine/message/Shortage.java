@@ -11,7 +11,13 @@ public enum Shortage {
   /** Memory for more recent changes. That comes back by itself, as cuts become safe. */
   RECENT(4),
   /** Half of that. It holds back only builds, so that writes need not wait. */
-  RECENT_FOR_BUILDS(8);
+  RECENT_FOR_BUILDS(8),
+
+  /** Room on its disk even for deletes, with no merge about to give any back. */
+  DISK_FOR_DELETES(16);
+
+  /** The bits from this one on tell the spare room on a disk. */
+  private static final int FIRST_ROOM_BIT = 8;
 
   private final long bit;
 
@@ -22,5 +28,17 @@ public enum Shortage {
   /** This shortage in a set of them, as a word carries it. */
   public long bit() {
     return bit;
+  }
+
+  /** One bit for each power of two that is more than this, so that a union tells of the least. */
+  public static long ofDiskRoom(long bytes) {
+    int first = FIRST_ROOM_BIT + Long.SIZE - Long.numberOfLeadingZeros(bytes);
+    return first < Long.SIZE ? -1L << first : 0;
+  }
+
+  /** What changes may still take on the fullest disk, rounded down to a power of two. */
+  public static long diskRoomIn(long shortages) {
+    long bits = shortages >>> FIRST_ROOM_BIT;
+    return bits == 0 ? Long.MAX_VALUE : Long.lowestOneBit(bits) >>> 1;
   }
 }

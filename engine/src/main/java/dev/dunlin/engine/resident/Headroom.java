@@ -1,9 +1,11 @@
 package dev.dunlin.engine.resident;
 
+import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.shard.Footprint;
+import dev.dunlin.overlay.Founding;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -26,12 +28,16 @@ public final class Headroom {
    */
   private static final int BLAMED_PART = 8;
 
+  /** However full the disks, since even an idle shard has some recent changes. */
+  private static final long RECENT_BYTES_MIN = 1 << 20;
+
   private final Environment environment;
   private final Residents residents;
 
   private boolean isFull;
   private boolean isTight;
   private boolean isAnotherTight;
+  private long diskRoomBytes = Long.MAX_VALUE;
   private boolean hasRoomForBuilds = true;
   private long shortages;
   private double inputRows;
@@ -99,6 +105,7 @@ public final class Headroom {
 
   /** Takes the bits of all that any owner is short of. */
   public void heard(long clusterShortages) {
+    diskRoomBytes = Shortage.diskRoomIn(clusterShortages);
     isAnotherTight = (clusterShortages & Shortage.RECENT_FOR_BUILDS.bit()) != 0;
   }
 
@@ -116,11 +123,18 @@ public final class Headroom {
     reviewState(stateBytes, stateBytesMax);
 
     hasRoomForBuilds = stateBytes < stateBytesMax / 16 * 15;
-    long recentBytesMax = memory.recentBytesMax() / (isFull ? 2 : 1);
+    // Recent changes have yet to be written, and each disk gets those of about three owners.
+    long recentBytesMax =
+        Math.min(
+            memory.recentBytesMax() / (isFull ? 2 : 1),
+            Math.max(RECENT_BYTES_MIN, diskRoomBytes / Founding.GROUP_SIZE));
+    Room room = environment.disks().room();
     isTight = recentBytes > recentBytesMax / 2;
     residents.setTight(isTight);
     shortages =
-        (environment.disks().isNearlyFull().getAsBoolean() ? Shortage.DISK.bit() : 0)
+        (room.isShort() ? Shortage.DISK.bit() : 0)
+            | (room.isSpent() ? Shortage.DISK_FOR_DELETES.bit() : 0)
+            | Shortage.ofDiskRoom(room.spareBytes())
             | ((isFull && operatorToSuspend().isEmpty()) || memory.isNearlyFull().getAsBoolean()
                 ? Shortage.STATE.bit()
                 : 0)

@@ -88,6 +88,7 @@ public final class DataFolder implements Closeable {
       throw new NodeException(
           "another node is using " + path + ": stop it, or give this one its own --dir");
     }
+    Ballast.dropIfFull(path);
     return new DataFolder(path, channel);
   }
 

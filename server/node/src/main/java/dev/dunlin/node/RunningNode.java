@@ -257,7 +257,7 @@ public final class RunningNode implements AutoCloseable {
               keep(new FileDisk(folder.inputs(), hub, guard)),
               keep(new FileDisk(folder.checkpoints(), keeper, guard)),
               scratch,
-              space::isNearlyFull);
+              space.room());
     } finally {
       // Kept after the disks, so that they end before them.
       keep(keeper);

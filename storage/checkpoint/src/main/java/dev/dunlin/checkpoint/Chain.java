@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The synced deltas that a node has of one shard. They may overlap and leave gaps. */
@@ -86,6 +88,20 @@ final class Chain {
     return inventory()
         .bestTiling(cut)
         .map(spans -> spans.stream().map(span -> requireNonNull(deltas.get(span))).toList());
+  }
+
+  /** For each of some deltas, its part of the bytes in its file that no delta needs. */
+  long[] pinnedBytes(List<Delta> some) {
+    Map<String, List<Delta>> byFile =
+        deltas.values().stream().collect(Collectors.groupingBy(Delta::file));
+    return some.stream()
+        .mapToLong(delta -> {
+          List<Delta> sharers = byFile.getOrDefault(delta.file(), List.of(delta));
+          long needed =
+              sharers.stream().mapToLong(each -> Header.BYTES + each.label().length()).sum();
+          return Math.max(0, files.size(delta.file()) - needed) / sharers.size();
+        })
+        .toArray();
   }
 
   boolean lacks(Label label) {

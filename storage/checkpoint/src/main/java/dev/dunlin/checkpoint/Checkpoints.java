@@ -71,10 +71,11 @@ public final class Checkpoints {
 
   /** Reads the headers of all files. {@code mergers} merge rows, so that no save waits for that. */
   public Checkpoints(
-      Disk disk, Loop loop, Executor mergers, Outbox out, CheckpointSettings settings) {
+      Disk disk, Room room, Loop loop, Executor mergers, Outbox out, CheckpointSettings settings) {
     host =
         new Host(
             disk,
+            room,
             loop,
             out,
             settings,
@@ -113,6 +114,16 @@ public final class Checkpoints {
     long keptCount = replicas.values().stream().filter(Replica::isKept).count();
     host.spread.adopt(ownedCount, keptCount - ownedCount);
     merges.keep(keptCount);
+  }
+
+  /** To be called about once a second, since room comes and goes with no event. */
+  public void review() {
+    List<Replica> kept = replicas.values().stream().filter(Replica::isKept).toList();
+    host.room.review(
+        kept.stream().mapToLong(replica -> replica.liveBytes).max().orElse(0),
+        merges.takeIsMergingGarbage(),
+        host.loop.nowMillis());
+    kept.forEach(Replica::review);
   }
 
   /** Holds up merges, and the copies of history that no shard waits for, for this long. */

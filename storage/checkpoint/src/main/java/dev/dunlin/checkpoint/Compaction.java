@@ -27,6 +27,9 @@ final class Compaction {
     /** Whether it is to go on. */
     boolean isWanted();
 
+    /** It has added so many bytes to its file. */
+    default void wrote(long bytes) {}
+
     /** How long a step of this length is followed by rest. */
     long restMillis(long workMillis);
 
@@ -89,7 +92,9 @@ final class Compaction {
       abandon();
       return;
     }
+    long before = output.length();
     bytes.forEach(output::append);
+    schedule.wrote(output.length() - before);
     long restMillis = schedule.restMillis(workMillis);
     if (output.length() - syncedBytes > (long) UNSYNCED_PIECES_MAX * host.settings.pieceBytes()) {
       syncedBytes = output.length();

@@ -33,11 +33,13 @@ final class Fetcher {
   private static final class Copy {
     final Label label;
     final DeltaWriter writer;
+    final Room.Claim claim;
     final Map<Long, byte[]> early = new HashMap<>();
     long asked;
     long drained;
 
-    Copy(Label label, DeltaWriter writer) {
+    Copy(Label label, DeltaWriter writer, Room.Claim claim) {
+      this.claim = claim;
       this.label = label;
       this.writer = writer;
     }
@@ -46,7 +48,9 @@ final class Fetcher {
   private final Host host;
   private final ShardId shard;
   private final Chain chain;
+  private final boolean waitsForRoom;
   private final Runnable wake;
+  private boolean wantsRoom;
   private long request = NO_REQUEST;
   private @Nullable NodeId source;
   private @Nullable Copy copy;
@@ -55,7 +59,11 @@ final class Fetcher {
   private boolean waitingForTurn;
   private Pacer pacer;
 
-  Fetcher(Host host, ShardId shard, Chain chain, Runnable wake) {
+  /**
+   * @param waitsForRoom false for new deltas, without which no cut gets safe and no room comes back
+   */
+  Fetcher(Host host, ShardId shard, Chain chain, boolean waitsForRoom, Runnable wake) {
+    this.waitsForRoom = waitsForRoom;
     this.host = host;
     this.shard = shard;
     this.chain = chain;
@@ -72,21 +80,30 @@ final class Fetcher {
     request = NO_REQUEST;
     if (copy != null) {
       copy.writer.abandon();
+      copy.claim.release();
       copy = null;
     }
+  }
+
+  /** Whether it has waited for room since the last call. */
+  boolean takeWantsRoom() {
+    boolean wanted = wantsRoom;
+    wantsRoom = false;
+    return wanted;
   }
 
   /** Asks for whatever may be asked for now. */
   void advance(Peers peers, Pacer turns, Supplier<Optional<Peers.Errand>> plan) {
     pacer = turns;
-    if (copy != null && !(chain.lacks(copy.label) && resume(copy, peers))) {
+    if (copy != null
+        && (copy.claim.isOverdrawn() || !(chain.lacks(copy.label) && resume(copy, peers)))) {
       abandon();
     }
     if (copy != null) {
       askForPieces(copy);
     } else if (request == NO_REQUEST && unsyncedCount == 0 && !resting) {
       plan.get()
-          .filter(_ -> hasTurn())
+          .filter(errand -> hasRoom(peers.lengthOfFirst(errand)) && hasTurn())
           .ifPresent(errand -> {
             request = host.nextNumber();
             source = errand.source();
@@ -114,7 +131,11 @@ final class Fetcher {
   void take(Message.Offer offer) {
     if (offer.request() == request) {
       request = NO_REQUEST;
-      copy = new Copy(offer.label(), new DeltaWriter(host, chain.files));
+      Label label = offer.label();
+      (waitsForRoom
+              ? host.room.claim(Room.Use.COPY, label.length())
+              : Optional.of(host.room.noClaim()))
+          .ifPresent(claim -> copy = new Copy(label, new DeltaWriter(host, chain.files), claim));
     }
   }
 
@@ -129,6 +150,7 @@ final class Fetcher {
         next != null;
         next = current.early.remove(writer.length())) {
       writer.append(next);
+      current.claim.wrote(next.length);
     }
     long length = writer.length();
     if (length == current.label.length()) {
@@ -195,6 +217,11 @@ final class Fetcher {
           resting = false;
           wake.run();
         });
+  }
+
+  private boolean hasRoom(long bytes) {
+    wantsRoom = waitsForRoom && bytes > host.room.claimableBytes(Room.Use.COPY);
+    return !wantsRoom;
   }
 
   private boolean hasTurn() {

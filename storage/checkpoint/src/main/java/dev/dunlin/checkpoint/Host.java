@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 final class Host {
 
   final Disk disk;
+  final Room room;
   final Loop loop;
   final Checkpoints.Outbox out;
   final CheckpointSettings settings;
@@ -44,12 +45,14 @@ final class Host {
 
   Host(
       Disk disk,
+      Room room,
       Loop loop,
       Checkpoints.Outbox out,
       CheckpointSettings settings,
       Consumer<Delta> damaged) {
     this.damaged = damaged;
     this.disk = disk;
+    this.room = room;
     this.loop = loop;
     this.out = out;
     this.settings = settings;

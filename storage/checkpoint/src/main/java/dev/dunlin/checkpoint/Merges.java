@@ -15,6 +15,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -59,6 +60,7 @@ final class Merges {
   private final SequencedSet<Replica> unjudged = new LinkedHashSet<>();
 
   private long replicaCount;
+  private boolean hasMergedGarbage;
 
   Merges(Host host, Executor threads) {
     this.host = host;
@@ -74,6 +76,13 @@ final class Merges {
     if (liveStores.size() > CUTS_WITH_RULES_MAX) {
       liveStores.pollFirstEntry();
     }
+  }
+
+  /** Whether a merge for garbage runs, or has ended since the last call. */
+  boolean takeIsMergingGarbage() {
+    boolean isMerging = hasMergedGarbage || running.stream().anyMatch(each -> each.isForGarbage);
+    hasMergedGarbage = false;
+    return isMerging;
   }
 
   /** The replica has learned of a later safe cut. */
@@ -134,31 +143,55 @@ final class Merges {
             .flatMap(each -> each.inputs.stream())
             .collect(Collectors.toSet());
     List<Span> spans = tiling.stream().map(Delta::span).toList();
+    MergePolicy policy = host.settings.merges();
+    MergePolicy.Weights weights = policy.weigh(manifest, isLive);
+    replica.liveBytes = weights.outcomeBytes(0, tiling.size());
+    IntPredicate isFree = place -> !taken.contains(tiling.get(place));
     LongFunction<Optional<MergePolicy.Choice>> within =
         bytesMax ->
-            host.settings
-                .merges()
-                .choose(
-                    manifest,
-                    isLive,
-                    place -> !taken.contains(tiling.get(place)),
-                    (from, to) -> isAligned(spans, from, to),
-                    bytesMax);
+            (host.room.isShort()
+                    ? policy.forRoom(
+                        weights,
+                        replica.chain.pinnedBytes(tiling),
+                        isFree,
+                        fitting(weights, Room.Use.MERGE_FOR_ROOM, bytesMax))
+                    : Optional.<MergePolicy.Choice>empty())
+                .or(() ->
+                    policy.choose(
+                        weights,
+                        isFree,
+                        (from, to) -> isAligned(spans, from, to),
+                        fitting(weights, Room.Use.MERGE, bytesMax)));
     MergePolicy.Choice choice = within.apply(Long.MAX_VALUE).orElse(null);
     Running large = running.stream().filter(each -> isLarge(each.inputs)).findFirst().orElse(null);
     if (choice != null && large != null && isLarge(tiling.subList(choice.from(), choice.to()))) {
       large.holdsUpGarbage |= choice.isForGarbage();
       choice = within.apply(largeBytes()).orElse(null);
     }
-    if (choice == null) {
+    Room.Claim claim =
+        choice == null
+            ? null
+            : host.room
+                .claim(
+                    choice.isForGarbage() ? Room.Use.MERGE_FOR_ROOM : Room.Use.MERGE,
+                    weights.outcomeBytes(choice.from(), choice.to()))
+                .orElse(null);
+    if (choice == null || claim == null) {
       manifest.release().run();
       return;
     }
     List<Delta> inputs = tiling.subList(choice.from(), choice.to());
-    running.add(new Running(replica, inputs, manifest, choice.isForGarbage()));
+    running.add(new Running(replica, inputs, manifest, claim, choice.isForGarbage()));
     Merge merge =
         new Merge(manifest, choice, isLive, replica.ringPoints(), host.settings.segments());
     new Compaction(host, replica, inputs, cut, merge, threads, running.getLast()).start();
+  }
+
+  private MergePolicy.Alignment fitting(
+      MergePolicy.Weights weights, Room.Use use, long inputBytesMax) {
+    long roomBytes = host.room.claimableBytes(use);
+    return (from, to) ->
+        weights.bytes(from, to) <= inputBytesMax && weights.outcomeBytes(from, to) <= roomBytes;
   }
 
   private boolean isLarge(List<Delta> inputs) {
@@ -177,6 +210,8 @@ final class Merges {
     final Replica replica;
     final List<Delta> inputs;
     final Manifest manifest;
+    final Room.Claim claim;
+    final boolean isForGarbage;
 
     /** It is behind once the deltas after this cut have that many bytes. */
     final long sinceCut;
@@ -186,7 +221,14 @@ final class Merges {
     /** Whether a large merge for garbage waits for it to end. */
     boolean holdsUpGarbage;
 
-    Running(Replica replica, List<Delta> inputs, Manifest manifest, boolean isForGarbage) {
+    Running(
+        Replica replica,
+        List<Delta> inputs,
+        Manifest manifest,
+        Room.Claim claim,
+        boolean isForGarbage) {
+      this.claim = claim;
+      this.isForGarbage = isForGarbage;
       this.replica = replica;
       this.inputs = inputs;
       this.manifest = manifest;
@@ -197,7 +239,12 @@ final class Merges {
 
     @Override
     public boolean isWanted() {
-      return replica.isKept();
+      return replica.isKept() && !claim.isOverdrawn();
+    }
+
+    @Override
+    public void wrote(long bytes) {
+      claim.wrote(bytes);
     }
 
     /** All shards fall due at about the same time, and in one burst would hold up the live work. */
@@ -210,6 +257,7 @@ final class Merges {
       }
       boolean isBehind =
           holdsUpGarbage
+              || host.room.isShort()
               || lengths.size() > host.settings.merges().crowd()
               || (double) grownBytes > lateBytes;
       double cores = Math.max(CORES_MIN, (double) replicaCount / REPLICAS_FOR_EACH_CORE);
@@ -220,6 +268,8 @@ final class Merges {
     @Override
     public void ended() {
       manifest.release().run();
+      claim.release();
+      hasMergedGarbage |= isForGarbage;
       running.remove(this);
       consider(replica);
     }

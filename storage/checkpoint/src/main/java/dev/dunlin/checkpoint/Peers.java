@@ -59,6 +59,10 @@ final class Peers {
     return status(peer).orElseThrow().inventory();
   }
 
+  long lengthOfFirst(Errand errand) {
+    return inventory(errand.source()).lengths().getOrDefault(errand.spans().getFirst(), 0L);
+  }
+
   /** The last cut that any of them has a delta for. */
   long end() {
     return sources.stream().mapToLong(peer -> inventory(peer).end()).max().orElse(0);

@@ -59,14 +59,17 @@ final class Replica {
   private boolean isMigrating;
   private boolean stepQueued;
 
+  /** About what a merge of all its deltas would write, as of the last cut for merges. */
+  long liveBytes;
+
   Replica(Host host, Merges merges, ShardId id) {
     this.host = host;
     this.merges = merges;
     this.id = id;
     chain = new Chain(new ShardFiles(host, id), this::wake);
     source = new Source(host, chain);
-    recent = new Fetcher(host, id, chain, this::wake);
-    history = new Fetcher(host, id, chain, this::wake);
+    recent = new Fetcher(host, id, chain, false, this::wake);
+    history = new Fetcher(host, id, chain, true, this::wake);
   }
 
   boolean isOwner() {
@@ -83,6 +86,13 @@ final class Replica {
   long cutForMerges() {
     boolean mayMerge = isKept && placed != null && chain.isSettled();
     return mayMerge && safeCuts.size() > host.settings.cutsKept() ? safeCuts.getFirst() : 0;
+  }
+
+  /** Goes on with whatever has waited for room. */
+  void review() {
+    if (history.takeWantsRoom()) {
+      wake();
+    }
   }
 
   /** The points of the ring that the shard holds. */

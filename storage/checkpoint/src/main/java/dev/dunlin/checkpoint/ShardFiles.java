@@ -70,6 +70,10 @@ final class ShardFiles {
     return host.histories;
   }
 
+  long size(String file) {
+    return host.disk.size(file);
+  }
+
   boolean isEmpty() {
     return users.isEmpty();
   }

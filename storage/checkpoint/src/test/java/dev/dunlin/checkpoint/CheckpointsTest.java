@@ -388,6 +388,26 @@ class CheckpointsTest {
   }
 
   @Test
+  void aCopyOfHistoryWaitsForRoomAndHoldsUpNoCut() {
+    place(List.of(0, 1, 2));
+    advance(60);
+    long bytes = node(1).diskBytes();
+    node(3).capacityBytes = bytes / 2;
+    node(3).reserveBytes = bytes;
+    restart(3, Map.of());
+    place(List.of(0, 1, 3), 2);
+    cluster.clock.run(60_000);
+    advance(1);
+    assertThat(node(3).held).isEmpty();
+
+    node(3).capacityBytes = 2 * bytes;
+    node(3).checkpoints().review();
+    cluster.clock.run(60_000);
+    assertThat(node(3).held).containsEntry(SHARD, safeCut);
+    assertReadsBack(3);
+  }
+
+  @Test
   void anUnknownFormatIsRefused() {
     byte[] header =
         new Header(1, SHARD, new Label(SHARD, 0, new Span(0, STEP, 0, false), 0, 0, 0, 0), 0)

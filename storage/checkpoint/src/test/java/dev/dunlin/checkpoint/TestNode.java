@@ -30,6 +30,8 @@ final class TestNode implements Checkpoints.Outbox {
   final Map<ShardId, Long> held = new TreeMap<>();
   final List<String> losses = new ArrayList<>();
   long process = Member.DOWN;
+  long capacityBytes = 1L << 40;
+  long reserveBytes = 1 << 20;
   long roster;
   long sentBytes;
   long statusBytes;
@@ -62,11 +64,13 @@ final class TestNode implements Checkpoints.Outbox {
   }
 
   void start() {
+
     process = cluster.random.nextLong(1, Long.MAX_VALUE);
     Loop loop = new ProcessLoop(process);
     checkpoints =
         new Checkpoints(
             new CountingDisk(),
+            new Room(() -> capacityBytes - diskBytes(), reserveBytes),
             loop,
             step -> loop.schedule(cluster.isRough ? cluster.delayMillis() : 0, step),
             this,
@@ -200,6 +204,14 @@ final class TestNode implements Checkpoints.Outbox {
   private final class CountingDisk extends ForwardingDisk {
     CountingDisk() {
       super(disk);
+    }
+
+    @Override
+    public void append(String file, byte[] bytes) {
+      disk.append(file, bytes);
+      if (capacityBytes < 1L << 40) {
+        assertThat(diskBytes()).as("the files of a disk").isLessThanOrEqualTo(capacityBytes);
+      }
     }
 
     @Override

@@ -67,6 +67,39 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
    */
   private record Usage(long bytes, long deadBytes, double retractionBytes, boolean isUntidy) {}
 
+  /** What the segments of a manifest have in them. */
+  public static final class Weights {
+    private final List<Usage> usages;
+
+    private Weights(List<Usage> usages) {
+      this.usages = usages;
+    }
+
+    public long bytes(int from, int to) {
+      return usages.subList(from, to).stream().mapToLong(Usage::bytes).sum();
+    }
+
+    /** About how long the outcome of merging them is. */
+    public long outcomeBytes(int from, int to) {
+      return Math.max(0, bytes(from, to) - garbageBytes(from, to));
+    }
+
+    /** The oldest segment's negative rows have nothing to take back. */
+    private long garbageBytes(int from, int to) {
+      double bytes = 0;
+      for (int place = from; place < to; place++) {
+        Usage usage = usages.get(place);
+        bytes +=
+            (double) usage.deadBytes() + (from == 0 && place > 0 ? 2 * usage.retractionBytes() : 0);
+      }
+      return (long) bytes;
+    }
+  }
+
+  public Weights weigh(Manifest manifest, LongPredicate isLive) {
+    return new Weights(usages(manifest, isLive));
+  }
+
   /** With more segments than this, merges are behind. */
   public int crowd() {
     return CROWDED_FACTOR * fanIn;
@@ -74,24 +107,18 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
 
   /** {@code isFree} says whether the segment at a place is in no merge yet. */
   public Optional<Choice> choose(Manifest manifest, LongPredicate isLive, IntPredicate isFree) {
-    return choose(manifest, isLive, isFree, (_, _) -> true, Long.MAX_VALUE);
+    return choose(weigh(manifest, isLive), isFree, (_, _) -> true, (_, _) -> true);
   }
 
   /**
    * Garbage comes first. While merges are short of time, one by size is always due, and would keep
    * it waiting for ever.
    *
-   * @param bytesMax the most that the inputs may have
+   * @param fits whether there is room for a merge
    */
   public Optional<Choice> choose(
-      Manifest manifest,
-      LongPredicate isLive,
-      IntPredicate isFree,
-      Alignment alignment,
-      long bytesMax) {
-    List<Usage> usages = usages(manifest, isLive);
-    Alignment fits =
-        (from, to) -> usages.subList(from, to).stream().mapToLong(Usage::bytes).sum() <= bytesMax;
+      Weights weights, IntPredicate isFree, Alignment alignment, Alignment fits) {
+    List<Usage> usages = weights.usages;
     return forGarbage(usages, isFree)
         .filter(choice -> fits.allows(choice.from(), choice.to()))
         .or(() ->
@@ -105,6 +132,31 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
             usages.size() > crowd()
                 ? bySize(usages, isFree, (from, to) -> to - from >= fanIn && fits.allows(from, to))
                 : Optional.empty());
+  }
+
+  /**
+   * For a disk that is nearly full: the merge that gives back most, even if that is little of what
+   * it writes.
+   *
+   * @param pinnedBytes what each segment keeps from being deleted, besides itself
+   */
+  public Optional<Choice> forRoom(
+      Weights weights, long[] pinnedBytes, IntPredicate isFree, Alignment fits) {
+    Choice best = null;
+    long bestGain = 0;
+    for (int from = 0; from < pinnedBytes.length; from++) {
+      long pinned = 0;
+      for (int to = from + 1; to <= pinnedBytes.length && isFree.test(to - 1); to++) {
+        pinned += pinnedBytes[to - 1];
+        long freed = weights.garbageBytes(from, to) + pinned;
+        long gain = freed - weights.outcomeBytes(from, to) / GARBAGE_PART_MIN;
+        if (freed >= chargeBytes && gain > bestGain && fits.allows(from, to)) {
+          best = new Choice(from, to, true);
+          bestGain = gain;
+        }
+      }
+    }
+    return Optional.ofNullable(best);
   }
 
   /**

@@ -90,10 +90,16 @@ class StateTreeTest {
     List<Segment> segments = new ArrayList<>();
     LongStream.range(0, 40).forEach(cut -> segments.add(segmentOf(cut % 20, cut < 20 ? 1 : -1)));
     Manifest manifest = new Manifest(40, segments, () -> {});
+    MergePolicy policy = new MergePolicy(10, 256, 512);
+    MergePolicy.Weights weights = policy.weigh(manifest, _ -> true);
     LongFunction<MergePolicy.Choice> within =
         bytesMax ->
-            new MergePolicy(10, 256, 512)
-                .choose(manifest, _ -> true, _ -> true, (_, _) -> true, bytesMax)
+            policy
+                .choose(
+                    weights,
+                    _ -> true,
+                    (_, _) -> true,
+                    (from, to) -> weights.bytes(from, to) <= bytesMax)
                 .orElseThrow();
 
     assertThat(within.apply(Long.MAX_VALUE)).isEqualTo(new MergePolicy.Choice(0, 40, true));

@@ -26,6 +26,7 @@ public final class Drive extends ForwardingDisk {
   private long microsPerByte;
   private long unsyncedBytes;
   private boolean hadFlip;
+  private Runnable grown = () -> {};
 
   private Consumer<String> watcher = _ -> {};
 
@@ -59,6 +60,11 @@ public final class Drive extends ForwardingDisk {
   public void append(String file, byte[] bytes) {
     unsyncedBytes += bytes.length;
     disk.append(file, bytes);
+    grown.run();
+  }
+
+  void afterGrowth(Runnable watcher) {
+    grown = watcher;
   }
 
   public long syncedSize(String file) {

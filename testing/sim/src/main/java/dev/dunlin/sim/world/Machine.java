@@ -16,6 +16,8 @@ public final class Machine {
     public static final Backup EMPTY = new Backup(List.of(Map.of(), Map.of(), Map.of()));
   }
 
+  private static final long UNBOUNDED = 1L << 40;
+
   private final String address;
   private final String zone;
   private final Drive roster = new Drive();
@@ -26,6 +28,8 @@ public final class Machine {
   private @Nullable NodeProcess process;
 
   private long heapBytes = 2L << 30;
+  private long diskBytes = UNBOUNDED;
+  private long reserveBytes = 64L << 20;
   private boolean isNearlyFull;
   private boolean isHeapNearlyFull;
   private boolean wasEverNearlyFull;
@@ -65,6 +69,29 @@ public final class Machine {
   public void setNearlyFull(boolean nearlyFull) {
     isNearlyFull = nearlyFull;
     wasEverNearlyFull |= nearlyFull;
+  }
+
+  /** From now on a write past this size fails the run. The reserve applies from the next start. */
+  public void setDiskBytes(long size, long reserve) {
+    diskBytes = size;
+    reserveBytes = reserve;
+    wasEverNearlyFull = true;
+    drives()
+        .forEach(drive -> drive.afterGrowth(() -> check(usedBytes() <= size, "a disk is full")));
+  }
+
+  public long usedBytes() {
+    return drives().stream().mapToLong(Drive::totalBytes).sum();
+  }
+
+  long freeBytes() {
+    return isNearlyFull
+        ? reserveBytes - 1
+        : diskBytes == UNBOUNDED ? diskBytes : diskBytes - usedBytes();
+  }
+
+  long reserveBytes() {
+    return reserveBytes;
   }
 
   /** Applies from its next start. */

@@ -1,5 +1,6 @@
 package dev.dunlin.sim.world;
 
+import dev.dunlin.checkpoint.Room;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
@@ -158,7 +159,7 @@ public final class NodeProcess {
                 machine.log(),
                 machine.checkpoints(),
                 cold,
-                machine::isNearlyFull),
+                new Room(machine::freeBytes, machine.reserveBytes())),
             cluster.memoryOf(machine),
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),

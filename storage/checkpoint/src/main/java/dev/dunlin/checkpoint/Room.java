@@ -1,0 +1,145 @@
+package dev.dunlin.checkpoint;
+
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * Shares out the free bytes of a node's disk, so that work which can wait never takes the room of
+ * work that was acknowledged. Any thread may ask, and the checkpoints' thread books.
+ *
+ * <pre>
+ * inserts and builds       stop at the reserve
+ * deletes and expiry       leave a margin, and enough to merge the largest shard
+ * merges, copies           leave half a margin
+ * the log, new deltas      never stop
+ * </pre>
+ *
+ * <p>A delete first takes room, and gives it back only in a merge that writes the shard's other
+ * rows again. Hence the largest shard.
+ */
+public final class Room {
+  private static final long MARGIN_BYTES_MAX = 256L << 20;
+
+  /** A merge that has ended gives its room back some cuts later. */
+  private static final long PATIENCE_MILLIS = 20_000;
+
+  /** However full the disk, a merge that drops much and writes little may have one such part. */
+  private static final int LAST_ROOM_PARTS = 8;
+
+  enum Use {
+    COPY,
+    MERGE,
+    MERGE_FOR_ROOM
+  }
+
+  /** Room that is kept for a file while it is written. */
+  final class Claim {
+    private final long floorBytes;
+    private long bytes;
+
+    private Claim(long bytes, long floorBytes) {
+      this.bytes = bytes;
+      this.floorBytes = floorBytes;
+      book(bytes);
+    }
+
+    void wrote(long written) {
+      long used = Math.min(bytes, written);
+      bytes -= used;
+      book(-used);
+    }
+
+    /** Whether the work must be given up, as when another program has taken its room. */
+    boolean isOverdrawn() {
+      return freeBytes.getAsLong() < floorBytes;
+    }
+
+    void release() {
+      wrote(bytes);
+    }
+  }
+
+  private final LongSupplier freeBytes;
+  private final long reserveBytesMin;
+  private final long marginBytes;
+
+  private long hopefulAtMillis = Long.MIN_VALUE;
+  private volatile long claimedBytes;
+  private volatile long largestShardBytes;
+  private volatile boolean isShort;
+  private volatile boolean isSpent;
+
+  public Room(LongSupplier freeBytes, long reserveBytesMin) {
+    this.freeBytes = freeBytes;
+    this.reserveBytesMin = reserveBytesMin;
+    marginBytes = Math.min(MARGIN_BYTES_MAX, reserveBytesMin / 4);
+  }
+
+  public long reserveBytes() {
+    return Math.max(reserveBytesMin, largestShardBytes + 3 * marginBytes);
+  }
+
+  /** Whether the reserve has been reached. It takes a little more to leave it, against flapping. */
+  public boolean isShort() {
+    long reserve = reserveBytes();
+    boolean isNowShort = freeBytes.getAsLong() - reserve < (isShort ? reserve / 8 : 0);
+    isShort = isNowShort;
+    return isNowShort;
+  }
+
+  /** What changes may still take, deletes among them. */
+  public long spareBytes() {
+    return Math.max(
+        0, freeBytes.getAsLong() - marginBytes - Math.max(largestShardBytes, claimedBytes));
+  }
+
+  /** Whether nothing is spare, and no merge is about to mend that. */
+  public boolean isSpent() {
+    return isSpent && spareBytes() == 0;
+  }
+
+  /** What one more merge or copy may take. */
+  long claimableBytes(Use use) {
+    long free = freeBytes.getAsLong();
+    long aboveFloor = free - marginBytes / 2;
+    return switch (use) {
+          case COPY -> aboveFloor;
+          // Shards fall due together, and writes would wait until all were done.
+          case MERGE -> claimedBytes == 0 ? aboveFloor : free - reserveBytes();
+          case MERGE_FOR_ROOM -> Math.max(aboveFloor, free / LAST_ROOM_PARTS);
+        }
+        - claimedBytes;
+  }
+
+  Optional<Claim> claim(Use use, long bytes) {
+    if (bytes > claimableBytes(use)) {
+      return Optional.empty();
+    }
+    long floorBytes = marginBytes / 2;
+    Claim claim =
+        new Claim(
+            bytes,
+            use == Use.MERGE_FOR_ROOM
+                ? Math.min(floorBytes, freeBytes.getAsLong() / 2)
+                : floorBytes);
+    return Optional.of(claim);
+  }
+
+  Claim noClaim() {
+    return new Claim(0, Long.MIN_VALUE);
+  }
+
+  /** To be called about once a second. */
+  void review(long largestShard, boolean isMergingGarbage, long nowMillis) {
+    largestShardBytes = largestShard;
+    if (isMergingGarbage || spareBytes() > 0 || hopefulAtMillis == Long.MIN_VALUE) {
+      hopefulAtMillis = nowMillis;
+    }
+    isSpent = nowMillis - hopefulAtMillis > PATIENCE_MILLIS;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the checkpoints' thread writes it.
+  private void book(long bytes) {
+    claimedBytes += bytes;
+  }
+}
