@@ -39,6 +39,7 @@ public final class Foreman {
   private final Consumer<BuildOrder> log;
   private final Stride stride;
   private final HotRoots hotRoots;
+  private final OldViews oldViews;
   private final Rebuilds rebuilds;
   private final OutdatedZones outdatedZones;
 
@@ -70,7 +71,10 @@ public final class Foreman {
 
     memory = environment.memory();
     stride = new Stride(settings, environment.hub());
-    rebuilds = new Rebuilds(environment.hub(), stride, log);
+    oldViews = new OldViews(environment, log);
+    rebuilds =
+        new Rebuilds(
+            environment.hub(), stride, order -> oldViews.pass(order, residents.ledger().rules()));
     hotRoots = new HotRoots(settings, shardCount);
     outdatedZones = new OutdatedZones(movesScans ? log : _ -> {});
   }
@@ -82,6 +86,7 @@ public final class Foreman {
 
   public void abandon() {
     abandoned = true;
+    oldViews.abandon();
   }
 
   /** To be called in each turn while the cluster is live. */

@@ -6,6 +6,7 @@ import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.ViewChange;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -64,6 +65,11 @@ final class ViewStates {
   static Optional<Suspension> suspension(Query query, boolean latest, Rules rules) {
     List<RelationId> relations = Rels.relations(query.rows());
     for (RelationId relation : relations) {
+      if (rules.catalog().level() != Level.NEWEST && !rules.catalog().isTable(relation)) {
+        // A cluster that stands still has not been able to log its upgrade.
+        throw new Suspension(Suspension.UPGRADE, 0, 0, false)
+            .error(rules.catalog().require(relation).name());
+      }
       Suspension suspension = rules.plan().suspension(relation).orElse(null);
       if (suspension != null) {
         SqlException error = suspension.error(rules.catalog().require(relation).name());

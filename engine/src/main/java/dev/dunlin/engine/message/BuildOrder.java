@@ -6,6 +6,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.dataflow.ThresholdOrder;
+import dev.dunlin.plan.Rebinder;
 import java.util.List;
 
 /**
@@ -24,6 +25,7 @@ public sealed interface BuildOrder {
   byte THRESHOLD = 9;
   byte UNCOPYABLE = 16;
   byte SUSPEND_VIEW = 32;
+  byte REBIND = 60;
   byte REBUILD = 33;
   byte RETRY = 34;
   byte GIVE_UP = 35;
@@ -63,6 +65,9 @@ public sealed interface BuildOrder {
   record Suspend(int operator, long haltedAt, Cause cause) implements BuildOrder {
     public static final long RUNNING = Long.MAX_VALUE;
   }
+
+  /** As {@link Rebuild}, with new plans for all the views that this takes. */
+  record Rebind(List<Rebinder.Rebound> views) implements BuildOrder {}
 
   /** Suspends one view, whose operator goes on for others. */
   record SuspendView(RelationId view, Cause cause) implements BuildOrder {}
@@ -131,6 +136,8 @@ public sealed interface BuildOrder {
           out.writeByte(THRESHOLD).writeInt(move.operator()).writeEnum(move.order());
       case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());
       case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());
+      case Rebind rebind ->
+          out.writeByte(REBIND).writeList(rebind.views(), Rebinder.Rebound::write);
       case Starve _ -> out.writeByte(STARVE);
       case Rebuild rebuild -> out.writeByte(REBUILD).writeList(rebuild.views(), RelationId::write);
       case Retry retry -> out.writeByte(RETRY).writeInt(retry.view().number());
@@ -157,6 +164,7 @@ public sealed interface BuildOrder {
       case THRESHOLD -> new MoveThreshold(in.readInt(), in.readEnum(ThresholdOrder.class));
       case PASS -> new Pass(new RelationId(in.readInt()));
       case CANCEL -> new Cancel(in.readLong());
+      case REBIND -> new Rebind(in.readList(Rebinder.Rebound::read));
       case STARVE -> new Starve();
       case REBUILD -> new Rebuild(in.readList(RelationId::read));
       case RETRY -> new Retry(new RelationId(in.readInt()));

@@ -167,7 +167,7 @@ public final class Rulebook {
   /** It is a recap too, so that no start after the next cut runs the older level's notices. */
   private void upgrade(Level level, long version) {
     if (!catalog.level().isAtLeast(level)) {
-      catalog = catalog.with(level);
+      catalog = viewChanges.distrustAll(catalog, version).with(level);
       recapped = version;
     }
   }

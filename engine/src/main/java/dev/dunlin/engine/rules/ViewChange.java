@@ -45,7 +45,7 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     return numbered(live, live, catalog);
   }
 
-  private static ViewChange numbered(
+  static ViewChange numbered(
       List<Relation.View> bound, List<Relation.View> replaced, CatalogVersion catalog) {
     Map<RelationId, RelationId> newIds = new HashMap<>();
     List<Relation.View> views = new ArrayList<>();

@@ -14,6 +14,7 @@ import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Readers;
+import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
@@ -127,7 +128,8 @@ final class ViewChanges {
       case BuildOrder.SuspendView one ->
           planner.suspendView(
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));
-      case BuildOrder.Rebuild _, BuildOrder.Retry _, BuildOrder.GiveUp _ -> repairs.add(order);
+      case BuildOrder.Rebuild _, BuildOrder.Rebind _, BuildOrder.Retry _, BuildOrder.GiveUp _ ->
+          repairs.add(order);
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
         if (isWaiting(cancel.ticket())) {
@@ -161,6 +163,8 @@ final class ViewChanges {
     for (BuildOrder order : repairs) {
       if (order instanceof BuildOrder.Rebuild(List<RelationId> views)) {
         next = rebuild(views, next);
+      } else if (order instanceof BuildOrder.Rebind(List<Rebinder.Rebound> views)) {
+        next = rebind(views, next, version);
       } else if (order instanceof BuildOrder.Retry(RelationId view)) {
         retry(view, next);
       } else if (order instanceof BuildOrder.GiveUp(RelationId view, BuildOrder.Cause cause)) {
@@ -181,11 +185,55 @@ final class ViewChanges {
    * suspended for good stay so.
    */
   private CatalogVersion rebuild(List<RelationId> views, CatalogVersion catalog) {
-    List<Relation.View> due = RebuildScope.of(views, catalog, planner);
-    if (due.isEmpty()) {
+    List<Relation.View> due = RebuildScope.of(views, catalog, planner::suspension);
+    return due.isEmpty() ? catalog : rebuild(ViewChange.again(due, catalog), catalog);
+  }
+
+  /** It does nothing if a view has come or gone since they were bound. Another order follows. */
+  private CatalogVersion rebind(
+      List<Rebinder.Rebound> views, CatalogVersion catalog, long version) {
+    List<Relation.View> bound = views.stream().map(Rebinder.Rebound::view).toList();
+    List<RelationId> ids = bound.stream().map(Relation::id).toList();
+    List<Relation.View> due = RebuildScope.of(ids, catalog, planner::suspension);
+    if (!due.stream().map(Relation::id).toList().equals(ids)) {
       return catalog;
     }
-    ViewChange change = ViewChange.again(due, catalog);
+    for (int place = 0; place < due.size(); place++) {
+      Relation.View last = due.get(place);
+      views
+          .get(place)
+          .refusal()
+          .map(why ->
+              new Suspension("its text is no longer accepted: " + why, version - 1, version, false))
+          .ifPresent(suspension -> planner.addSuspended(last, suspension));
+    }
+    return rebuild(ViewChange.numbered(bound, due, catalog), catalog);
+  }
+
+  /**
+   * Takes all state from the views of earlier releases, whose faults left no mark on the views that
+   * they damaged. Each is then built again from its text, unless its own query has suspended it.
+   */
+  CatalogVersion distrustAll(CatalogVersion catalog, long version) {
+    CatalogVersion next = catalog;
+    for (long ticket : List.copyOf(byTicket.keySet())) {
+      next = switchOn(ticket, next, version);
+    }
+    moves.clear();
+    for (Relation relation : next.relations()) {
+      if (relation instanceof Relation.View view) {
+        planner.addSuspended(
+            view,
+            planner
+                .suspension(view.id())
+                .filter(why -> !why.isDeferred())
+                .orElseGet(() -> new Suspension(Suspension.UPGRADE, version - 1, version, false)));
+      }
+    }
+    return next;
+  }
+
+  private CatalogVersion rebuild(ViewChange change, CatalogVersion catalog) {
     if (byTicket.values().stream().anyMatch(change::conflictsWith)) {
       return catalog;
     }

@@ -3,6 +3,7 @@ package dev.dunlin.engine.shard;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Level;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Manifest;
@@ -100,6 +101,7 @@ final class CacheWarmer {
     List<Increment> way = goal.manifest().since(base.cut()).orElse(null);
     long bytesMax = INCREMENT_MEMTABLES_MAX * settings.memtableBytes();
     if (way == null
+        || goal.rules().catalog().level() != Level.NEWEST
         || base.equals(Manifest.EMPTY)
         || way.stream().anyMatch(increment -> increment.segment().length() > bytesMax)) {
       flow.dropCaches();

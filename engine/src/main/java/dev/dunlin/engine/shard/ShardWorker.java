@@ -27,6 +27,7 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.SegmentSettings;
@@ -552,6 +553,13 @@ public final class ShardWorker {
     @Override
     public long recentBytesMax() {
       return recentBytesMax;
+    }
+
+    /** The upgrade throws their state away, and today's operators might misread it until then. */
+    @Override
+    public boolean isDistrusted(long epoch, int planVersion) {
+      return planVersion < Relation.View.PLAN_VERSION
+          && rulesOf(epoch).catalog().level() != Level.NEWEST;
     }
 
     @Override

@@ -74,12 +74,31 @@ final class ReleasedFormatTest {
     }
     for (String section : answers.substring("# ".length()).split("\n# ", -1)) {
       List<String> lines = section.lines().toList();
+      if (lines.getFirst().endsWith("dunlin.query_versions")) {
+        checkEachViewHasOneMoreVersion(sql, lines.subList(1, lines.size()));
+        continue;
+      }
       assertThat(rows(sql, lines.getFirst()))
           .as(lines.getFirst())
           .containsExactlyInAnyOrderElementsOf(lines.subList(1, lines.size()));
     }
     assertThat(Long.parseLong(rows(sql, "SELECT max(_version) FROM late").getFirst()))
         .isGreaterThanOrEqualTo(LAST_VERSION_READ);
+  }
+
+  /** The upgrade has ended the versions that were live, and has built the next. */
+  private static void checkEachViewHasOneMoreVersion(Statement sql, List<String> released)
+      throws SQLException {
+    assertThat(
+            rows(
+                sql,
+                """
+                SELECT name, v.query_version, v.first_version,
+                  CASE WHEN v.query_version + 1 < q.query_version THEN v.last_version END
+                FROM dunlin.query_versions v JOIN dunlin.queries q USING (name)
+                WHERE v.query_version < q.query_version\
+                """))
+        .containsExactlyInAnyOrderElementsOf(released);
   }
 
   private static void checkNamedWritesAreRemembered(Statement sql) throws SQLException {

@@ -11,6 +11,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Readers;
+import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -52,6 +54,22 @@ final class Replacement implements Catalog {
     };
   }
 
+  /** New versions with the same texts. A view whose text is refused keeps its version. */
+  static List<Rebinder.Rebound> again(List<Relation.View> views, Binding binding) {
+    Replacement replacement = new Replacement(binding);
+    List<Rebinder.Rebound> rebound = new ArrayList<>();
+    for (Relation.View view : views) {
+      Optional<String> refusal = Optional.empty();
+      try {
+        replacement.bindAgain(view, rows -> fitting(rows.get(), view));
+      } catch (RuntimeException failure) {
+        refusal = Optional.of(String.valueOf(SqlException.of(failure).getMessage()));
+      }
+      rebound.add(new Rebinder.Rebound((Relation.View) replacement.newest(view), refusal));
+    }
+    return rebound;
+  }
+
   @Override
   public Optional<Relation> find(String name) {
     return before.find(name).map(this::newest);
@@ -80,21 +98,7 @@ final class Replacement implements Catalog {
     }
     add(last, view);
     for (Relation.View reader : replaced.subList(1, replaced.size())) {
-      Binding binding = statement.over(this);
-      Relation.View.Text text = reader.text();
-      Rel rows =
-          check(
-              reader,
-              last,
-              () -> binding.plainViews().bindAgain(text.sql(), text.zone(), text.inputs()));
-      add(
-          reader,
-          Definitions.view(
-              reader.name(),
-              reader.fields().stream().map(Field::name).toList(),
-              rows,
-              text,
-              binding));
+      bindAgain(reader, rows -> check(reader, last, rows));
     }
     // One over another plain view still fits if that one does.
     List<Relation.PlainView> plainReaders = Readers.plainOver(replaced, before);
@@ -106,23 +110,38 @@ final class Replacement implements Catalog {
         List.copyOf(views.values()), plainReaders.stream().map(Relation::id).toList());
   }
 
-  private static Rel check(Relation reader, Relation.View replaced, Supplier<Rel> binding) {
-    String trouble;
-    try {
-      Rel rows = binding.get();
-      if (PlainViews.fits(rows, reader)) {
-        return rows;
-      }
-      trouble = "the number or the types of its columns would change";
-    } catch (SqlException error) {
-      trouble = error.getMessage();
+  private void bindAgain(Relation.View view, Function<Supplier<Rel>, Rel> checking) {
+    Binding binding = statement.over(this);
+    Relation.View.Text text = view.text();
+    Rel rows =
+        checking.apply(
+            () -> binding.plainViews().bindAgain(text.sql(), text.zone(), text.inputs()));
+    add(
+        view,
+        Definitions.view(
+            view.name(), view.fields().stream().map(Field::name).toList(), rows, text, binding));
+  }
+
+  private static Rel fitting(Rel rows, Relation view) {
+    if (!PlainViews.fits(rows, view)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH, "the number or the types of its columns would change");
     }
-    throw new SqlException(
-            SqlState.DEPENDENTS_EXIST,
-            "cannot replace materialized view %s because other objects depend on it"
-                .formatted(replaced.name()))
-        .withDetail(
-            "It would break %s %s: %s.".formatted(reader.kind().words(), reader.name(), trouble));
+    return rows;
+  }
+
+  private static Rel check(Relation reader, Relation.View replaced, Supplier<Rel> binding) {
+    try {
+      return fitting(binding.get(), reader);
+    } catch (SqlException error) {
+      throw new SqlException(
+              SqlState.DEPENDENTS_EXIST,
+              "cannot replace materialized view %s because other objects depend on it"
+                  .formatted(replaced.name()))
+          .withDetail(
+              "It would break %s %s: %s."
+                  .formatted(reader.kind().words(), reader.name(), error.getMessage()));
+    }
   }
 
   /** A NUMERIC that was held as an object stays so, or subscribers would have to start over. */

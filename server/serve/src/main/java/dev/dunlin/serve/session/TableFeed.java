@@ -14,6 +14,7 @@ import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.syntax.Names;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 
@@ -46,7 +47,10 @@ public final class TableFeed {
       throws IOException {
     Optional<WriteId> given = session.versions().takeWriteId();
     // A repeat must bring the same rows, so only the shards may judge the age of a named write's.
-    Optional<Instant> now = Optional.of(session.transaction().start()).filter(_ -> given.isEmpty());
+    // This node's own clock may be ahead.
+    Optional<Instant> now =
+        Optional.of(Instant.EPOCH.plus(session.database().clockMicros(), ChronoUnit.MICROS))
+            .filter(_ -> given.isEmpty());
     RowLoader.Loaded loaded = new RowLoader(table, session.zone(), now, rule).load(rows, memory);
     // With no good row, a name and the refusals would still be logged.
     if (!loaded.rows().isEmpty()

@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.Zoned;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
@@ -102,6 +103,9 @@ final class Subqueries {
         INEQUALITIES.contains(comparison)
             && row.size() == 1
             && inner.covers(row.getFirst())
+            // A time that the clocks skip is a later instant than some that follow it.
+            && !(row.getFirst().type().equals(Type.TIMESTAMP)
+                && Zoned.affects(Type.TIMESTAMP, value.getFirst().type()))
             && subquery.block.correlation().others().isEmpty();
     return subquery.symbols.defer(
         Type.BOOLEAN, extremesDecide ? subquery.new Extremes(any, comparison, test) : any);

@@ -1,0 +1,17 @@
+package dev.dunlin.sql;
+
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Rebinder;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.Parameters;
+import java.util.List;
+
+/** Binds the texts of materialized views again, in no session. */
+public final class StoredTexts implements Rebinder {
+  @Override
+  public List<Rebound> bindAgain(List<Relation.View> views, Catalog catalog) {
+    return Replacement.again(
+        views, new Binding(BindContext.of(catalog), Parameters.withValues(List.of())));
+  }
+}
