@@ -38,7 +38,8 @@ public sealed interface Command {
   byte FORMAT_4_TICK = 20;
   byte TICK = 22;
   byte FORMAT_4_FORGET = 21;
-  byte FORGET = 23;
+  byte FORMAT_5_FORGET = 23;
+  byte FORGET = 24;
   byte REGISTER = 40;
   byte CLAIM = 41;
   byte PREPARE = 42;
@@ -219,9 +220,15 @@ public sealed interface Command {
 
   /**
    * This shard lets go of the outcomes of the pieces that it settled up to an epoch, as far as
-   * their names hash onto an arc. It keeps a trace of at most this many producers.
+   * their names hash onto an arc. It keeps a trace of at most this many producers in memory.
+   *
+   * @param spills whether the other traces go to disk. Formats 4 and 5 let a floor stand for them
    */
-  record Forget(long through, int producersMax, Arc arc) implements Command {}
+  record Forget(long through, int producersMax, Arc arc, boolean spills) implements Command {
+    public Forget(long through, int producersMax, Arc arc) {
+      this(through, producersMax, arc, true);
+    }
+  }
 
   /**
    * Tells one shard the cluster's time, by which it judges the age of rows from now on, and has it
@@ -285,7 +292,7 @@ public sealed interface Command {
   }
 
   static boolean isForget(byte[] encoded) {
-    return encoded[0] == FORGET || encoded[0] == FORMAT_4_FORGET;
+    return encoded[0] == FORGET || encoded[0] == FORMAT_5_FORGET || encoded[0] == FORMAT_4_FORGET;
   }
 
   static boolean isCut(byte[] encoded) {
@@ -339,7 +346,7 @@ public sealed interface Command {
               define.definition(),
               out.writeByte(DEFINE).writeLong(define.ticket()).writeLong(define.author()));
       case Forget forget ->
-          out.writeByte(FORGET)
+          out.writeByte(forget.spills() ? FORGET : FORMAT_5_FORGET)
               .writeLong(forget.through())
               .writeInt(forget.producersMax())
               .writeLong(forget.arc().from())
@@ -419,8 +426,10 @@ public sealed interface Command {
               readPrepared(in));
       case DECIDE -> new Decide(in.readLong(), in.readLong(), in.readList(WireReader::readLong));
       case DEFINE -> new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
-      case FORGET -> new Forget(in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()));
-      case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE);
+      case FORGET, FORMAT_5_FORGET ->
+          new Forget(
+              in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()), tag == FORGET);
+      case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE, false);
       case CUT -> new Cut();
       case RECAP -> new Recap();
       case UPGRADE -> new Upgrade(Level.read(in));

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.LongLongHashMap;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
@@ -8,12 +10,12 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StateTree;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -22,9 +24,9 @@ import java.util.TreeMap;
  * new.
  *
  * <p>It keeps each producer's highest forgotten sequence, by a hash of its name. With too many
- * producers, some give way to a <em>floor</em>. Dated producers go by their dates, the oldest
- * first, which never stops a new one. The others go by their sequences, the lowest first, and a new
- * one must then start above the floor.
+ * producers, some go to {@link SpilledTraces}. Those that are dated long ago give way to a
+ * <em>floor</em> instead, which never stops a new one. Formats 4 and 5 had a floor of sequences
+ * too.
  */
 final class Forgotten {
 
@@ -39,6 +41,9 @@ final class Forgotten {
   private static final long DATE_FLOOR = 1;
   private static final long SEQUENCE_FLOOR = 2;
 
+  /** A producer may still be new with a date that is so many versions old. */
+  private static final long RECENT_VERSIONS = 4 * 4096;
+
   /** What a date costs, counted in producers. */
   private static final int DATE_COST = 8;
 
@@ -46,10 +51,12 @@ final class Forgotten {
   private BatchBuilder changes = new BatchBuilder(TYPES, 0);
 
   private final RowSet stored;
+  private final SpilledTraces spilled;
 
   Forgotten(StateTree state) {
     stored = state.open(Store.FORGOTTEN.number(0), Store.SMALL).withoutPastVersions();
     stored.latest().scan(Arc.WHOLE, this::load);
+    spilled = new SpilledTraces(state);
   }
 
   /**
@@ -65,6 +72,10 @@ final class Forgotten {
   }
 
   boolean mayInclude(WriteId id) {
+    return mayIncludeInMemory(id) || id.sequence() <= spilled.highest(hash(id));
+  }
+
+  private boolean mayIncludeInMemory(WriteId id) {
     if (byDate.isEmpty()) {
       return false;
     }
@@ -80,29 +91,44 @@ final class Forgotten {
    */
   void add(WriteId id, long epoch) {
     long date = id.date().orElse(UNDATED);
-    if (date <= epoch && !mayInclude(id)) {
+    if (date <= epoch && !mayIncludeInMemory(id)) {
       raise(date, hash(id), id.sequence());
     }
   }
 
   /** Dated producers get a quarter as much room again. */
-  void limitTo(int producersMax) {
+  void limitTo(Command.Forget forget, long epoch) {
+    int producersMax = forget.producersMax();
+    LongLongHashMap leaving = new LongLongHashMap();
     LongLongHashMap undated = table(UNDATED);
-    if (undated.size() > producersMax) {
+    if (undated.size() > producersMax && forget.spills()) {
+      spill(UNDATED, leaving);
+    } else if (undated.size() > producersMax) {
       long[] sequences = undated.values().toArray();
       Arrays.sort(sequences);
       raise(FLOORS, SEQUENCE_FLOOR, sequences[sequences.length - producersMax / 4 * 3 - 1]);
       dropUnderFloors(changes);
     }
     long room = producersMax / 4;
-    for (Map.Entry<Long, LongLongHashMap> dated : byDate.tailMap(0L, true).reversed().entrySet()) {
-      room -= DATE_COST + dated.getValue().size();
-      if (room < 0) {
-        raise(FLOORS, DATE_FLOOR, dated.getKey());
+    for (long date : List.copyOf(byDate.tailMap(0L, true).reversed().keySet())) {
+      room -= DATE_COST + table(date).size();
+      if (room < 0 && forget.spills() && date > epoch - RECENT_VERSIONS) {
+        spill(date, leaving);
+      } else if (room < 0) {
+        raise(FLOORS, DATE_FLOOR, date);
         dropUnderFloors(changes);
-        return;
+        break;
       }
     }
+    spilled.add(epoch, leaving);
+  }
+
+  private void spill(long date, LongLongHashMap leaving) {
+    LongLongHashMap table = requireNonNull(byDate.remove(date));
+    for (long producer : Arrays.stream(table.keys().toArray()).sorted().toArray()) {
+      changes.add(-1, date, producer, table.get(producer));
+    }
+    leaving.putAll(table);
   }
 
   void flush(long epoch) {

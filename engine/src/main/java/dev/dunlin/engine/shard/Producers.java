@@ -174,7 +174,7 @@ final class Producers {
       }
       stored.add(epoch, old.negate());
     }
-    forgotten.limitTo(forget.producersMax());
+    forgotten.limitTo(forget, epoch);
     forgotten.flush(epoch);
   }
 

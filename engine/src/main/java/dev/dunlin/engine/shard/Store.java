@@ -37,7 +37,9 @@ enum Store {
   /** The changes that are kept for subscribers who resume. */
   CHANGES(9),
   /** When past epochs ended. */
-  DATES(10);
+  DATES(10),
+  /** The part of {@link #FORGOTTEN} that does not fit in memory. */
+  SPILLED_TRACES(11);
 
   /** Of a store that is read whole, and that both halves of a shard keep. */
   static final Layout SMALL = Layout.unkeyed(Placement.everywhere());
@@ -77,7 +79,7 @@ enum Store {
     return Ledger.isOfNotices(number)
         ? Ledger.isLive(number, rules)
         : switch (of(number)) {
-          case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES -> true;
+          case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES, SPILLED_TRACES -> true;
           case TABLE, TOMBSTONES -> !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));
           case SOURCE_PLACES -> !rules.catalog().connectors().isDropped(idOf(number));
@@ -103,6 +105,7 @@ enum Store {
       case TOMBSTONES -> Tombstones.layout(storedTable(number, rules));
       case OPERATOR -> rules.plan().layoutOf(idOf(number));
       case OUTCOMES -> Producers.LAYOUT;
+      case SPILLED_TRACES -> SpilledTraces.LAYOUT;
       case HISTORY, CHANGES -> History.LAYOUT;
       case FORGOTTEN, CLOCK, SOURCE_PLACES, DATES -> SMALL;
     };

@@ -32,7 +32,7 @@ class ProducersTest {
    * then.
    */
   @Test
-  void noWriteIsTakenForNewTwiceAndDatedProducersAlwaysWork() {
+  void noWriteIsTakenForNewTwiceAndNewProducersAlwaysWork() {
     Random random = new Random(1);
     List<WriteId> sent = new ArrayList<>();
     Map<WriteId, Long> positions = new HashMap<>();
@@ -74,7 +74,8 @@ class ProducersTest {
       }
     }
     assertThat(seen).containsKeys("repeat", "too old");
-    assertTooOld(producers.earlier(new WriteId("never seen, and not dated", 1), 0));
+    assertThat(producers.earlier(new WriteId("never seen, and not dated", 0), 0)).isNull();
+    assertThat(producers.earlier(new WriteId(WriteId.dated("a node", epoch), 1), 0)).isNull();
     assertThat(
             saved
                 .tree()
@@ -82,6 +83,29 @@ class ProducersTest {
                 .latest()
                 .estimatedWeight())
         .isLessThan(20 * (KEPT_EPOCHS + 2));
+  }
+
+  @Test
+  void aReplayOfFormat5StillRaisesItsFloor() {
+    for (int producer = 0; producer < 10; producer++) {
+      producers.remember(new WriteId("p" + producer, 1), 0, epoch, applied(Command.Write.END));
+    }
+    Command old = Command.decode(new Command.Forget(epoch, 8, Arc.WHOLE, false).encode());
+    producers.forget((Command.Forget) old, epoch);
+    assertTooOld(producers.earlier(new WriteId("new", 1), 0));
+  }
+
+  @Test
+  void aLongOutcomeComesBackWholeFromManyRows() {
+    byte[] description = new byte[100_000];
+    new Random(1).nextBytes(description);
+    Outcome receipt = new Outcome.Committed(1, new Bytes(description));
+    WriteId id = new WriteId("p", 1);
+    producers.remember(id, Command.Register.PLACE, epoch, receipt);
+    var _ = producers.close(epoch);
+    producers = new Producers(saved.reopenAt(epoch));
+    assertThat(producers.earlier(id, Command.Register.PLACE)).isEqualTo(receipt);
+    assertThat(producers.sweepProgress().rowCount()).isGreaterThan(20);
   }
 
   @Test

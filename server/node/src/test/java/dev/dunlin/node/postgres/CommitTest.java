@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -119,6 +120,39 @@ class CommitTest {
     assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
     run(db, writes + "; COMMIT");
     assertThat(rows(db, "SELECT sum(n), (SELECT n FROM b) FROM a")).containsExactly("297|13");
+  }
+
+  @Test
+  void aRowOfOverHalfTheLimitCanBeChanged() throws SQLException {
+    run(db, "CREATE TABLE tickets (id INT PRIMARY KEY, paid INT, body TEXT)");
+    run(db, "INSERT INTO tickets VALUES (1, 0, '%s')".formatted("x".repeat(9_000_000)));
+    run(db, "BEGIN; UPDATE a SET n = n - 5 WHERE id = 1; UPDATE tickets SET paid = 5; COMMIT");
+    assertThat(rows(db, "SELECT paid, (SELECT sum(n) FROM a) FROM tickets"))
+        .containsExactly("5|295");
+  }
+
+  @Test
+  void wideRowsOfOneCommitShowInOneVersion() throws SQLException {
+    run(db, "CREATE TABLE tickets (id INT PRIMARY KEY, paid INT, body TEXT)");
+    run(
+        db,
+        "INSERT INTO tickets SELECT i, 0, repeat(md5(i::text), 128) FROM generate_series(1, 2000) i");
+    run(db, "BEGIN; UPDATE tickets SET paid = 1; UPDATE b SET n = 2000");
+    run(other, "SET read_mode = 'latest'");
+    CompletableFuture<String> commit =
+        CompletableFuture.supplyAsync(() -> {
+          try {
+            run(db, "COMMIT");
+            return "saved";
+          } catch (SQLException error) {
+            return error.getSQLState();
+          }
+        });
+    while (!commit.isDone()) {
+      assertThat(rows(other, "SELECT coalesce(sum(paid), 0) - (SELECT n FROM b) FROM tickets"))
+          .containsExactly("0");
+    }
+    assertThat(commit.join()).isEqualTo("saved");
   }
 
   /** Three clients send it again and again. Gives how often it has succeeded. */

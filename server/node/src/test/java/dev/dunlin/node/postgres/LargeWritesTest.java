@@ -106,6 +106,30 @@ class LargeWritesTest {
   }
 
   @Test
+  void oneBadRowInAnyPageSavesNoRow() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0);
+        Connection limited = withSmallReads(cluster.database(1))) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n >= 0))");
+      run(plain, "INSERT INTO t SELECT i, 1 FROM generate_series(1, %d) i".formatted(ROWS));
+      for (int bad = 1; bad <= 4; bad++) {
+        run(limited, "SET write_id = '%s'".formatted(bad % 2 == 0 ? "bad:" + bad : ""));
+        assertThat(
+                stateOf(
+                    limited, "UPDATE t SET n = CASE id WHEN %d THEN -1 ELSE 2 END".formatted(bad)))
+            .isEqualTo("23514");
+        assertThat(
+                stateOf(
+                    plain,
+                    "UPDATE t SET n = 3 WHERE id < 99 AND length(repeat('x', CASE id WHEN %d THEN 1000000000 ELSE 1 END)) > 0"
+                        .formatted(bad)))
+            .isEqualTo("54000");
+      }
+      assertThat(rows(plain, "SELECT max(n) FROM t")).containsExactly("1");
+    }
+  }
+
+  @Test
   void aTransactionBeyondMemoryWaitsOnDiskAndIsSavedInParts() throws Exception {
     MemoryScratch disk = new MemoryScratch(() -> false);
     Memory memory = new Memory(256 << 20, () -> false);

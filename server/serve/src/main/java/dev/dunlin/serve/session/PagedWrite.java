@@ -11,11 +11,13 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -25,10 +27,15 @@ import java.util.Optional;
 /**
  * An UPDATE or a DELETE that finds more keys than one read may give. It is read and written for a
  * few shards at a time. Each shard gets its whole part at once, under the statement's one name, so
- * a repeat counts once however it is paged.
+ * a repeat counts once however it is paged. All pages are read and tried before any is saved.
  */
 final class PagedWrite {
   private static final int PAGES_FOR_EACH = 4;
+
+  /** Takes the keys that were found on a stretch of the ring. */
+  private interface Page {
+    void take(Mutation found, Database.Stretch stretch);
+  }
 
   private final Writes writes;
   private final Statement.Write write;
@@ -59,15 +66,24 @@ final class PagedWrite {
 
   /** Returns the number of rows that it changed. */
   long run() throws IOException {
-    if (writes.session().deferred().isDeferring()) {
-      divide(writes.session().database().status().roster().shards());
+    Session session = writes.session();
+    if (session.deferred().isDeferring()) {
+      forEachPage(this::save);
       return rowCount;
     }
-    Versions versions = writes.session().versions();
+    // The rows of an earlier try would stand in the way of a trial.
+    if (id.isEmpty()
+        || session
+            .waiter()
+            .await(session.database().claim(session.principal().scoped(id.get()), 0))
+            .isEmpty()) {
+      forEachPage((found, _) -> tryOut(found));
+    }
+    Versions versions = session.versions();
     id.ifPresent(
         name -> new NamedWrite(writes, name, versions.request(), write.table()).registerSearch());
     try {
-      divide(writes.session().database().status().roster().shards());
+      forEachPage(this::save);
     } catch (SqlException error) {
       // An earlier try under this name may have saved other pages.
       throw rowCount == 0 && id.isEmpty()
@@ -81,7 +97,27 @@ final class PagedWrite {
     return rowCount;
   }
 
-  private void divide(List<Shard> shards) throws IOException {
+  private void tryOut(Mutation found) {
+    Database database = writes.session().database();
+    Database.Write page =
+        new Database.Write(Optional.empty(), write.table(), TextGrowth.limit(found), false);
+    var _ =
+        Writes.outcome(
+            database.commit(
+                new Database.Commit(List.of(page), Optional.empty(), true), database.caller()));
+  }
+
+  private void save(Mutation found, Database.Stretch stretch) {
+    Database.Saved saved = writes.save(id, write.table(), found, false, Optional.of(stretch));
+    rowCount += saved.rowCount();
+    version = Math.max(version, saved.version());
+  }
+
+  private void forEachPage(Page action) throws IOException {
+    divide(writes.session().database().status().roster().shards(), action);
+  }
+
+  private void divide(List<Shard> shards, Page action) throws IOException {
     int step = Math.ceilDiv(shards.size(), PAGES_FOR_EACH);
     for (int from = 0; from < shards.size(); from += step) {
       List<Shard> page = shards.subList(from, Math.min(shards.size(), from + step));
@@ -94,14 +130,10 @@ final class PagedWrite {
         if (page.size() == 1 || !isTooLarge(error)) {
           throw error;
         }
-        divide(page);
+        divide(page, action);
         continue;
       }
-      Database.Saved saved =
-          writes.save(
-              id, write.table(), write.mutation().withRows(rows), false, Optional.of(stretch));
-      rowCount += saved.rowCount();
-      version = Math.max(version, saved.version());
+      action.take(write.mutation().withRows(rows), stretch);
     }
   }
 
