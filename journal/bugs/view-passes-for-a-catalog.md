@@ -10,4 +10,4 @@ Found by an independent tester (a model) of users and grants.
 
 **Test.** `UsersTest.noViewPassesForACatalogAndNoActivityShowsAKey`.
 
-**Cost and what else was tried.** None. Refusing such names would have changed how old definitions replay.
+**Cost and what else was tried.** None. The first fix covered only the four catalogs that ordinary queries can join, and the tester's script still showed `pg_type`. Refusing such names would have changed how old definitions replay.

@@ -157,6 +157,22 @@ class DebeziumTest {
     assertThat(rig.sql("SELECT id, made FROM seventies")).containsExactly("2|1975-05-05 00:00:00");
   }
 
+  @Test
+  void anotherSnapshotWaitsUntilTheTableIsEmpty(Rig rig) throws Exception {
+    Feed feed = new Feed(rig, "resnapped", false, 1, 2, "");
+    feed.event(1, "r", null, "{'id':1}");
+    feed.event(2, "r", null, "{'id':2}");
+    feed.event(3, "c", null, "{'id':3}");
+    rig.send(
+        "resnapped", 0, "{'id':2}", "{'op':'r','after':{'id':2},'source':{'snapshot':'first'}}");
+    feed.event(3, "r", null, "{'id':3}");
+    rig.awaitRows(
+        "SELECT state, next_offset, last_error LIKE '%another snapshot%' FROM dunlin.sources WHERE name = 'resnapped'",
+        "stalled|3|t");
+    rig.sql("TRUNCATE resnapped");
+    rig.awaitRows("SELECT id FROM resnapped ORDER BY id", "2", "3");
+  }
+
   private record Feed(Rig rig, String name, boolean hasSchemas) {
     Feed(Rig rig, String name, boolean hasSchemas, int partitions, int scale, String options)
         throws Exception {

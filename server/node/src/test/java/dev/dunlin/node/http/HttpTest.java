@@ -171,6 +171,18 @@ class HttpTest {
   }
 
   @Test
+  void csvMayHaveSpacesAndSpareCommas() throws Exception {
+    first.sql("CREATE TABLE typed (n INT, name TEXT)");
+    String path = "/v1/tables/typed/rows";
+    assertThat(outcomes(first.post(path, "text/csv", "n, name\n1, a\n2, \"b, c\"\n,\n")))
+        .containsExactly("4 22P04");
+    assertThat(outcomes(first.post(path, "text/csv", "n,name,\n3, d,\n4,e,f\n")))
+        .containsExactly("3 22P04");
+    assertThat(first.sql("SELECT * FROM typed ORDER BY n"))
+        .isEqualTo("[[1,\"a\"],[2,\"b, c\"],[3,\" d\"]]");
+  }
+
+  @Test
   void csvGoesByItsHeader() throws Exception {
     first.sql(
         "CREATE TABLE \"Shop list\" (id INT PRIMARY KEY, name TEXT, token UUID DEFAULT gen_random_uuid())");

@@ -59,6 +59,17 @@ class CopyTest {
     assertThat(notes()).containsExactly("1|null|1.00", "2||null", "3|a,\"b\"\nc|3.01");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "csv"})
+  void aValueThatStartsLikeAByteOrderMarkComesBack(String format) throws Exception {
+    ByteArrayOutputStream dump = new ByteArrayOutputStream();
+    db.unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY (SELECT '\uFEFFa', 1) TO STDOUT (FORMAT " + format + ")", dump);
+    copy("COPY notes (note, id) FROM STDIN (FORMAT " + format + ")", dump.toByteArray());
+    assertThat(notes()).containsExactly("1|\uFEFFa|7.00");
+  }
+
   @Test
   void optionsAndDefaultsApply() throws Exception {
     copy(

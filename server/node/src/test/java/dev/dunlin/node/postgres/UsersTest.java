@@ -151,6 +151,8 @@ class UsersTest {
         .asString()
         .endsWith("ssl_key ...");
     assertThat(rows(ann, "TABLE public.pg_stat_activity")).containsExactly("forged");
+    run(ann, "CREATE VIEW pg_type AS TABLE pay");
+    assertThat(rows(bob, "SELECT typname FROM pg_type WHERE oid = 23")).containsExactly("int4");
   }
 
   @Test

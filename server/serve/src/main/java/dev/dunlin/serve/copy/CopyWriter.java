@@ -80,11 +80,14 @@ public final class CopyWriter {
     if (column > 0) {
       line.append((char) options.delimiter());
     }
+    // At the start of a file, this character is skipped as a byte order mark.
+    boolean mayPassForMark = column == 0 && text != null && text.startsWith("\uFEFF");
     if (text == null) {
       line.append(options.nullText());
     } else if (options.format() == CopyOptions.Format.TEXT) {
+      line.append(mayPassForMark ? "\\" : "");
       addEscaped(text);
-    } else if (forceQuote || needsQuotes(text)) {
+    } else if (forceQuote || mayPassForMark || needsQuotes(text)) {
       addQuoted(text);
     } else {
       line.append(text);

@@ -8,12 +8,14 @@ import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** CSV whose first line names its columns, in any order. */
 final class CsvRows extends NamedRows {
   private final CopyOptions options;
   private final LineReader reader;
   private int width;
+  private boolean endsInDelimiter;
 
   CsvRows(CopyInput input, List<Statement.CopyOption> given) {
     Statement.CopyOption csv = new Statement.CopyOption("format", List.of("csv"));
@@ -26,7 +28,14 @@ final class CsvRows extends NamedRows {
   void begin(Relation.Table table) throws IOException {
     super.begin(table);
     width = next() ? row.count() : 0;
-    for (int field = 0; field < width; field++) {
+    if (width > 1
+        && IntStream.range(1, width)
+            .mapToObj(field -> row.text(field, encoding()))
+            .allMatch(name -> name.startsWith(" ") && !isKnown(name))) {
+      reader.skipSpaceAfterDelimiter();
+    }
+    endsInDelimiter = width > 1 && isBlank(width - 1);
+    for (int field = 0; field < width - (endsInDelimiter ? 1 : 0); field++) {
       String name = row.text(field, encoding());
       String tidy = isKnown(name) ? name : name.strip().toLowerCase(Locale.ROOT);
       if (!isKnown(tidy) && width == 1 && name.matches("(?s).*[;\t|,].*")) {
@@ -44,9 +53,21 @@ final class CsvRows extends NamedRows {
 
   @Override
   void split() {
+    if (width > 1 && IntStream.range(0, row.count()).allMatch(this::isBlank)) {
+      // Spreadsheets leave such lines, which would be rows of NULLs in a table with no key.
+      throw badFormat("the line has no values")
+          .withDetail("Remove it. For a row of NULLs, use JSON Lines.");
+    }
+    if (endsInDelimiter && row.count() == width && !isBlank(width - 1)) {
+      throw badFormat("the last field has a value, and no name in the header");
+    }
     if (row.count() != width) {
       throw badFormat("the line has %d fields, and the header %d".formatted(row.count(), width));
     }
+  }
+
+  private boolean isBlank(int field) {
+    return row.isNull(field) || (row.count() == 1 && row.text(field, encoding()).isBlank());
   }
 
   @Override

@@ -32,6 +32,7 @@ final class LineReader implements RowReader {
   private long line;
   private long nextLine = 1;
   private boolean carriageReturnsEndLines;
+  private boolean skipsSpaceAfterDelimiter;
 
   LineReader(CopyInput input, CopyOptions options, int width) {
     skipsEmptyLines = width > 1;
@@ -43,6 +44,11 @@ final class LineReader implements RowReader {
     written = ByteBuffer.allocate(nullText.length + 1);
     stops = marking(delimiter, '\n', '\r', csv ? options.quote() : '\\');
     quotedStops = marking(options.quote(), options.escape(), '\n');
+  }
+
+  /** For a file that has one after each, from here on. */
+  void skipSpaceAfterDelimiter() {
+    skipsSpaceAfterDelimiter = true;
   }
 
   static boolean[] marking(int... bytes) {
@@ -77,6 +83,9 @@ final class LineReader implements RowReader {
     int stop;
     do {
       stop = csv ? readCsvField(row) : readTextField(row);
+      if (stop == delimiter && skipsSpaceAfterDelimiter) {
+        var _ = input.skip(' ');
+      }
     } while (stop == delimiter);
     endLine(stop, first);
     return true;

@@ -13,6 +13,7 @@ final class ChangeEvent {
   final JsonRow before;
   final JsonRow after;
   private String op = "";
+  private String snapshot = "";
 
   ChangeEvent(List<Field> fields) {
     before = new JsonRow(fields);
@@ -28,6 +29,7 @@ final class ChangeEvent {
     before.clear();
     after.clear();
     op = "";
+    snapshot = "";
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw JsonRow.invalid("expected an object");
     }
@@ -39,8 +41,27 @@ final class ChangeEvent {
         case "before" -> before.read(parser);
         case "after" -> after.read(parser);
         case "op" -> op = parser.skipChildren().getString();
+        case "source" -> readSource(parser);
         default -> parser.skipChildren();
       }
+    }
+  }
+
+  /** Where a read is in its snapshot, as in {@code first}, {@code true} or {@code last}. */
+  String snapshot() {
+    return snapshot;
+  }
+
+  private void readSource(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      parser.skipChildren();
+      return;
+    }
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      if (parser.nextToken().isScalarValue() && name.equals("snapshot")) {
+        snapshot = parser.getString();
+      }
+      parser.skipChildren();
     }
   }
 }

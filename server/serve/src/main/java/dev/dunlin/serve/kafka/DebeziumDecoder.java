@@ -34,6 +34,11 @@ final class DebeziumDecoder {
   /** For each partition, the key of its last delete. */
   private final Map<Integer, byte[]> deletedKeys = new HashMap<>();
 
+  private final Map<Integer, Long> snapshotsAllowedThrough;
+
+  /** For each partition, the offset of its last event that no snapshot goes on from. */
+  private final Map<Integer, Long> streamedOffsets = new HashMap<>();
+
   DebeziumDecoder(Connector source, Relation.Table table, RowMaker rows) {
     this.table = table;
     this.rows = rows;
@@ -41,6 +46,7 @@ final class DebeziumDecoder {
     event = new ChangeEvent(table.fields());
     valueEnvelope = new Envelope(source);
     keyEnvelope = new Envelope(source);
+    snapshotsAllowedThrough = Offsets.startsOf(source);
   }
 
   Effect decode(ConsumerRecord<byte[], byte[]> record) {
@@ -51,6 +57,9 @@ final class DebeziumDecoder {
       return followsDelete ? Effect.NONE : deleteByKey(record);
     }
     JsonRow.Spelling spelling = valueEnvelope.open(record.value(), event::read);
+    if (beginsSnapshot(record)) {
+      return Effect.NEW_SNAPSHOT;
+    }
     boolean hasOldKey = table.primaryKey().stream().allMatch(event.before::has);
     return switch (event.op()) {
       case "c", "r" -> store(null, spelling, record);
@@ -68,6 +77,31 @@ final class DebeziumDecoder {
           throw new SqlException(SqlState.INVALID_TEXT, "the record is not a Debezium change event")
               .withDetail("Its op must be c, r, u, d or t.");
     };
+  }
+
+  /** The snapshot that begins with this record may be read. */
+  void allowSnapshot(ConsumerRecord<byte[], byte[]> record) {
+    snapshotsAllowedThrough.put(record.partition(), record.offset());
+  }
+
+  /**
+   * A snapshot of one row has no mark of its beginning, which then shows only by what came before.
+   */
+  private boolean beginsSnapshot(ConsumerRecord<byte[], byte[]> record) {
+    boolean isRead = event.op().equals("r") && !event.snapshot().equals("incremental");
+    boolean followsStream =
+        streamedOffsets.getOrDefault(record.partition(), Long.MAX_VALUE) < record.offset();
+    if (isRead
+        && (followsStream || event.snapshot().startsWith("first"))
+        && record.offset() > snapshotsAllowedThrough.getOrDefault(record.partition(), 0L)) {
+      return true;
+    }
+    if (isRead && !event.snapshot().startsWith("last")) {
+      streamedOffsets.remove(record.partition());
+    } else {
+      streamedOffsets.put(record.partition(), record.offset());
+    }
+    return false;
   }
 
   private Effect store(

@@ -21,10 +21,17 @@ final class Decoder {
       @Nullable Object @Nullable [] deleted, @Nullable Object @Nullable [] stored, Needs needs) {
     static final Effect NONE = new Effect(null, null, Needs.NONE);
     static final Effect TRUNCATE = new Effect(null, null, Needs.NONE);
+    static final Effect NEW_SNAPSHOT = new Effect(null, null, Needs.NONE);
 
     @SuppressWarnings("ReferenceEquality") // It has the components of NONE.
     boolean truncates() {
       return this == TRUNCATE;
+    }
+
+    /** Whether the reader must first save all that came before the record. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean stops() {
+      return this == TRUNCATE || this == NEW_SNAPSHOT;
     }
 
     boolean needsStoredRow() {
@@ -59,7 +66,7 @@ final class Decoder {
   private final JsonRow value;
   private final JsonRow key;
   private final JsonRow.Spelling plain;
-  private final DebeziumDecoder events;
+  final DebeziumDecoder events;
 
   Decoder(Connector source, Relation.Table table) {
     this.table = table;

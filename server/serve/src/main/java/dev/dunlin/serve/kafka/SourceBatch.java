@@ -39,7 +39,7 @@ final class SourceBatch {
         && events.getLast().effect().needs().movesTo() != null;
   }
 
-  /** A truncate is left to the caller. */
+  /** A record that {@link Decoder.Effect#stops} is left to the caller. */
   Decoder.Effect add(ConsumerRecord<byte[], byte[]> record) {
     if (events.isEmpty()) {
       decoder.rows.renewDefaults(clock.instant());

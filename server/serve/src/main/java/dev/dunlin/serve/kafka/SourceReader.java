@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Option;
@@ -12,6 +14,7 @@ import dev.dunlin.serve.kafka.Continuity.Position;
 import dev.dunlin.serve.session.Clocks;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -108,13 +111,13 @@ final class SourceReader {
   private boolean step() {
     SourceBatch batch = new SourceBatch(decoder, () -> Clocks.now(shift.database));
     Map<Integer, Taken> taken = new HashMap<>();
-    Optional<ConsumerRecord<byte[], byte[]>> truncate = gather(batch, taken);
+    Optional<Stop> stop = gather(batch, taken);
     Map<Integer, Position> gathered = new TreeMap<>();
     for (int part : shift.parts) {
       long offset = consumer.position(topic.partition(part));
       gathered.put(part, advance(part, offset, taken.getOrDefault(part, new Taken())));
     }
-    if (!gathered.equals(sent) || truncate.isPresent()) {
+    if (!gathered.equals(sent) || stop.isPresent()) {
       // The consumer would read on in a topic that was made anew.
       partitionCount = topic.shape().partitions();
     }
@@ -129,7 +132,13 @@ final class SourceReader {
     account.nextBatch();
     writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions);
     sent = gathered;
-    truncate.ifPresent(this::truncate);
+    stop.ifPresent(at -> {
+      if (at.effect().truncates()) {
+        truncate(at.record());
+      } else {
+        beginSnapshot(at.record());
+      }
+    });
     if (Shift.nowMillis() >= lookAtMillis) {
       look();
     }
@@ -164,9 +173,8 @@ final class SourceReader {
     return new Position(offset, last == null ? null : last.safeUntil(safeUntil));
   }
 
-  /** Stops before a record that truncates the table, and gives it. */
-  private Optional<ConsumerRecord<byte[], byte[]>> gather(
-      SourceBatch batch, Map<Integer, Taken> taken) {
+  /** Stops before a record that concerns the whole table, and gives it. */
+  private Optional<Stop> gather(SourceBatch batch, Map<Integer, Taken> taken) {
     Duration wait = writes.isSettled() ? IDLE_POLL : BUSY_POLL;
     account.awaitRoom(shift);
     // If it can, a batch does not end between the delete and the create of a change of key.
@@ -175,9 +183,10 @@ final class SourceReader {
         || (batch.endsInMove() && extraPolls++ < MOVE_POLLS)) {
       ConsumerRecords<byte[], byte[]> records = account.poll(consumer, wait);
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        if (batch.add(record).truncates()) {
+        Decoder.Effect effect = batch.add(record);
+        if (effect.stops()) {
           putBack(records, taken);
-          return Optional.of(record);
+          return Optional.of(new Stop(record, effect));
         }
         taken.computeIfAbsent(record.partition(), _ -> new Taken()).add(record);
       }
@@ -224,6 +233,23 @@ final class SourceReader {
     seek();
   }
 
+  /** Rows that were deleted since the connector lost its place are in no event, and would stay. */
+  private void beginSnapshot(ConsumerRecord<byte[], byte[]> record) {
+    settle();
+    Relation.Table table = writes.table();
+    if (!shift.read(new Query(table.scan(), table.fields(), List.of(), 0, 1)).isEmpty()) {
+      throw new SqlException(
+              SqlState.VERSION_TOO_OLD,
+              "Debezium has begun another snapshot, which does not say which rows have gone")
+          .withDetail(
+              "Empty the table, and the source goes on. To keep its rows, use ALTER SOURCE %s SET (start_offsets = '%d:%d')"
+                  .formatted(source.name(), record.partition(), record.offset()));
+    }
+    // The next reader must not start before the rows that were just deleted.
+    shift.reportNow();
+    decoder.events.allowSnapshot(record);
+  }
+
   /** A poll says nothing of brokers that are down, or of partitions that were added. */
   private void look() {
     lookAtMillis = Shift.nowMillis() + LOOK_MILLIS;
@@ -254,6 +280,8 @@ final class SourceReader {
     newPartitions.review(ends);
     compaction.sawEnds(ends);
   }
+
+  private record Stop(ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect) {}
 
   /** A batch's records of one partition. */
   private static final class Taken {

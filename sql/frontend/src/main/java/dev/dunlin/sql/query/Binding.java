@@ -168,7 +168,10 @@ public final class Binding {
         .filter(found ->
             !found.name().startsWith("pg_")
                 || plainViews.isInside()
-                || findVirtual(name).isEmpty());
+                || context
+                    .systemCatalog()
+                    .flatMap(system -> system.table(Names.CATALOG_SCHEMA, found.name()))
+                    .isEmpty());
   }
 
   Optional<BindContext.VirtualRelation> findVirtual(NameContext name) {
