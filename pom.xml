@@ -42,7 +42,9 @@
     <antlr.version>4.13.2</antlr.version>
     <kafka.version>4.4.0</kafka.version>
     <test.forks>1</test.forks>
-    <!-- `./dunlin test` runs three suites side by side. A module of another suite overrides this. -->
+    <!-- `./dunlin test` runs three suites side by side. A module of another suite overrides this.
+         The skips are off so that a plain Maven runs every test. Turn two on to run one suite alone.
+         Their gain was not recorded, and they have no journal entry. -->
     <skipTests>${skip.parts}</skipTests>
     <skip.parts>false</skip.parts>
     <skip.nodes>false</skip.nodes>
@@ -335,14 +337,17 @@
   </build>
 
   <profiles>
-    <!-- Flink is large, and only `./dunlin peers` needs it. -->
+    <!-- Adds the comparison with Flink (journal/tuning-the-peer.md). It is off because Flink is large.
+         `./dunlin peers` turns it on. -->
     <profile>
       <id>peers</id>
       <modules>
         <module>bench/peers</module>
       </modules>
     </profile>
-    <!-- Leaves the classes of an earlier build alone, so that several Mavens can test them at once. -->
+    <!-- Leaves the classes of an earlier build alone, so that several Mavens can test them at once.
+         It is off because it ignores changed sources. `./dunlin test` turns it on after a build.
+         Its gain was not recorded, and it has no journal entry. -->
     <profile>
       <id>built</id>
       <build>
@@ -363,7 +368,9 @@
         </plugins>
       </build>
     </profile>
-    <!-- Formatting, Error Prone on all code, and NullAway on the source. Warnings fail the build. -->
+    <!-- Formatting, Error Prone on all code, and NullAway on the source. Warnings fail the build.
+         It is off because it slows the launcher's builds, by a time that was not recorded. Turn it on
+         before a commit, as `./dunlin test` does. It has no journal entry. -->
     <profile>
       <id>lint</id>
       <build>

@@ -59,6 +59,12 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--count", paramLabel = "N", description = "Use only the first N queries.")
   @Nullable Integer count;
 
+  /**
+   * Measures the cost of subscribers, and gains no speed: 3,000 queries held 200,000 events/s with
+   * it, and 440,000 without (docs/performance.md). It is off because the standard workload follows
+   * only some views. Turn it on to size a cluster whose views are all followed. It has no journal
+   * entry.
+   */
   @Option(names = "--subscribe-all", description = "Give every view a subscriber.")
   boolean subscribesAll;
 
@@ -94,6 +100,10 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--find-rate", description = "Search for the highest sustained rate.")
   boolean findRate;
 
+  /**
+   * Adds the times of single statements to the report. It is off because they are extra load, whose
+   * cost was not measured. Turn it on when those times matter. See journal/lookups.md.
+   */
   @Option(
       names = "--probe",
       description =

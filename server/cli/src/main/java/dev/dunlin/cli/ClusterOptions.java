@@ -85,12 +85,16 @@ public final class ClusterOptions {
       description = "How far back a subscriber can resume. Default: 1h.")
   @Nullable Duration keepChanges;
 
+  /**
+   * Passed to each node. {@code NodeCommand.buildSlices} says why it is off, and when to use it.
+   */
   @Option(
       names = "--build-slices",
       paramLabel = "N",
       description = "For tests: build in this many steps, and take any busy key for hot. 0 is off.")
   @Nullable Integer buildSlices;
 
+  /** Passed to each node. {@code NodeCommand.standby} says why it is off, and when to use it. */
   @Option(names = "--standby", description = "No effect: every shard has a warm heir. Fixed too.")
   @Nullable Boolean standby;
 
@@ -100,6 +104,9 @@ public final class ClusterOptions {
       description = "An option for each node's JVM. May be repeated.")
   @Nullable List<String> javaOptions;
 
+  /**
+   * Passed to each node. {@code NodeCommand.credentials} says why it is off, and when to use it.
+   */
   @Option(
       names = "--credentials",
       paramLabel = "C",

@@ -46,6 +46,12 @@ final class NodeCommand implements Callable<Integer> {
       description = "Where the others reach this node. Default: as --listen.")
   private @Nullable Address advertise;
 
+  /**
+   * Turns on TLS and logins. It is off so that a cluster on loopback needs no set-up, and any other
+   * address requires it. Turn it on for loopback too if others use the machine. A new link then
+   * takes 2 to 3 ms of CPU in place of 0.6, and the cost for an event was too small to measure. See
+   * journal/credentials-and-tls.md.
+   */
   @Option(
       names = "--credentials",
       paramLabel = "C",
@@ -110,12 +116,22 @@ final class NodeCommand implements Callable<Integer> {
       description = "How far back a subscriber can resume. Default: 1h.")
   private Duration keepChanges = Lifetimes.DEFAULT.changes();
 
+  /**
+   * Lets a test with few rows meet paced builds and hot keys. It is off because it only adds epochs
+   * to a small build, by a cost that was not measured. Turn it on only in tests. See
+   * journal/paced-builds.md.
+   */
   @Option(
       names = "--build-slices",
       paramLabel = "N",
       description = "For tests: build every view in this many steps, however small its tables are.")
   private @Nullable Integer buildSlices;
 
+  /**
+   * Gains nothing, so never turn it on. It is accepted because released rosters and command lines
+   * have it. The shadows that it once ran took 1.8 times the CPU of the warm replicas that every
+   * shard has now. See journal/warm-replicas.md.
+   */
   @Option(
       names = "--standby",
       description = "No effect: every shard has a warm heir. Founders must agree.")

@@ -18,6 +18,11 @@ final class RemoveNodeCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
   @Mixin private Departure departure = new Departure();
 
+  /**
+   * Lets a cluster go on that waits for this member. It is off because the member may have the only
+   * copy of saved inputs. Turn it on only once its folder is gone for good. There is no gain to
+   * measure. See journal/bugs/remove-node-acts-as-if-forced.md.
+   */
   @Option(
       names = "--force",
       description =

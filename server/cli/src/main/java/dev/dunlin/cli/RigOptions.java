@@ -34,6 +34,12 @@ final class RigOptions {
       description = "How long a generator gathers inputs for one write. Default: 10ms.")
   Duration batch = Rig.DEFAULT.batch();
 
+  /**
+   * Lets new processes compile before the full load comes. With no ramp, 100 new nodes fell 10 s
+   * behind at a rate that they held with one, though other settings differed too. It is off because
+   * it lengthens a run. Turn it on for new processes near their highest rate. See
+   * journal/large-clusters.md.
+   */
   @Option(
       names = "--ramp",
       paramLabel = "TIME",
@@ -41,6 +47,11 @@ final class RigOptions {
       description = "Send at rising rates for this long before the warm-up. Default: 0.")
   Duration ramp = Rig.DEFAULT.ramp();
 
+  /**
+   * Gives figures for a run that falls behind, and changes no speed. It is off so that an
+   * overloaded run ends early. Turn it on when nodes fail from outside the benchmark.
+   * journal/figures-before-the-state-tree.md has such a run.
+   */
   @Option(
       names = "--expect-faults",
       description = "Go on through any lag, and report each time that members were down.")

@@ -44,6 +44,11 @@ final class SalvageCommand implements Callable<Integer> {
       description = "Every member whose folder is intact, this one among them.")
   private List<Address> survivors = new ArrayList<>();
 
+  /**
+   * Gives a cluster that starts, where a shard has no complete survivor. It is off because that
+   * cluster may lack any of its saved inputs. Turn it on only if no other folder can be recovered.
+   * There is no gain to measure. See journal/bugs/salvage-gives-an-empty-cluster.md.
+   */
   @Option(
       names = "--force",
       description =

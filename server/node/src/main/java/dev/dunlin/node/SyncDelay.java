@@ -8,6 +8,9 @@ import java.util.Optional;
 /**
  * Lets the benchmark make a running node's disk slow, with no special rights. A system property
  * names a file, and while that exists, each sync takes longer by the milliseconds that it holds.
+ *
+ * <p>It gains nothing, and is off because it looks for that file at every sync, by a cost that was
+ * not measured. Turn it on only in fault tests. It has no journal entry.
  */
 final class SyncDelay {
   private static final Optional<Path> FILE =

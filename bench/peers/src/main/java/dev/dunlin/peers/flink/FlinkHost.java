@@ -70,6 +70,8 @@ public final class FlinkHost {
                   : TableDescriptor.forConnector("blackhole");
           set.addInsert(sink.build(), flink.sqlQuery(select));
         });
+    // Shows Flink's plan, and changes no speed. It is off because the plan is long. Turn it on
+    // when tuning Flink, as in journal/tuning-the-peer.md.
     if (Boolean.getBoolean("explain")) {
       System.err.println(set.explain());
     }

@@ -17,6 +17,12 @@ import java.util.regex.Pattern;
 
 /** The settings that a session knows. A value that we would not honour is refused. */
 enum Setting {
+  /**
+   * With latest, a read does not wait for other sessions' saved writes. A lookup then took 2 to 3
+   * ms at p50 on a small cluster, and was not timed beside a fresh one. It is off because such a
+   * read can miss an acknowledged write. Choose it where a slightly old answer will do. See
+   * journal/lookups.md.
+   */
   READ_MODE("read_mode", "fresh", oneOf("fresh", "latest")),
   BATCH_INSERTS("batch_inserts", "on", Setting::onOrOff),
   APPLICATION_NAME("application_name", "", Optional::of),
@@ -25,7 +31,7 @@ enum Setting {
   /** Nothing takes a lock, so every limit is kept. */
   LOCK_TIMEOUT("lock_timeout", "0", Setting::duration),
   IDLE_TIMEOUT("idle_in_transaction_session_timeout", "0", oneOf("0")),
-  /** asyncpg turns it off before it looks a type up. */
+  /** asyncpg turns it off before it looks a type up. It cannot be turned on. */
   JIT("jit", "off", oneOf("off")),
   MESSAGES_MIN("client_min_messages", "notice", oneOf("notice", "warning", "error")),
   CLIENT_ENCODING(
@@ -37,6 +43,10 @@ enum Setting {
   FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
   STANDARD_STRINGS("standard_conforming_strings", "on", spellings("on", "on|true")),
   SEARCH_PATH("search_path", "public", spellings("public", "(\"?\\$user\"?, *)?\"?public\"?")),
+  /**
+   * Guards a session against its own writes, and gains no speed. It is off as in PostgreSQL. Turn
+   * it on for a session that only reports. It has no journal entry.
+   */
   READ_ONLY("default_transaction_read_only", "off", Setting::onOrOff),
   DEFAULT_ISOLATION("default_transaction_isolation", "read committed", oneOf("read committed")),
   ISOLATION("transaction_isolation", "read committed", oneOf("read committed")),
