@@ -50,6 +50,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +77,13 @@ public final class Gateway implements Database {
   private final AtomicLong sequences = new AtomicLong();
   private final Events events = new Events();
   private final LocalSessions localSessions = new LocalSessions();
+
+  /** Absent until this node owns a shard: no definition waits for one that owns none. */
   private volatile @Nullable Rules rules;
+
+  /** How often it has lost all its shards, and so may have missed definitions. */
+  private final AtomicLong gapCount = new AtomicLong();
+
   private volatile NodeStatus standing = NO_MEMBER;
   private volatile LongColumn note = new LongColumn(new long[0]);
   private volatile boolean live;
@@ -266,14 +273,14 @@ public final class Gateway implements Database {
     return request(result -> {
       if (Rels.relations(query.rows()).isEmpty()) {
         long version = Math.max(finished, versionMin);
-        desk.compute(
-            result,
+        Supplier<Answer> answer =
             () ->
                 new Answer(
                     version,
                     false,
                     Reads.finish(
-                        Reads.split(query, version, CatalogVersion.EMPTY::require), List.of())));
+                        Reads.split(query, version, CatalogVersion.EMPTY::require), List.of()));
+        desk.queries.execute(new LastStep<>(List.of(), answer, result));
       } else {
         desk.hub.execute(() -> reads.start(query, versionMin, latest, anySize, result));
       }
@@ -354,7 +361,9 @@ public final class Gateway implements Database {
 
   @Override
   public Tenure tenure() {
-    return membership.tenure();
+    // A write from before a gap may have been bound by a catalog that was already old.
+    Tenure asMember = membership.tenure();
+    return asMember.equals(Tenure.OUT) ? asMember : new Tenure(asMember.number() + gapCount.get());
   }
 
   private void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start) {
@@ -448,13 +457,17 @@ public final class Gateway implements Database {
     public void adopted(Roster roster, Optional<NodeId> self) {
       standing = new NodeStatus(self.orElse(NO_MEMBER.node()), roster, false, 0);
       self.ifPresent(id -> desk.setPlace(new Desk.Place(id, new Ring(roster))));
+      boolean ownsNone = self.isEmpty() || desk.place().ring().ownedBy(self.get()).isEmpty();
+      if (ownsNone && rules != null) {
+        rules = null;
+        gapCount.incrementAndGet();
+      }
+
       rosterObstacle =
           !roster.isReadable()
               ? Awaited.explain(roster.awaited())
                   .orElse("No node that is up is known to have all of some shard.")
-              : self.isEmpty() || desk.place().ring().ownedBy(self.get()).isEmpty()
-                  ? "This node owns no shard. Use another."
-                  : null;
+              : ownsNone ? "This node owns no shard. Use another." : null;
       desk.obstacle = rosterObstacle;
     }
 

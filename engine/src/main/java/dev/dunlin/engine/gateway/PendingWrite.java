@@ -166,10 +166,15 @@ final class PendingWrite {
         open.put(next == Phase.TRYING ? strand.forTrial() : strand, OptionalLong.empty()));
   }
 
-  /** Whether its client has left. If it {@code hasWaited}, one that is only leaving counts too. */
+  /**
+   * Whether its client has left. One that is only leaving counts too if the write {@code
+   * hasWaited}, or is about to overwrite: nothing tells how long it lay in the socket of a node
+   * that stalled.
+   */
   boolean isOrphan(boolean hasWaited) {
     Caller.Presence presence = caller.presence().get();
-    return presence == Caller.Presence.GONE || (hasWaited && presence == Caller.Presence.LEAVING);
+    return presence == Caller.Presence.GONE
+        || (presence == Caller.Presence.LEAVING && (hasWaited || (mayOverwrite() && !mayBeLogged)));
   }
 
   /** Whether its rows could take the place of ones that were saved after it began. */

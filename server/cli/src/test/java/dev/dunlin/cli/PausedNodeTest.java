@@ -54,6 +54,7 @@ class PausedNodeTest {
     List<Socket> queued = new ArrayList<>();
     try (Connection open = Jdbc.connect(address(0));
         Connection givenUp = Jdbc.connect(address(0));
+        Connection batch = Jdbc.connect(address(0));
         Connection reader = Jdbc.connect(address(0))) {
       signal("STOP", 0);
       var _ = table.upsert(0L, "old");
@@ -82,6 +83,9 @@ class PausedNodeTest {
       }
       checkOnlyNewValuesStay();
       assertThat(Jdbc.number(reader, "SELECT count(*) FROM t")).isEqualTo(KEYS + 1);
+      // Two upserts of one key are tried again one by one, which reads first.
+      String upsert = "INSERT INTO t VALUES (1, 'old') ON CONFLICT (id) DO UPDATE SET age = 'old';";
+      assertThat(send(batch, upsert.repeat(2)).get()).isEqualTo("57P03");
     }
   }
 

@@ -9,6 +9,7 @@ import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Definition;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * The database as one connection sees it: all that it sends counts as sent in the tenure in which
@@ -31,6 +32,12 @@ final class ConnectionDatabase extends ForwardingDatabase {
   @Override
   public Caller caller() {
     return new Caller(tenure(), connection::presence);
+  }
+
+  @Override
+  public void checkRoomForWrite() {
+    checkCurrent();
+    super.checkRoomForWrite();
   }
 
   @Override
@@ -75,10 +82,17 @@ final class ConnectionDatabase extends ForwardingDatabase {
   private <T> CompletableFuture<T> endingIfOutdated(CompletableFuture<T> request) {
     var _ =
         request.whenComplete((_, failure) -> {
-          if (failure != null && isOutdated()) {
+          if (failure != null && isOutdated() && !isBadInput(failure)) {
             connection.endInput();
           }
         });
     return request;
+  }
+
+  /** The session may go on to find out which of its statements has caused it. */
+  private static boolean isBadInput(Throwable failure) {
+    return (failure instanceof CompletionException ? failure.getCause() : failure)
+            instanceof SqlException error
+        && error.state().startsWith("2");
   }
 }

@@ -158,6 +158,11 @@ public final class ParsedStatement {
     return inserts;
   }
 
+  /** Whether it is an INSERT, an UPDATE, a DELETE or a TRUNCATE. */
+  public boolean writes() {
+    return inserts || tree().write() != null;
+  }
+
   /** Whether it starts with SHOW last_version or SET write_id. */
   public boolean endsNamedWrite() {
     return endsNamedWrite;

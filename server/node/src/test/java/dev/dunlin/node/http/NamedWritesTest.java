@@ -64,6 +64,14 @@ class NamedWritesTest {
   }
 
   @Test
+  void aNameThatIsGivenAsASettingCoversTheBodyToo() throws Exception {
+    first.sql("CREATE TABLE tills (n INT)");
+    String path = "/v1/tables/tills/rows?write_id=tills:2";
+    assertThat(first.post(path, LINES, "{\"n\": 1}").statusCode()).isEqualTo(200);
+    assertReused(second.post(path, LINES, "{\"n\": 2}"));
+  }
+
+  @Test
   void aDefinitionCountsOnceUnderItsKey() throws Exception {
     first.sql("CREATE TABLE report (id INT)");
     String answer = first.with(KEY, "job:2").attempt("DROP TABLE report").body();

@@ -105,6 +105,16 @@ class RequestsTest {
   }
 
   @Test
+  void aNameOutlastsTheCommitOfAStagedTable() throws SQLException {
+    for (Connection client : List.of(db, other)) {
+      run(
+          client,
+          "DROP TABLE IF EXISTS s; CREATE TABLE s AS SELECT 1; SET write_id = 'load:1';" + DEBIT);
+    }
+    assertThat(balances()).containsExactly("95", "0");
+  }
+
+  @Test
   void aNamedDefinitionIsMadeOnce() throws SQLException {
     run(db, "SET write_id = 'job:1'; DROP TABLE a");
     run(db, "RESET write_id; CREATE TABLE a AS SELECT 1 AS id, 7 AS n");

@@ -80,6 +80,28 @@ class TransactionalDefinitionsTest {
   }
 
   @Test
+  void anErrorInATextIsTrueOfTheStatementsBeforeIt() throws SQLException {
+    assertThat(stateOf(db, "CREATE TABLE c AS SELECT 1; SELECT 1 / 0")).isEqualTo("22012");
+    assertThat(stateOf(other, "TABLE c")).isEqualTo("42P01");
+    String bad = "; CREATE VIEW v AS TABLE c; SELECT 1 / 0";
+    assertThat(stateOf(db, "DELETE FROM a; CREATE TABLE c AS SELECT 1" + bad)).isEqualTo("22012");
+    assertThat(saved()).containsExactly("1", "2");
+    assertThat(stateOf(db, "DROP TABLE c CASCADE; CREATE TABLE c (id INT)" + bad))
+        .isEqualTo("40003");
+  }
+
+  @Test
+  void aRollbackToASavepointClosesTheCursorsAfterIt() throws SQLException {
+    String declare = " CURSOR WITH HOLD FOR TABLE b;";
+    run(
+        db,
+        "BEGIN; DECLARE early" + declare + "SAVEPOINT s; DELETE FROM b; DECLARE late" + declare);
+    run(db, "ROLLBACK TO s; COMMIT");
+    assertThat(rows(db, "FETCH ALL early")).containsExactly("2");
+    assertThat(stateOf(db, "FETCH ALL late")).isEqualTo("34000");
+  }
+
+  @Test
   void aNewTableHasNoGrantsOfTheOneThatItReplaces() throws SQLException {
     run(db, "GRANT SELECT ON a TO PUBLIC");
     run(db, "BEGIN; DROP TABLE a; CREATE TABLE a (id INT); COMMIT");

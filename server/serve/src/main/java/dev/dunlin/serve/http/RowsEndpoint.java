@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Saves a body of JSON Lines or CSV in a table, and says what became of each row. */
 final class RowsEndpoint {
@@ -31,9 +32,14 @@ final class RowsEndpoint {
     boolean listsAll = parameters.remove("outcomes", "all");
     PartialRule rule = PartialRule.of(parameters.remove("partial"));
     Fingerprint request = new Fingerprint().add(rule.name());
-    NamedRows rows = rowsOf(exchange, parameters, request);
+    // Whether the request has a name shows only in its session, which takes the other parameters.
+    AtomicBoolean isNamed = new AtomicBoolean();
+    CopyInput.Source hashed = request.over(exchange::nextPiece);
+    CopyInput input = new CopyInput(() -> isNamed.get() ? hashed.next() : exchange.nextPiece());
+    NamedRows rows = rowsOf(exchange, input, parameters, request);
     try (ClientMemory.Share memory = sessions.memory().open("this request");
         Session session = sessions.open(exchange, parameters, new Results(memory), () -> {})) {
+      isNamed.set(session.hasWriteId());
       TableFeed.Outcome outcome = new TableFeed(session, table).save(rows, rule, request, memory);
       // The rows are saved, so the answer may not fail for want of memory. It is sent as it is
       // made.
@@ -42,10 +48,7 @@ final class RowsEndpoint {
   }
 
   private static NamedRows rowsOf(
-      Exchange exchange, Map<String, String> parameters, Fingerprint request) {
-    CopyInput input =
-        new CopyInput(
-            Sessions.hasKey(exchange) ? request.over(exchange::nextPiece) : exchange::nextPiece);
+      Exchange exchange, CopyInput input, Map<String, String> parameters, Fingerprint request) {
     return switch (exchange.mediaType()) {
       case "application/x-ndjson", "application/jsonl" -> NamedRows.jsonLines(input);
       case "text/csv" -> {

@@ -2,6 +2,7 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.overlay.Ring;
@@ -49,11 +50,20 @@ public final class ConnectorHost implements AutoCloseable {
         NodeStatus status = database.status();
         // A node that has lost all its shards is never ready, and must still give up its parts.
         if (status.ready() || !shifts.isEmpty()) {
-          follow(database.catalog().connectors(), status);
+          follow(connectors(), status);
         }
       }
     } finally {
       shifts.values().forEach(Shift::stop);
+    }
+  }
+
+  /** A node that has lost all its shards has no catalog. */
+  private Connectors connectors() {
+    try {
+      return database.catalog().connectors();
+    } catch (SqlException _) {
+      return Connectors.NONE;
     }
   }
 

@@ -3,6 +3,7 @@ package dev.dunlin.serve.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.connect.Connector;
@@ -180,11 +181,19 @@ final class Shift {
       }
     }
     if (!progress.isEmpty()) {
-      // Whoever is next then has less to read again.
+      sendLast();
+    }
+  }
+
+  /** Whoever is next then has less to read again. */
+  private void sendLast() {
+    try {
       var _ =
           database.catalog().connectors().isDropped(connector.id())
               ? Progress.write(database, progress.values(), -1)
               : send();
+    } catch (SqlException _) {
+      // The node has lost all its shards, and can save nothing.
     }
   }
 

@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,8 +12,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A node that was voted out has an old catalog, so "does not exist" must be confirmed before it is
- * said.
+ * A node that was voted out has an old catalog until it finds that out. A request that asks the
+ * shards cannot succeed meanwhile. Any other answer that rests on the catalog must be confirmed.
  */
 public final class Catalogs {
   private static final long PAUSE_STEP_MILLIS = 20;
@@ -41,9 +42,35 @@ public final class Catalogs {
     }
   }
 
-  /** Whether a newer catalog might not give this error. */
+  /** The node's catalog. One that has none, since it owns no shard, waits for a while. */
+  static Catalog current(Database database) {
+    try {
+      return database.catalog();
+    } catch (SqlException _) {
+      return confirmed(database);
+    }
+  }
+
+  /** Whether a newer catalog might not give this error of binding. */
   static boolean mayBeOutdated(SqlException error) {
-    return List.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN, SqlState.WRONG_OBJECT_TYPE)
+    return !List.of(SqlState.UNAVAILABLE, SqlState.CANCELED, SqlState.CONNECTION_FAILURE)
         .contains(error.state());
+  }
+
+  /** Whether a statement that names a relation could succeed with no shard's answer. */
+  static boolean mayAskNoShard(Statement statement, boolean namesPlainView) {
+    return switch (statement) {
+      case Statement.Select select -> !Reads.asksShards(select.query());
+      case Statement.Declare declare -> mayAskNoShard(declare.source(), namesPlainView);
+      case Statement.CopyOut copy -> mayAskNoShard(copy.source(), namesPlainView);
+      case Statement.Write write ->
+          write
+              .rows()
+              .map(query -> namesPlainView && !Reads.asksShards(query))
+              .orElse(write.mutation().rows().isEmpty());
+      // A subscription would wait for the node's return, and then keep the old columns.
+      case Statement.Subscribe _, Statement.ExplainView _, Statement.ExplainPlan _ -> true;
+      default -> false;
+    };
   }
 }

@@ -98,9 +98,8 @@ public sealed interface Command {
         // Binding may look at the session, such as at its last version.
         session.saveHeld();
       }
-      Supplier<Bound> binding =
-          () ->
-              checked(session, values, context -> new Bound(Binder.bind(parsed, context), context));
+      Supplier<Bound> binding = () -> bindNow(session, values);
+
       Bound first =
           session
               .lastInsert()
@@ -118,6 +117,15 @@ public sealed interface Command {
             return NamedDefinition.runOnce(
                 session, statement, () -> run(session, first, binding, checkFields));
           });
+    }
+
+    private Bound bindNow(Session session, List<Expr.Literal> values) {
+      Function<SessionContext, Bound> binding =
+          context -> new Bound(Binder.bind(parsed, context), context);
+      Bound bound = checked(session, values, binding);
+      return bound.context().mustBeConfirmedFor(bound.statement()) && !bound.context().isConfirmed()
+          ? checked(session, values, binding)
+          : bound;
     }
 
     Statement statement(Session session) {
@@ -143,13 +151,9 @@ public sealed interface Command {
         }
         try {
           session.guardReadsWith(bound.context().readGuard());
+          session.checkBindingWith(bound.context()::checkNotOutdated);
           session.readGuard().run();
-          Result result = session.runner().run(statement);
-          // A node that was voted out binds with an old catalog, and reads once it is back.
-          if (!(statement instanceof Statement.Select && bound.context().isOutdated())) {
-            return result.withFields(session.runner().fields(statement));
-          }
-          result.rows().close();
+          return session.runner().run(statement).withFields(session.runner().fields(statement));
         } catch (SqlException error) {
           if (!error.state().equals(SqlState.OUTDATED_PLAN)
               || Conflicts.isConflict(error)
@@ -162,21 +166,23 @@ public sealed interface Command {
       }
     }
 
-    private static <T> T checked(
+    private <T> T checked(
         Session session, List<Expr.Literal> values, Function<SessionContext, T> binding) {
-      Supplier<T> attempt =
-          () ->
-              new BindingMeter(session)
-                  .during(() -> binding.apply(new SessionContext(session, values)));
+      Function<SessionContext, T> attempt =
+          context -> new BindingMeter(session).during(() -> binding.apply(context));
+      SessionContext first = new SessionContext(session, values);
       try {
-        return attempt.get();
+        return attempt.apply(first);
       } catch (SqlException error) {
         session.transaction().checkNotFailed();
-        if (!Catalogs.mayBeOutdated(error)) {
+        if (error.state().equals(SqlState.UNAVAILABLE) && parsed.writes()) {
+          // This ends a connection on which no write can succeed any more.
+          session.database().checkRoomForWrite();
+        }
+        if (!Catalogs.mayBeOutdated(error) || first.isConfirmed()) {
           throw error;
         }
-        Catalogs.confirmed(session.database());
-        return attempt.get();
+        return attempt.apply(new SessionContext(session, values));
       }
     }
   }

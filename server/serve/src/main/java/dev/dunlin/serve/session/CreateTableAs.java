@@ -30,8 +30,6 @@ record CreateTableAs(Session session, Writes writes) {
       writes.skipOrRefuse(statement.create());
       return Result.done("CREATE TABLE AS");
     }
-    // Outside a block, it need wait only if its rows may be made of writes that wait.
-    deferred.decide(true);
     Query query = deferred.overlaid(statement.rows());
     Batch rows = writes.reads().readForWrite(query);
     stage(wanted, rows, readsUncommitted(query));

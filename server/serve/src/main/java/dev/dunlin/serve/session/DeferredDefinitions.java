@@ -112,37 +112,36 @@ final class DeferredDefinitions {
         .withDetail("Send that statement alone, under a write_id of its own.");
   }
 
-  /** Whether a definition can be made only after some that wait. */
-  boolean standInWayOf(Definition definition) {
-    return drops.standInWayOf(definition) || !tablesNeededBy(definition).isEmpty();
-  }
-
-  /**
-   * Names the tables that a definition needs. They show to everybody from now on, so they must hold
-   * nothing that may be rolled back. No drop is ever made early.
-   */
-  void makeRoomInBlockFor(Definition definition) {
+  /** No drop is made early, and no table shows early if it holds what may be rolled back. */
+  Optional<SqlException> whyCommitMustPrecede(Definition definition) {
     List<Pending> needed = tablesNeededBy(definition);
     if (drops.standInWayOf(definition)
         || needed.stream().map(Pending::name).anyMatch(drops::covers)) {
-      throw SqlException.notSupported("this definition after a DROP TABLE that is not committed")
-          .withDetail(
-              "It takes effect at once, and would need the table to be gone for good. COMMIT first.");
+      return Optional.of(
+          SqlException.notSupported("this definition after a DROP TABLE that is not committed")
+              .withDetail(
+                  "It takes effect at once, and would need the table to be gone for good. COMMIT first."));
     }
-    for (Pending table : needed) {
-      if (table.holdsUncommitted()) {
-        throw SqlException.notSupported(
-                "this use of table \"%s\" before COMMIT".formatted(table.name()))
-            .withDetail(
-                "It would show others a table that was made from writes that are not committed. COMMIT first.");
-      }
-    }
-    for (Pending table : needed) {
+    return needed.stream()
+        .filter(Pending::holdsUncommitted)
+        .findFirst()
+        .map(table ->
+            SqlException.notSupported(
+                    "this use of table \"%s\" before COMMIT".formatted(table.name()))
+                .withDetail(
+                    "It would show others a table that was made from writes that are not committed. COMMIT first."));
+  }
+
+  /** Names the staged tables that a definition uses. They show to everybody from now on. */
+  void nameTablesFor(Definition definition) {
+    for (Pending table : tablesNeededBy(definition)) {
       name(table);
       tables.release(table::equals);
-      session.warn(
-          new SqlException(
-              Session.WARNING, "table \"%s\" now exists for everybody".formatted(table.name())));
+      if (session.transaction().inBlock()) {
+        session.warn(
+            new SqlException(
+                Session.WARNING, "table \"%s\" now exists for everybody".formatted(table.name())));
+      }
     }
   }
 

@@ -60,6 +60,9 @@ final class DeferredWrites {
   /** Whether a statement that was sent along with the running one has used a write_id. */
   private boolean hasUsedName;
 
+  /** Whether a definition has made some of the statements that were sent together commit. */
+  private boolean hasCommittedEarly;
+
   DeferredWrites(Session session, StagedNames stagedNames) {
     this.session = session;
     definitions =
@@ -88,6 +91,10 @@ final class DeferredWrites {
 
   boolean hasUsedName() {
     return hasUsedName;
+  }
+
+  boolean hasCommittedEarly() {
+    return hasCommittedEarly;
   }
 
   /** Outside a block, another write_id ends the writes that the last one names. */
@@ -234,7 +241,9 @@ final class DeferredWrites {
     try {
       return new Reads(session).readForTransaction(query, fresh);
     } catch (IOException gone) {
-      throw new SqlException(SqlState.CONNECTION_FAILURE, "the client has gone: " + gone);
+      // The node itself ends the input of a connection from before an outage.
+      throw new SqlException(
+          SqlState.UNAVAILABLE, "the connection has ended, and nothing was saved: " + gone);
     }
   }
 
@@ -287,6 +296,7 @@ final class DeferredWrites {
   void endTransaction() {
     discard();
     hasUsedName = false;
+    hasCommittedEarly = false;
   }
 
   Catalog visible(Catalog whole) {
@@ -295,10 +305,14 @@ final class DeferredWrites {
 
   /** The definition takes effect at once, so what it depends on can wait no longer. */
   void makeRoomFor(Definition definition) {
-    if (session.transaction().inBlock()) {
-      definitions.makeRoomInBlockFor(definition);
-    } else if (definitions.standInWayOf(definition)) {
+    Optional<SqlException> obstacle = definitions.whyCommitMustPrecede(definition);
+    if (obstacle.isEmpty()) {
+      definitions.nameTablesFor(definition);
+    } else if (session.transaction().inBlock()) {
+      throw obstacle.get();
+    } else {
       commit();
+      hasCommittedEarly = true;
     }
   }
 

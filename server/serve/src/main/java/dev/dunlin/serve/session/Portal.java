@@ -36,6 +36,9 @@ public final class Portal {
   private Life life = Life.TRANSACTION;
   private @Nullable Result result;
 
+  /** Its place among the session's cursors, or 0 if it is none. */
+  private long cursorNumber;
+
   /** Whether the client has yet to be told of its columns, so that they may still change. */
   private boolean isUntold;
 
@@ -108,6 +111,7 @@ public final class Portal {
     }
     if (action == null) {
       session.beginStatement();
+      session.confirmGrants();
     }
     start();
     Result running = result();
@@ -140,8 +144,13 @@ public final class Portal {
     return result;
   }
 
-  void hold() {
-    life = Life.SESSION_IF_COMMITTED;
+  void declare(boolean hold) {
+    cursorNumber = session.transaction().numberCursor();
+    life = hold ? Life.SESSION_IF_COMMITTED : Life.TRANSACTION;
+  }
+
+  boolean isCursorAfter(long number) {
+    return cursorNumber > number;
   }
 
   /** Returns whether the portal lives on. */

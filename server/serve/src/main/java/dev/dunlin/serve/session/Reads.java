@@ -74,6 +74,11 @@ record Reads(Session session) {
       throw ErrorDetails.add(session, query, error);
     }
     try {
+      if (latest || answer.stale()) {
+        // A lookup may have asked only this node's own shards.
+        session.confirmGrants();
+      }
+      session.checkBinding();
       saw(query, answer);
       if (answer.stale()) {
         // Under "latest", only a suspended view gives a stale answer.
@@ -141,7 +146,7 @@ record Reads(Session session) {
   /**
    * A query of no relation is answered at once, so it shows nothing about the cluster's version.
    */
-  private static boolean asksShards(Query query) {
+  static boolean asksShards(Query query) {
     return !Rels.relations(query.rows()).isEmpty();
   }
 
@@ -197,9 +202,7 @@ record Reads(Session session) {
     }
     Portal cursor =
         new Portal(session, declare.source().fields(), Formats.TEXT, _ -> open(declare.source()));
-    if (declare.hold()) {
-      cursor.hold();
-    }
+    cursor.declare(declare.hold());
     session.portals().makeRoomFor(declare.cursor());
     // A cursor shows the data as of its declaration.
     cursor.result();
@@ -209,6 +212,7 @@ record Reads(Session session) {
   }
 
   Result fetch(Statement.Fetch fetch) throws IOException {
+    session.confirmGrants();
     Rows cursor = session.portals().get(fetch.cursor()).result().rows();
     Result result = new Result(cursor.take(fetch.count()), fetch.move() ? "MOVE" : "FETCH", true);
     if (!fetch.move()) {

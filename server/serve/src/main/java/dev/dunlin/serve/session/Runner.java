@@ -118,7 +118,8 @@ final class Runner {
         yield Result.done("RELEASE");
       }
       case Statement.RollbackTo point -> {
-        session.transaction().rollBackTo(point.name());
+        long lastKept = session.transaction().rollBackTo(point.name());
+        session.portals().removeIf(portal -> portal.isCursorAfter(lastKept));
         yield Result.done("ROLLBACK");
       }
     };

@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.access.User;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.system.Login;
@@ -45,6 +46,7 @@ public final class Session implements AutoCloseable {
   private Optional<Boolean> isLast = Optional.of(true);
 
   private Runnable readGuard = () -> {};
+  private Runnable bindingCheck = () -> {};
   private Optional<LastInsert> lastInsert = Optional.empty();
   private Login login = new Login("dunlin", "dunlin");
 
@@ -100,7 +102,7 @@ public final class Session implements AutoCloseable {
     this.postgres = postgres;
     this.processId = processId;
     deferred = new DeferredWrites(this, database.stagedNames());
-    transaction = new Transaction(settings, deferred);
+    transaction = new Transaction(settings, deferred, () -> Clocks.now(database));
     statements = new Registry<>(memory, "prepared statement", Prepared.UNDEFINED, "42P05", _ -> {});
     portals = new Registry<>(memory, "cursor", "34000", "42P03", Portal::close);
     waiter = new Waiter(whileWaiting);
@@ -205,6 +207,14 @@ public final class Session implements AutoCloseable {
       transaction.fail();
       portals.removeIf(portal -> !portal.endTransaction(false));
     } else {
+      if (deferred.hasCommittedEarly() && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+        // Its own SQLSTATE would say that nothing is saved.
+        error =
+            new SqlException(SqlState.OUTCOME_UNKNOWN, error.getMessage())
+                .withDetail(
+                    "That error has SQLSTATE %s. The statements before an earlier definition are saved, since it needed them to be."
+                        .formatted(error.state()));
+      }
       if (transaction.hasWritten() && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
         warn(
             new SqlException(
@@ -247,6 +257,11 @@ public final class Session implements AutoCloseable {
   /** The newest version that it has read or written. */
   public long version() {
     return versions.floor();
+  }
+
+  /** Whether its next write has a name. */
+  public boolean hasWriteId() {
+    return versions.nextWriteId().isPresent();
   }
 
   /** Whether any of its statements has saved something. */
@@ -340,6 +355,28 @@ public final class Session implements AutoCloseable {
 
   void guardReadsWith(Runnable guard) {
     readGuard = guard;
+  }
+
+  /**
+   * Has the running statement bound again if its catalog was old. A node that was voted out learns
+   * that only while it waits to read, so call this after the statement's first read.
+   */
+  void checkBinding() {
+    bindingCheck.run();
+  }
+
+  void checkBindingWith(Runnable check) {
+    bindingCheck = check;
+  }
+
+  /**
+   * Before rows are given that no other node has seen go out. A node that is cut off may not know
+   * of a revoke.
+   */
+  void confirmGrants() {
+    if (principal.knownId() != User.ADMIN.id()) {
+      var _ = Catalogs.confirmed(database);
+    }
   }
 
   Optional<LastInsert> lastInsert() {

@@ -2,6 +2,7 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
@@ -21,6 +22,7 @@ import dev.dunlin.serve.system.SessionFacts;
 import dev.dunlin.serve.system.SystemTables;
 import dev.dunlin.serve.system.VisibleCatalog;
 import dev.dunlin.sql.BindContext;
+import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.inspect.SystemCatalog;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +43,10 @@ final class SessionContext implements BindContext, Catalog {
   private final List<Relation> named = new ArrayList<>();
   private final List<Relation> read = new ArrayList<>();
   private @Nullable Catalog catalog;
+
+  /** What {@link #catalog} was made from. */
+  private @Nullable Catalog whole;
+
   private @Nullable Instant statementStart;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
@@ -82,10 +88,16 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   /**
-   * Whether a table or plain view that the statement names has changed since it was bound. The
+   * Throws if a table or plain view that the statement names has changed since it was bound. The
    * engine sees to materialized views.
    */
-  boolean isOutdated() {
+  void checkNotOutdated() {
+    if (isOutdated()) {
+      throw new SqlException(SqlState.OUTDATED_PLAN, "a relation was changed by another statement");
+    }
+  }
+
+  private boolean isOutdated() {
     return named.stream()
         .filter(relation -> !(relation instanceof Relation.View))
         .anyMatch(relation ->
@@ -94,6 +106,19 @@ final class SessionContext implements BindContext, Catalog {
                 .visible(session.database().catalog())
                 .find(relation.name())
                 .equals(Optional.of(relation)));
+  }
+
+  /** Whether the statement's answer could rest on an old catalog, with no shard to notice. */
+  boolean mustBeConfirmedFor(Statement statement) {
+    return !named.isEmpty()
+        && Catalogs.mayAskNoShard(
+            statement, named.stream().anyMatch(Relation.PlainView.class::isInstance));
+  }
+
+  /** Waits for the cluster to say whether the catalog that it has used, if any, is the newest. */
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  boolean isConfirmed() {
+    return whole == null || whole == Catalogs.confirmed(session.database());
   }
 
   /** Whether the next statement of the transaction would get the same answers from it. */
@@ -122,9 +147,14 @@ final class SessionContext implements BindContext, Catalog {
     return Verifier.ofGiven(password).text();
   }
 
+  private Catalog confirmed() {
+    return session.deferred().visible(Catalogs.confirmed(session.database()));
+  }
+
   private Catalog fetched() {
     if (catalog == null) {
-      catalog = session.deferred().visible(session.database().catalog());
+      whole = Catalogs.current(session.database());
+      catalog = session.deferred().visible(whole);
     }
     return catalog;
   }
@@ -149,7 +179,7 @@ final class SessionContext implements BindContext, Catalog {
       String schema, String name, Predicate<String> mayRead) {
     return new SystemTables(
             session.principal(),
-            () -> VisibleCatalog.of(session.principal(), fetched()),
+            () -> VisibleCatalog.of(session.principal(), confirmed()),
             session.database()::viewStates,
             () -> Waiter.outcome(session.database().hotKeys()),
             () -> new Costs(session.database()).byView(),
@@ -161,7 +191,7 @@ final class SessionContext implements BindContext, Catalog {
         .find(schema, name)
         .or(() ->
             new ConnectorListings(
-                    this::fetched, () -> Waiter.outcome(Progress.readAll(session.database())))
+                    this::confirmed, () -> Waiter.outcome(Progress.readAll(session.database())))
                 .find(schema, name))
         .or(() -> postgresCatalog().virtualRelation(schema, name));
   }
@@ -178,10 +208,7 @@ final class SessionContext implements BindContext, Catalog {
 
   private PostgresCatalog postgresCatalog() {
     return new PostgresCatalog(
-        () ->
-            VisibleCatalog.of(
-                session.principal(),
-                session.deferred().visible(Catalogs.confirmed(session.database()))),
+        () -> VisibleCatalog.of(session.principal(), confirmed()),
         session.login(),
         () ->
             new SessionFacts(

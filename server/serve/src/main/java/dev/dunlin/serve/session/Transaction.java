@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.syntax.Limits;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,19 +27,23 @@ final class Transaction {
   private record Savepoint(
       String name,
       long writes,
+      long cursorCount,
       DeferredWrites.Savepoint changes,
       Optional<Boolean> readOnly,
       Settings.Saved settings) {}
 
   private final Settings settings;
   private final DeferredWrites deferred;
+  private final InstantSource clock;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private State state = State.IDLE;
   private Optional<Boolean> readOnly = Optional.empty();
   private long writes;
+  private long cursorCount;
   private @Nullable Instant start;
 
-  Transaction(Settings settings, DeferredWrites deferred) {
+  Transaction(Settings settings, DeferredWrites deferred, InstantSource clock) {
+    this.clock = clock;
     this.deferred = deferred;
     this.settings = settings;
   }
@@ -62,7 +67,7 @@ final class Transaction {
   /** What {@code now()} gives: one time for the whole transaction. */
   Instant start() {
     if (start == null) {
-      start = Instant.now();
+      start = clock.instant();
     }
     return start;
   }
@@ -114,10 +119,15 @@ final class Transaction {
     return writes > 0;
   }
 
+  long numberCursor() {
+    return ++cursorCount;
+  }
+
   void save(String name) {
     requireBlock("SAVEPOINT");
     Limits.checkSize(savepoints.size() + 1L, SAVEPOINTS_MAX, "the transaction", "savepoints");
-    savepoints.add(new Savepoint(name, writes, deferred.savepoint(), readOnly, settings.save()));
+    savepoints.add(
+        new Savepoint(name, writes, cursorCount, deferred.savepoint(), readOnly, settings.save()));
   }
 
   void release(String name) {
@@ -127,7 +137,8 @@ final class Transaction {
     }
   }
 
-  void rollBackTo(String name) {
+  /** Returns the number of the last cursor that was declared before the savepoint. */
+  long rollBackTo(String name) {
     int place = find(name, "ROLLBACK TO SAVEPOINT");
     Savepoint point = savepoints.get(place);
     if (writes > point.writes()) {
@@ -138,6 +149,7 @@ final class Transaction {
     settings.restore(point.settings());
     readOnly = point.readOnly();
     state = State.OPEN;
+    return point.cursorCount();
   }
 
   static SqlException cannotUndo(String outcome) {

@@ -146,7 +146,9 @@ record Writes(Session session, Reads reads) {
    */
   private Query rowsOf(Statement.Write write) {
     Query query = write.rows().orElseThrow();
-    if (write.verb() != Statement.Verb.INSERT || session.versions().nextWriteId().isEmpty()) {
+    if (write.verb() != Statement.Verb.INSERT
+        || session.versions().nextWriteId().isEmpty()
+        || !query.order().isEmpty()) {
       return query;
     }
     // Ties are broken by the rows' values.
@@ -185,6 +187,7 @@ record Writes(Session session, Reads reads) {
       try {
         mutation =
             mutation.withRows(reads.readForWrite(session.deferred().overlaid(rowsOf(write))));
+        session.checkBinding();
       } catch (SqlException error) {
         if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
           throw error;

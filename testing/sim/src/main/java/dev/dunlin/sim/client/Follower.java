@@ -55,8 +55,13 @@ final class Follower {
           Invariant.VERSIONS_ONLY_GO_UP.require(
               changes.version() >= versionMin,
               () -> "%s began at %s, below %s".formatted(this, changes.version(), versionMin));
+          if (users.tryVisit(visit.process()).isEmpty()) {
+            // Nothing tells which query versions these changes may name.
+            subscription.close();
+            resume();
+            return;
+          }
           transcript.add(changes);
-          users.visit(visit.process());
           users.within(pauseMicros, () -> goOn(visit, subscription));
         },
         error -> failed(visit, error));
@@ -76,7 +81,10 @@ final class Follower {
 
   private void failed(Users.Visit visit, SqlException error) {
     if (error.state().equals(SqlState.DATATYPE_MISMATCH)) {
-      users.visit(visit.process());
+      if (users.tryVisit(visit.process()).isEmpty()) {
+        resume();
+        return;
+      }
       users.checker.queries().columnsChanged(relation, catalog, error);
       hasEnded = true;
       return;

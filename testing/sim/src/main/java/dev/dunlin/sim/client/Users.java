@@ -157,9 +157,13 @@ final class Users {
 
   /** Tries one random node. It may be down, or have no catalog yet. */
   Optional<Visit> visit() {
-    Optional<NodeProcess> process = pick(cluster.machines()).process();
+    return pick(cluster.machines()).process().flatMap(this::tryVisit);
+  }
+
+  /** A node that owns no shard has no catalog. */
+  Optional<Visit> tryVisit(NodeProcess process) {
     try {
-      return process.map(this::visit);
+      return Optional.of(visit(process));
     } catch (SqlException error) {
       requireReason(isPassing(error), "asking for the catalog", error);
       return Optional.empty();

@@ -1,0 +1,69 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.number;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A node that cannot reach the others gives no answer that a newer definition could change. */
+@Timeout(120)
+class CutOffNodeTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  @Test
+  void whatAsksNoOtherNodeFailsAllTheSame() throws Exception {
+    List<String> statements =
+        new ArrayList<>(
+            List.of(
+                "TABLE dunlin.queries",
+                "TABLE dunlin.grants",
+                "TABLE fees",
+                "EXPLAIN TABLE t",
+                "INSERT INTO t VALUES (1, 2)",
+                "FETCH c"));
+    IntStream.range(0, 12).forEach(id -> statements.add("SELECT * FROM t WHERE id = " + id));
+    try (Connection admin = CLUSTER.nodes().connect(0);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      run(
+          admin,
+          "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(0, 11)");
+      run(
+          admin,
+          "CREATE VIEW fees AS SELECT 2 AS fee; CREATE USER ann; GRANT ALL ON t TO ann; GRANT SELECT ON fees TO ann");
+      Map<String, Callable<String>> asking = new LinkedHashMap<>();
+      for (String sql : statements) {
+        Connection ann = CLUSTER.connect(0);
+        run(ann, "SET read_mode = 'latest'; DECLARE c CURSOR WITH HOLD FOR TABLE t");
+        asking.put(
+            sql,
+            () -> {
+              try (ann) {
+                return stateOf(ann, sql);
+              }
+            });
+      }
+      CLUSTER.nodes().stop(1);
+      CLUSTER.nodes().stop(2);
+      Map<String, Future<String>> answers = new LinkedHashMap<>();
+      asking.forEach((sql, ask) -> answers.put(sql, threads.submit(ask)));
+      for (Map.Entry<String, Future<String>> answer : answers.entrySet()) {
+        assertThat(answer.getValue().get()).as(answer.getKey()).isEqualTo("57P03");
+      }
+      assertThat(number(admin, "SELECT count(*) FROM dunlin.nodes")).isEqualTo(3);
+    }
+  }
+}
