@@ -71,6 +71,11 @@ public class MeterHost {
     return recentBytesMax;
   }
 
+  /** What one partition may take while a build reads it. */
+  public long partitionBytesMax() {
+    return Long.MAX_VALUE;
+  }
+
   /** How much of one relation's version a shard may send to subscribers unasked. */
   public long pushBytesMax(long usualBytes) {
     return usualBytes;

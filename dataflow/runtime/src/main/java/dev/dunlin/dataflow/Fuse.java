@@ -21,10 +21,19 @@ final class Fuse {
   /** A join that gives fewer rows than this in an epoch is not worth a count of its partners. */
   private static final long UNCOUNTED_ROWS_MAX = 16_384;
 
+  /**
+   * After a pause or a failover, one epoch has the input of many seconds. So each row that streams
+   * past a settled side may have this many partners, as it may over time.
+   */
+  private static final int STREAMED_ROW_PAIRS = 1_000;
+
+  private static final long STREAMED_PAIRS_MAX = 4 * PAIRS_MAX;
+
   private final Multiplier join;
   private final Node node;
   private final long pairsAhead;
   private final long pairsBefore;
+  private final long streamedPairs;
   private final Map<Integer, Outbox> held = new TreeMap<>();
   private long rowCount;
   private long linearCells;
@@ -38,6 +47,7 @@ final class Fuse {
     this.node = node;
     rowCount = join.rowCount();
     pairsAhead = join.pairsAhead();
+    streamedPairs = Math.min(STREAMED_PAIRS_MAX, STREAMED_ROW_PAIRS * join.streamedRowCount());
     pairsBefore = join.pairsTried();
   }
 
@@ -67,7 +77,7 @@ final class Fuse {
     if (pairs > PAIRS_MAX) {
       count();
     }
-    return pairs > PAIRS_MAX + PAIRS_PER_ROW * rowCount || hasTooManyCells();
+    return pairs > PAIRS_MAX + streamedPairs + PAIRS_PER_ROW * rowCount || hasTooManyCells();
   }
 
   private boolean hasTooManyCells() {
@@ -82,7 +92,7 @@ final class Fuse {
       isCounted = true;
       rowCount += join.rowsFound();
       long width = node.allFeeds().stream().mapToLong(feed -> feed.columns().size() + 1).sum();
-      linearCells = PAIRS_PER_ROW * rowCount * width;
+      linearCells = (streamedPairs + PAIRS_PER_ROW * rowCount) * width;
     }
   }
 

@@ -204,6 +204,15 @@ final class JoinHolder implements Multiplier {
   }
 
   @Override
+  public long streamedRowCount() {
+    long lead = 0;
+    for (Added added : input) {
+      lead += added.part() % JoinLayout.SIDES == 0 ? added.rows().size() : -added.rows().size();
+    }
+    return Math.abs(lead);
+  }
+
+  @Override
   public long rowsFound() {
     return sides().state().rowsInvolved();
   }

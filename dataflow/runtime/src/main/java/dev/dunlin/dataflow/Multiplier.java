@@ -5,6 +5,11 @@ interface Multiplier extends Holder {
   /** The rows that its bounds grow with, those of an epoch that has not begun among them. */
   long rowCount();
 
+  /** How many more new rows one side of a join has than the other, before it has begun. */
+  default long streamedRowCount() {
+    return 0;
+  }
+
   /** More such rows, which it can count only during its work, and at some cost. */
   default long rowsFound() {
     return 0;

@@ -26,7 +26,10 @@ public sealed interface Overrun {
     RECOVERY,
 
     /** An earlier release stored its state, which may be wrong. */
-    UPGRADE
+    UPGRADE,
+
+    /** Its build needs a partition whole that does not fit in memory. */
+    LARGE_PARTITION
   }
 
   /** An operator that views are read from lacks this epoch and all later ones. */

@@ -138,6 +138,7 @@ final class PassMeter extends Meter {
 
   private boolean isTurnOver;
 
+  private long chargedBytes;
   private long passNanos;
   private long inputRows;
   private long sourceRows;
@@ -245,6 +246,22 @@ final class PassMeter extends Meter {
         discardUnwanted();
       }
     }
+  }
+
+  /**
+   * Halts the targets of some feeds if the partition that is being read for them has outgrown the
+   * memory. No smaller step of their build would help.
+   */
+  void judgePartition(List<Feed> feeds) {
+    if (chargedBytes > host.partitionBytesMax()) {
+      feeds.forEach(feed -> order(feed.target(), Overrun.Kind.LARGE_PARTITION));
+      chargedBytes = 0;
+    }
+  }
+
+  @Override
+  public void charge(long bytes) {
+    chargedBytes += bytes;
   }
 
   /** Whether it has ordered the targets of all these feeds to halt. */

@@ -8,10 +8,13 @@ import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.aggregate.SelectionFolder;
+import dev.dunlin.operators.state.Steps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -27,6 +30,12 @@ final class StagePass {
   /** Trying this many pairs costs about as much as a row. */
   private static final int PAIRS_PER_ROW = 4;
 
+  /** A step of a partition's read may sort rows and give none. */
+  private static final int PARTITION_STEP_ROWS = 1_024;
+
+  /** A handout of whole partitions, which may take seconds, and so goes in steps. */
+  private record PartitionRead(Steps steps, List<Feed> feeds, Consumer<Batch> out) {}
+
   private final Epoch epoch;
   private final IntObjectHashMap<Running> operators;
   private final Backlog backlog;
@@ -37,6 +46,9 @@ final class StagePass {
   private final Deque<Running> queue = new ArrayDeque<>();
   private final Fanout.Sink<Inlet> sink = new Sender();
   private final SelectionFolder folder = new SelectionFolder();
+
+  /** By operator. It takes its input only after these. */
+  private final Map<Integer, Deque<PartitionRead>> partitionReads = new HashMap<>(0);
 
   /** That of the first operator in the queue, if it has begun and is a join that multiplies. */
   private @Nullable Fuse fuse;
@@ -190,9 +202,7 @@ final class StagePass {
     for (Handout.Slice slice : handout.slices()) {
       Fanout<Inlet> gaining = Feed.fanout(slice.gaining());
       Fanout<Inlet> losing = Feed.fanout(slice.losing());
-      snapshot(
-          operator,
-          slice.arc(),
+      Consumer<Batch> out =
           rows -> {
             if (!meter.hasStopped(slice.gaining())) {
               gaining.send(rows, sink);
@@ -200,7 +210,20 @@ final class StagePass {
             if (!meter.hasStopped(slice.losing())) {
               losing.send(rows.negate(), sink);
             }
-          });
+          };
+      if (operator.holder instanceof StateHolder holder
+          && !(holder instanceof RepeatHolder)
+          && holder.readsWholePartitions()) {
+        partitionReads
+            .computeIfAbsent(operator.number, _ -> new ArrayDeque<>())
+            .add(
+                new PartitionRead(
+                    holder.readPartitions(epoch.number - 1, slice.arc()),
+                    Step.concat(slice.gaining(), slice.losing()),
+                    counted(out)));
+      } else {
+        snapshot(operator, slice.arc(), out);
+      }
     }
 
     List<ViewPlan> views =
@@ -271,6 +294,16 @@ final class StagePass {
   }
 
   private boolean advance(Running operator) {
+    Deque<PartitionRead> reads = partitionReads.get(operator.number);
+    if (reads != null && !reads.isEmpty()) {
+      PartitionRead read = reads.getFirst();
+      meter.judgePartition(read.feeds());
+      if (meter.hasStopped(read.feeds()) || !read.steps().advance(read.out())) {
+        reads.removeFirst();
+      }
+      workRows += PARTITION_STEP_ROWS;
+      return true;
+    }
     if (operator.scanned && !hasReaders(operator) && !operator.isOpenEnded) {
       return ((StateHolder) operator.holder).absorb(epoch.number);
     }
@@ -356,14 +389,15 @@ final class StagePass {
   }
 
   private void snapshot(Running operator, Arc arc, Consumer<Batch> rows) {
-    operator.holder.snapshot(
-        epoch.number,
-        arc,
-        batch -> {
-          meter.countSource(batch.size());
-          workRows += batch.size();
-          rows.accept(batch);
-        });
+    operator.holder.snapshot(epoch.number, arc, counted(rows));
+  }
+
+  private Consumer<Batch> counted(Consumer<Batch> rows) {
+    return batch -> {
+      meter.countSource(batch.size());
+      workRows += batch.size();
+      rows.accept(batch);
+    };
   }
 
   private void addAtOnce(int number, int part, Batch rows) {

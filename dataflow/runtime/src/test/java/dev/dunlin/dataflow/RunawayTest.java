@@ -85,6 +85,16 @@ class RunawayTest implements FakeCluster.Observer {
   }
 
   @Test
+  void theInputOfSeveralSecondsInOneEpochIsNoRunaway() {
+    RelationId sums = add("SELECT t.a, sum(t.id * u.id) FROM t JOIN u ON u.a = t.a GROUP BY 1");
+    run(Map.of(RIGHT, rows(800, 1)));
+    long crowded = run(Map.of(LEFT, rows(4_000, 1)));
+
+    assertThat(firstSigns).isEmpty();
+    assertThat(size(sums, crowded)).isOne();
+  }
+
+  @Test
   void aViewThatOutgrowsMemoryTakesTheViewsOverItAndSparesTheOthersOnItsJoin() {
     RelationId pairs = add(PAIRS);
     RelationId above = add("SELECT count(*) FROM v" + pairs.number());

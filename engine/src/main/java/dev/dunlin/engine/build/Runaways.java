@@ -66,6 +66,7 @@ final class Runaways {
           case ABANDONED -> BuildOrder.Cause.ABANDONED;
           case FLOOD -> BuildOrder.Cause.FLOOD;
           case RECOVERY -> BuildOrder.Cause.RECOVERY;
+          case LARGE_PARTITION -> BuildOrder.Cause.LARGE_PARTITIONS;
           case UPGRADE -> BuildOrder.Cause.UPGRADE;
         };
     return switch (overrun) {

@@ -20,8 +20,10 @@ import java.util.List;
 final class CatalogWeight {
   private static final int HEAP_PART = 5;
 
-  /** Its text and its plan are held as objects, in the log's notice and in a recap. */
-  private static final int COPIES = 4;
+  /**
+   * It is held as objects, and a recap has its plan three times. Several shards save that at once.
+   */
+  private static final int COPIES = 8;
 
   /** A term of a materialized view is also compiled, and may be in an index. */
   private static final int TERM_BYTES = 128;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens residents from their checkpoints, and first the ledger, whose rules say what rows mean. */
 final class Loader {
@@ -22,6 +23,11 @@ final class Loader {
     void overtaken(Resident resident);
   }
 
+  private static final long TURN_CHECK_MILLIS = 5;
+
+  /** A read may wait for files that are still being copied, and others then take their turns. */
+  private static final long TURN_MILLIS_MAX = 2_000;
+
   private final Ledger ledger;
   private final Archive archive;
   private final Loop hub;
@@ -29,6 +35,11 @@ final class Loader {
 
   /** What waits for the ledger that is being prepared. Empty if none is. */
   private final List<Runnable> afterPreparing = new ArrayList<>();
+
+  /** The resident whose notices are being read, and since when. */
+  private @Nullable Resident reading;
+
+  private long readingSinceMillis;
 
   Loader(Ledger ledger, Archive archive, Loop hub, Listener listener) {
     this.ledger = ledger;
@@ -68,8 +79,24 @@ final class Loader {
         resident.id(), cut, sieve, new Reading<>(resident, take, Loader::release, () -> {}));
   }
 
+  /** Every shard has the same notices, which may be large. So they are read for one at a time. */
   private void loadNotices(Resident resident, long cut) {
     resident.loading = true;
+    if (!afterPreparing.isEmpty()
+        || (reading != null
+            && !reading.abandoned
+            && hub.nowMillis() - readingSinceMillis < TURN_MILLIS_MAX)) {
+      hub.schedule(
+          TURN_CHECK_MILLIS,
+          () -> {
+            if (!resident.abandoned) {
+              goOn(resident);
+            }
+          });
+      return;
+    }
+    reading = resident;
+    readingSinceMillis = hub.nowMillis();
     archive.read(
         resident.id(),
         cut,
@@ -83,6 +110,7 @@ final class Loader {
 
   /** A node that has just started follows others' logs already, so its hub must not stall. */
   private void catchUp(Resident resident, SortedMap<Long, List<Batch>> notices, long cut) {
+    reading = null;
     Runnable finish =
         () -> {
           if (!resident.abandoned) {

@@ -18,6 +18,9 @@ final class WorkerHost extends ThreadHost {
   /** Rows of this size take a worker a few tenths of a second to send, apply and save. */
   private static final long BURST_BYTES_MAX = 8 << 20;
 
+  /** Of the heap. A one-off query may take as much. */
+  private static final int PARTITION_PART = 6;
+
   private static final int STOPS_MAX = 256;
 
   private final long threadId = Thread.currentThread().threadId();
@@ -62,6 +65,11 @@ final class WorkerHost extends ThreadHost {
   @Override
   public long passBytesMax(long recentBytesMax) {
     return IS_METERING ? recentBytesMax : viewBytesMax();
+  }
+
+  @Override
+  public long partitionBytesMax() {
+    return IS_METERING ? Runtime.getRuntime().maxMemory() / PARTITION_PART : Long.MAX_VALUE;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import dev.dunlin.sim.check.TinyLimits;
 import dev.dunlin.sim.client.Workload;
 import dev.dunlin.sim.fault.Fault;
 import dev.dunlin.sim.world.Delay;
@@ -61,6 +62,9 @@ public final class Simulation {
   private final Stage stage;
   private final List<Fault> kinds;
 
+  /** Draws the processes' limits, in the seeds in which those are tiny. */
+  private final Optional<SplittableRandom> limits;
+
   private Simulation(long seed, Options options) {
     random = new SplittableRandom(seed);
     boolean isLight = random.nextInt(8) > 0;
@@ -69,6 +73,7 @@ public final class Simulation {
     Workload.Mix mix = options.clients().orElse(usual);
     stage = new Stage(Layout.draw(random), mix, random.split(), options.trace());
     kinds = options.kinds().orElse(drawKinds(random.split()));
+    limits = Optional.of(new SplittableRandom(~seed)).filter(_ -> seed % 3 == 2);
     if (seed % 2 != 0) {
       stage.cluster.limitCaches(CACHE_BYTES.get(Math.floorMod(seed / 2, CACHE_BYTES.size())));
     }
@@ -144,6 +149,8 @@ public final class Simulation {
 
   private void workUndisturbed() {
     stage.awaitService();
+    limits.ifPresent(draws ->
+        stage.cluster.processes().forEach(process -> process.setMeters(TinyLimits.unseen(draws))));
     if (stage.cluster.machines().size() <= 6 && random.nextInt(200) == 0) {
       stage.lull(LULL_MICROS);
     }

@@ -91,6 +91,22 @@ class FloodTest {
   }
 
   @Test
+  void aBuildStopsReadingAPartitionThatOutgrowsItsMemory() {
+    shop.load(0, ROWS);
+    MeterHost meters =
+        new MeterHost(MeterHost.current().statementMemory()) {
+          @Override
+          public long partitionBytesMax() {
+            return PASS_BYTES;
+          }
+        };
+    console.cluster.processes().forEach(process -> process.setMeters(meters));
+    String select = "SELECT max(n) FROM (SELECT sum(amount) OVER (ORDER BY id) AS n FROM pay) s";
+
+    assertThat(console.outcome(shop.startView("one", select))).isEqualTo(SqlState.LIMIT_EXCEEDED);
+  }
+
+  @Test
   void aDropOfOneViewDoesNotEndTheRebuildOfTheOthers() {
     shop.load(0, ROWS);
     shop.view("kept", CONVERTED);
