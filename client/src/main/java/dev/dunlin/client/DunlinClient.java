@@ -25,7 +25,7 @@ public final class DunlinClient implements AutoCloseable {
   private final ClientOptions options;
   private final Nodes nodes;
   private final Producer producer;
-  private final Map<RelationId, TableWriter> writers = new ConcurrentHashMap<>();
+  private final Map<RelationId, TableWriters> writers = new ConcurrentHashMap<>();
 
   private DunlinClient(List<String> addresses, ClientOptions options) {
     this.options = options;
@@ -100,8 +100,9 @@ public final class DunlinClient implements AutoCloseable {
   /** The row-at-a-time writer of a table. Keep it: this call asks the cluster. */
   public TableWriter table(String name) {
     RelationInfo table = describe(name);
-    return writers.computeIfAbsent(
-        table.id(), _ -> new TableWriter(producer, table, options.linger()));
+    return writers
+        .computeIfAbsent(table.id(), _ -> new TableWriters())
+        .of(table, producer, options.linger());
   }
 
   /**
@@ -125,7 +126,7 @@ public final class DunlinClient implements AutoCloseable {
 
   /** Rows that the table's writer is still gathering came from earlier calls, so they go first. */
   private CompletableFuture<Saved> write(RelationInfo table, Batch rows, int times) {
-    Optional.ofNullable(writers.get(table.id())).ifPresent(TableWriter::send);
+    Optional.ofNullable(writers.get(table.id())).ifPresent(TableWriters::send);
     return producer.write(table, rows, times);
   }
 
@@ -133,7 +134,7 @@ public final class DunlinClient implements AutoCloseable {
    * Sends the rows that have gathered, and waits until each write so far is saved or has failed.
    */
   public void flush() {
-    writers.values().forEach(TableWriter::send);
+    writers.values().forEach(TableWriters::send);
     producer.awaitAll();
   }
 

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -46,6 +47,7 @@ final class Producer {
   private final Map<Long, CompletableFuture<?>> unfinished = new ConcurrentHashMap<>();
   private final AtomicLong lastWrite = new AtomicLong();
   private final AtomicLong lastVersion = new AtomicLong();
+  private final AtomicInteger writesHeldBack = new AtomicInteger();
   private final LongAdder saved = new LongAdder();
   private final LongAdder failed = new LongAdder();
   private final LongAdder rowsHeldBack = new LongAdder();
@@ -75,6 +77,8 @@ final class Producer {
     awaitRoom(bytes);
     WriteOrder.Entry entry = order.enter(keyHashes);
     rowsHeldBack.add(entry.heldRows().cardinality());
+    int held = entry.heldRows().isEmpty() ? 0 : 1;
+    writesHeldBack.addAndGet(held);
     CompletableFuture<Saved> outcome =
         entry.turns().size() == 1
             ? start(table, entry.turns().getFirst(), () -> encoded, times)
@@ -87,6 +91,7 @@ final class Producer {
         outcome.whenCompleteAsync(
             (done, error) -> {
               giveRoom(bytes);
+              writesHeldBack.addAndGet(-held);
               if (error == null) {
                 saved.increment();
                 lastVersion.accumulateAndGet(done.version(), Math::max);
@@ -137,6 +142,11 @@ final class Producer {
     for (CompletableFuture<?> write : List.copyOf(unfinished.values())) {
       write.handle((_, _) -> true).join();
     }
+  }
+
+  /** The unanswered writes that have had to wait for an earlier one. */
+  int writesHeldBack() {
+    return writesHeldBack.get();
   }
 
   long lastVersion() {

@@ -20,16 +20,23 @@ public final class TableWriter {
   private static final int ROWS_MAX = 2048;
   private static final int CHARACTERS_MAX = 1 << 20;
   private static final long NEAR_EXPIRY_MILLIS = 60_000;
+  private static final int HELD_WRITES_MAX = 4;
+  private static final long GATHER_NANOS_MAX = TimeUnit.SECONDS.toNanos(1);
+  private static final Executor AFTER_PAUSE =
+      CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS, Producer.VIRTUAL_THREADS);
 
   private final Producer producer;
   private final RelationInfo table;
 
+  private final TableWriters siblings;
   private final Executor afterLinger;
   private BatchBuilder gathered;
   private long characters;
+  private long firstRowAtNanos;
   private CompletableFuture<Long> version = new CompletableFuture<>();
 
-  TableWriter(Producer producer, RelationInfo table, Duration linger) {
+  TableWriter(Producer producer, RelationInfo table, Duration linger, TableWriters siblings) {
+    this.siblings = siblings;
     Producer.checkIsTable(table);
     this.producer = producer;
     this.table = table;
@@ -111,7 +118,29 @@ public final class TableWriter {
     }
   }
 
-  private synchronized CompletableFuture<Long> add(int weight, @Nullable Object[] cells) {
+  /**
+   * A key takes one write for each round trip. If each linger made a write, those of a hot key
+   * would queue without end. So while some do, rows go on gathering.
+   */
+  private void sendOrGatherOn(long startNanos) {
+    if (producer.writesHeldBack() < HELD_WRITES_MAX
+        || System.nanoTime() - startNanos > GATHER_NANOS_MAX) {
+      send();
+    } else if (isGatheringSince(startNanos)) {
+      AFTER_PAUSE.execute(() -> sendOrGatherOn(startNanos));
+    }
+  }
+
+  private synchronized boolean isGatheringSince(long nanos) {
+    return gathered.size() > 0 && firstRowAtNanos == nanos;
+  }
+
+  private CompletableFuture<Long> add(int weight, @Nullable Object[] cells) {
+    siblings.passTo(this);
+    return gather(weight, cells);
+  }
+
+  private synchronized CompletableFuture<Long> gather(int weight, @Nullable Object[] cells) {
     long length = 0;
     for (Object cell : cells) {
       length += cell instanceof String text ? text.length() : 0;
@@ -126,7 +155,9 @@ public final class TableWriter {
     if (goesAlone || gathered.size() == ROWS_MAX || characters > CHARACTERS_MAX) {
       send();
     } else if (gathered.size() == 1) {
-      afterLinger.execute(this::send);
+      long now = System.nanoTime();
+      firstRowAtNanos = now;
+      afterLinger.execute(() -> sendOrGatherOn(now));
     }
     return result;
   }

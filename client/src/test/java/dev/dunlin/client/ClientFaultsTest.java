@@ -91,6 +91,31 @@ class ClientFaultsTest {
   }
 
   @Test
+  void rowsOfAHotKeyGatherWhileItsWritesQueue() throws Exception {
+    connect(PATIENT);
+    TableWriter writer = client.table("t");
+    long start = System.nanoTime();
+    CompletableFuture<Long> last = writer.upsert(1L);
+    for (int row = 0; row < 100; row++) {
+      Thread.sleep(5);
+      last = writer.upsert(1L);
+    }
+    int writes = 0;
+    while (!last.isDone()) {
+      Call call = calls.poll(10, TimeUnit.MILLISECONDS);
+      if (call != null) {
+        int rows =
+            BatchCodec.read(new WireReader(((Request.Write) call.request()).rows().array()), 1_000)
+                .size();
+        call.answer(new Response.Written(++writes, new LongColumn(new long[rows])));
+      }
+    }
+    // Gathering ends after a second at the latest.
+    assertThat(writes)
+        .isLessThan(10 + (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start));
+  }
+
+  @Test
   void theDeadlineEndsAWriteThatGetsNoAnswer() {
     connect(PATIENT.withDeadline(Duration.ofSeconds(2)));
     assertThat(stateOf(write(1))).isEqualTo(SqlState.OUTCOME_UNKNOWN);

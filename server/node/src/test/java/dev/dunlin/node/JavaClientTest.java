@@ -126,6 +126,14 @@ class JavaClientTest {
 
     assertThat(sql("SELECT balance || tier FROM accounts ORDER BY id"))
         .containsExactly("11gold", "20basic");
+
+    TableWriter wider = client.table("accounts");
+    var _ = wider.upsert(4L, 40L, "silver");
+    var _ = old.upsert(4L, 41L);
+    var _ = wider.upsert(2L, 21L, "gold");
+    client.flush();
+    assertThat(sql("SELECT balance || tier FROM accounts ORDER BY id"))
+        .containsExactly("11gold", "21gold", "41silver");
   }
 
   @Test

@@ -1,0 +1,34 @@
+package dev.dunlin.client;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's writers. A table that has been altered gets a new one, and the older ones may still
+ * be in use. Only one at a time has rows gathered, so that rows leave in the order of the calls.
+ */
+final class TableWriters {
+  private final Map<RelationInfo, TableWriter> byShape = new ConcurrentHashMap<>();
+  private volatile @Nullable TableWriter gathering;
+
+  TableWriter of(RelationInfo table, Producer producer, Duration linger) {
+    return byShape.computeIfAbsent(table, _ -> new TableWriter(producer, table, linger, this));
+  }
+
+  /** Call it with no writer's lock held. */
+  @SuppressWarnings("ReferenceEquality") // Writers have no other equality.
+  void passTo(TableWriter writer) {
+    if (gathering != writer) {
+      synchronized (this) {
+        send();
+        gathering = writer;
+      }
+    }
+  }
+
+  void send() {
+    byShape.values().forEach(TableWriter::send);
+  }
+}
