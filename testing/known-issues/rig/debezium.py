@@ -1,0 +1,67 @@
+"""A PostgreSQL server, and Debezium with the example's settings. They take the ports + 12 and + 13."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from rig import until
+from rig.jvm import BUILT, ROOT, java
+from rig.sql import Session
+
+
+class Debezium:
+    def __init__(self, kafka):
+        self.kafka, self.cluster = kafka, kafka.cluster
+        self.port = self.cluster.port + 12
+        tools = Path(shutil.which("initdb") or max(Path("/usr/lib/postgresql").glob("*/bin/initdb"))).parent
+        data, how = self.cluster.folder / "postgres", {"cwd": "/"}
+        data.mkdir()
+        if os.geteuid() == 0:
+            self.cluster.folder.chmod(0o755)
+            shutil.chown(data, "nobody")
+            how["user"] = "nobody"
+        make = [tools / "initdb", "-D", data, "-U", "postgres", "-A", "trust", "-E", "UTF8", "--locale=C", "-N"]
+        subprocess.run(make, check=True, stdout=subprocess.DEVNULL, **how)
+        run = [tools / "postgres", "-D", data, "-p", str(self.port), "-h", "127.0.0.1", "-k", ""]
+        server = self.cluster.launch([*run, "-c", "wal_level=logical", "-c", "fsync=off"], **how)
+        # A kill would leave its children and its shared memory behind.
+        self.cluster.callback(server.wait)
+        self.cluster.callback(server.send_signal, signal.SIGQUIT)
+        assert until(lambda: not self._session().refusal, 60), "PostgreSQL did not start"
+        self.postgres = self._session()
+
+    def _session(self):
+        return Session(port=self.port, user="postgres", dbname="postgres")
+
+    def start(self, *tables, settings="", flush_millis=200):
+        """Starts Connect, and gives its process once these tables have topics. `settings` override the example's."""
+        worker, connector = (self.cluster.folder / f"{name}.properties" for name in ("worker", "connector"))
+        connector.write_text((ROOT / "examples/debezium/postgres.properties").read_text() + settings)
+        worker.write_text(f"""
+            bootstrap.servers={self.kafka.address}
+            listeners=http://{self.cluster.address(13)}
+            plugin.path={BUILT}/plugins
+            plugin.discovery=service_load
+            offset.storage.file.filename={self.cluster.folder}/connect.offsets
+            offset.flush.interval.ms={flush_millis}
+            key.converter=org.apache.kafka.connect.json.JsonConverter
+            value.converter=org.apache.kafka.connect.json.JsonConverter
+            config.providers=env
+            config.providers.env.class=org.apache.kafka.common.config.provider.EnvVarConfigProvider
+        """)
+        login = {"PGHOST": "127.0.0.1", "PGPORT": str(self.port), "PGDATABASE": "postgres", "PGUSER": "postgres"}
+        command = java(self.cluster, "org.apache.kafka.connect.cli.ConnectStandalone", worker, connector)
+        process = self.cluster.launch(command, env=os.environ | login | {"PGPASSWORD": "none"})
+        topics = {f"shop.public.{table}" for table in tables}
+        assert until(lambda: topics <= set(self.kafka.topics()), 180), "Debezium made no topics"
+        return process
+
+    def follow(self, table, columns):
+        """Makes Dunlin's copy of a table."""
+        self.cluster.must(f"CREATE TABLE {table} ({columns})")
+        self.kafka.source(table, f"shop.public.{table}", "debezium")
+
+    def agrees(self, query):
+        return self.cluster.must(query) == self.postgres.must(query)
