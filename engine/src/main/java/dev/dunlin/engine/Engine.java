@@ -106,7 +106,7 @@ public final class Engine {
             environment.random(),
             new FromMembership());
     gateway = new Gateway(environment, settings.lifetimes(), membership, process);
-    health = new Health(environment, membership::setHealthy);
+    health = new Health(environment, membership::setFitness);
     straggling = new Straggling(membership::setSlow);
     workerTimes =
         new WorkerTimes(
@@ -237,6 +237,11 @@ public final class Engine {
   /** Messages to the peer were dropped. Any thread may call. */
   public void linkBroken(String peer) {
     membership.linkBroken(peer);
+  }
+
+  /** The peer left a link for data unanswered. Any thread may call. */
+  public void linkStalled(String peer) {
+    membership.linkStalled(peer);
   }
 
   private void dispatch(
@@ -485,9 +490,9 @@ public final class Engine {
     }
 
     @Override
-    public void surveyed(long roster, ShardId shard, long safeCut) {
+    public void surveyed(long roster, ShardId shard, long safeCut, long lastCut) {
       if (roster == rosterNumber && run != null) {
-        run.epochs().surveyed(shard, safeCut);
+        run.epochs().surveyed(shard, safeCut, lastCut);
         run.queueTurn();
       }
     }

@@ -4,6 +4,7 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.core.disk.ForwardingDisk;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.membership.Fitness;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,9 +13,9 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * Watches the log's disk and the workers, which can hold up the whole cluster while the hub still
- * answers. Their answers come by way of the hub, so time counts only while the hub keeps up: a busy
- * hub, or a pause, is not held against them.
+ * Watches the disks, the keeper and the workers, which can hold up the whole cluster while the hub
+ * still answers. Their answers come by way of the hub, so time counts only while the hub keeps up:
+ * a busy hub, or a pause, is not held against them.
  */
 final class Health {
   private static final long SYNC_STUCK_MILLIS = 2_000;
@@ -22,6 +23,9 @@ final class Health {
 
   /** Writes feel a sync that takes longer than this. */
   private static final long SYNC_LATE_MILLIS = 100;
+
+  /** No load explains this. Writes are refused soon after, once no cut gets safe. */
+  private static final long HUNG_MILLIS = 15_000;
 
   private static final int SLOW_SYNCS_MAX = 8;
 
@@ -43,10 +47,14 @@ final class Health {
   private final List<Executor> workers;
   private final Deque<Long> syncsAskedAtMillis = new ArrayDeque<>();
   private final Environment.Observer observer;
-  private final Consumer<Boolean> setHealthy;
+  private final Consumer<Fitness> setFitness;
+  private final Loop keeper;
+  private final Disk checkpoints;
   private long tickedMillis;
   private long awakeAtTickMillis;
-  private boolean wasHealthy = true;
+  private Fitness fitness = Fitness.WELL;
+  private boolean isKeeperProbeOut;
+  private long keeperProbedAtMillis;
   private int slowSyncsInARow;
   private int quickSyncsInARow;
   private boolean isDiskOnTrial;
@@ -59,11 +67,13 @@ final class Health {
   private long probedAtMillis;
   private int probesOut;
 
-  Health(Environment environment, Consumer<Boolean> setHealthy) {
+  Health(Environment environment, Consumer<Fitness> setFitness) {
+    keeper = environment.keeper();
+    checkpoints = environment.disks().checkpoints();
     hub = environment.hub();
     workers = environment.workers();
     observer = environment.observer();
-    this.setHealthy = setHealthy;
+    this.setFitness = setFitness;
     tickedMillis = hub.nowMillis();
   }
 
@@ -109,6 +119,11 @@ final class Health {
       }
       loggedBytes = 0;
     }
+    if (!isKeeperProbeOut && now - keeperProbedAtMillis >= PROBE_MILLIS) {
+      isKeeperProbeOut = true;
+      keeperProbedAtMillis = now;
+      keeper.execute(() -> checkpoints.sync(() -> hub.execute(() -> isKeeperProbeOut = false)));
+    }
     isDiskOnTrial &= quickSyncsInARow < QUICK_SYNCS_MIN;
     if (isDiskOnTrial && syncsAskedAtMillis.isEmpty()) {
       long bytes = BYTES_FOR_EACH_LOGGED * loggedBytesPerSecond * SYNC_SLOW_MILLIS / PROBE_MILLIS;
@@ -116,9 +131,12 @@ final class Health {
       watched.sync(() -> watched.delete(PROBE_FILE));
     }
     Optional<String> ailment = ailment(now);
-    if (ailment.isEmpty() != wasHealthy) {
-      wasHealthy = ailment.isEmpty();
-      setHealthy.accept(wasHealthy);
+    Fitness before = fitness;
+    fitness = isStuck(now) ? Fitness.STUCK : ailment.isPresent() ? Fitness.AILING : Fitness.WELL;
+    if (fitness != before) {
+      setFitness.accept(fitness);
+    }
+    if ((fitness == Fitness.WELL) != (before == Fitness.WELL)) {
       observer.log(
           ailment
               .map(why -> "this node asks to be voted out: " + why)
@@ -133,8 +151,28 @@ final class Health {
     return had;
   }
 
+  private boolean isStuck(long now) {
+    return isWorkerStuck(now)
+        || isKeeperStuck(now)
+        || (!syncsAskedAtMillis.isEmpty() && now - syncsAskedAtMillis.getFirst() >= HUNG_MILLIS);
+  }
+
+  private boolean isWorkerStuck(long now) {
+    return probesOut > 0 && now - probedAtMillis >= WORKER_STUCK_MILLIS;
+  }
+
+  private boolean isKeeperStuck(long now) {
+    return isKeeperProbeOut && now - keeperProbedAtMillis >= HUNG_MILLIS;
+  }
+
   private Optional<String> ailment(long now) {
-    if (probesOut > 0 && now - probedAtMillis >= WORKER_STUCK_MILLIS) {
+    if (isKeeperStuck(now)) {
+      return Optional.of(
+          "a read or sync of its checkpoints has taken over "
+              + HUNG_MILLIS
+              + " ms. Check its disk");
+    }
+    if (isWorkerStuck(now)) {
       return Optional.of("a worker has been on one task for " + WORKER_STUCK_MILLIS + " ms");
     }
     if (slowSyncsInARow >= SLOW_SYNCS_MAX) {

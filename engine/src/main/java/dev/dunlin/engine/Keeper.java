@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Keeper implements Archive {
   /** Hears, on the hub, what the checkpoints say under a roster. */
   interface Listener {
-    void surveyed(long roster, ShardId shard, long safeCut);
+    void surveyed(long roster, ShardId shard, long safeCut, long lastCut);
 
     void stored(long roster, ShardId shard, long through);
 
@@ -176,8 +176,8 @@ final class Keeper implements Archive {
     }
 
     @Override
-    public void surveyed(long roster, ShardId shard, long safeCut) {
-      environment.hub().execute(() -> listener.surveyed(roster, shard, safeCut));
+    public void surveyed(long roster, ShardId shard, long safeCut, long lastCut) {
+      environment.hub().execute(() -> listener.surveyed(roster, shard, safeCut, lastCut));
     }
 
     @Override

@@ -403,7 +403,7 @@ final class Run implements Cluster, Residents.Listener {
       } else if (route == Routes.HANDSHAKE) {
         for (ShardId shard : epochs.resume(delivery.forNode())) {
           observer.log(
-              "shard %d cannot go on: all its copies are older than those of the other shards. Put back a current copy of one replica's folder"
+              "shard %d cannot go on: all copies of its log are older than its checkpoints, or than other shards. Put back a current copy of one replica's folder, or into empty folders copies of all that were made while the cluster was stopped"
                   .formatted(shard.number()));
         }
         queueTurn();

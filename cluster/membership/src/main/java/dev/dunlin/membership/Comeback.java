@@ -14,21 +14,30 @@ final class Comeback {
   /** This long in the roster wipes the slate. */
   private static final long FORGIVEN_MILLIS = 30_000;
 
+  /** No ping shows when stalls have ended, and each try holds the cluster up for half a minute. */
+  private static final long STALLED_WAIT_MILLIS = 120_000;
+
   private long seatedMillis = Self.NEVER;
   private long evictedMillis = Self.LONG_AGO;
   private int evictions;
+  private int stalledEvictions;
 
-  void adopt(View view) {
+  void adopt(View view, boolean hadStalls) {
     if (view.seat.isPresent()) {
       seatedMillis = Math.min(seatedMillis, view.adoptedMillis);
     } else if (seatedMillis != Self.NEVER) {
       evictedMillis = view.adoptedMillis;
       evictions = evictedMillis - seatedMillis >= FORGIVEN_MILLIS ? 1 : evictions + 1;
       seatedMillis = Self.NEVER;
+      stalledEvictions = hadStalls ? stalledEvictions + 1 : 0;
     }
   }
 
   boolean isDue(long nowMillis, boolean reachesAll, boolean isNeeded) {
+    if (stalledEvictions > 0 && !isNeeded) {
+      return nowMillis - evictedMillis
+          >= STALLED_WAIT_MILLIS << Math.min(stalledEvictions - 1, DOUBLINGS_MAX);
+    }
     long wait = WAIT_MILLIS << Math.clamp(evictions - 1L, 0, DOUBLINGS_MAX);
     return nowMillis - evictedMillis
         >= (reachesAll ? wait : wait * (isNeeded ? BAD_LINK_FACTOR : SPARE_FACTOR));

@@ -1,5 +1,7 @@
 package dev.dunlin.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Founding;
@@ -69,7 +71,7 @@ final class Evidence {
     }
     if (member.isPresent()) {
       renew |= petition.renew();
-      if (petition.unhealthy()) {
+      if (petition.fitness() != Fitness.WELL) {
         unhealthy.add(member.get().id());
       }
       petition.drain().stream().filter(node -> view.member(node).isPresent()).forEach(drain::add);
@@ -96,12 +98,17 @@ final class Evidence {
 
   /** The members to evict for their own word that they are stuck. */
   List<NodeId> ailing() {
-    List<NodeId> ailing = unhealthy.stream().filter(seated::containsKey).toList();
+
     // Those that are out already count, or all could go one by one.
     boolean areFew = unhealthy.size() <= Math.max(1, view.roster.members().size() / FEW);
+    List<NodeId> ailing =
+        unhealthy.stream()
+            .filter(seated::containsKey)
+            .filter(node -> areFew || requireNonNull(seated.get(node)).fitness() == Fitness.STUCK)
+            .toList();
     boolean leavesAGroup =
         view.up.size() - verdict.down().size() - ailing.size() >= Founding.GROUP_SIZE;
-    return areFew && leavesAGroup ? ailing : List.of();
+    return leavesAGroup ? ailing : List.of();
   }
 
   /** Why a member that is up would be marked down, in words for the log. */

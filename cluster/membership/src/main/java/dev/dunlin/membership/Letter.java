@@ -16,6 +16,9 @@ import dev.dunlin.overlay.RosterCodec;
 record Letter(long cluster, long rosterNumber, long branch, Message message) {
   private static final int FORMAT_VERSION = 2;
 
+  /** More than a jumbo frame. */
+  private static final byte[] PADDING = new byte[10_000];
+
   private enum Kind {
     PING,
     PONG,
@@ -29,7 +32,8 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
     ACCEPTED,
     OUTBID,
     CHOSEN,
-    RELAY
+    RELAY,
+    STALLED
   }
 
   static Letter under(Roster roster, Message message) {
@@ -49,12 +53,16 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
               out.writeEnum(Kind.RELAY)
                   .writeInt(relay.origin().number())
                   .writeInts(relay.to().stream().map(NodeId::number).toList()));
-      case Message.Ping ping -> out.writeEnum(Kind.PING).writeLong(ping.sentMillis());
+      case Message.Ping ping ->
+          pad(ping.isPadded(), out.writeEnum(Kind.PING).writeLong(ping.sentMillis()));
+      case Message.Stalled stalled -> out.writeEnum(Kind.STALLED).writeBoolean(stalled.isAnswer());
       case Message.Pong pong ->
-          out.writeEnum(Kind.PONG)
-              .writeLong(pong.pingSentMillis())
-              .writeLong(pong.process())
-              .writeBytes(pong.ages());
+          pad(
+              pong.isPadded(),
+              out.writeEnum(Kind.PONG)
+                  .writeLong(pong.pingSentMillis())
+                  .writeLong(pong.process())
+                  .writeBytes(pong.ages()));
       case Message.Compare _ -> out.writeEnum(Kind.COMPARE);
       case Message.Newest newest -> {
         RosterCodec.write(newest.roster(), out.writeEnum(Kind.NEWEST));
@@ -84,6 +92,10 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
     }
   }
 
+  private static void pad(boolean isPadded, WireWriter out) {
+    out.writeBytes(isPadded ? PADDING : new byte[0]);
+  }
+
   static Letter read(WireReader in) {
     int version = in.readInt();
     if (version != FORMAT_VERSION) {
@@ -108,8 +120,10 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
               new NodeId(in.readInt()),
               in.readInts().stream().map(NodeId::new).toList(),
               readRelayed(in));
-      case PING -> new Message.Ping(in.readLong());
-      case PONG -> new Message.Pong(in.readLong(), in.readLong(), in.readBytes());
+      case PING -> new Message.Ping(in.readLong(), in.readBytes().length > 0);
+      case STALLED -> new Message.Stalled(in.readBoolean());
+      case PONG ->
+          new Message.Pong(in.readLong(), in.readLong(), in.readBytes(), in.readBytes().length > 0);
       case COMPARE -> new Message.Compare();
       case NEWEST -> new Message.Newest(RosterCodec.read(in), in.readBoolean());
       case PLEA -> new Message.Plea(Petition.read(in));

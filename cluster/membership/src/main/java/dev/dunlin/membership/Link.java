@@ -36,6 +36,7 @@ final class Link {
   private long brokenAwake = Self.NEVER;
   private long brokenMillis;
   private long debtUntilAwake = Self.LONG_AGO;
+  private long answeredPaddedAwake = Self.LONG_AGO;
   private int refusals;
   private boolean isProbeOut;
   private boolean hasAnswered;
@@ -55,6 +56,15 @@ final class Link {
     unansweredAwake = Math.min(unansweredAwake, awake);
     isProbeOut = true;
     return true;
+  }
+
+  /** Whether the ping that goes now is to be a long one. All are, until one is answered. */
+  boolean pads(long awake) {
+    return awake - answeredPaddedAwake >= PARTNER_MILLIS;
+  }
+
+  void answeredPadded(long awake) {
+    answeredPaddedAwake = Math.min(awake, pingedAwake);
   }
 
   void answered(long pingSentMillis) {

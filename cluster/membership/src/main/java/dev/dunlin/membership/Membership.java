@@ -178,6 +178,11 @@ public final class Membership {
     }
   }
 
+  /** A link for data was given up for its silence. That counts only if the peer hears of it. */
+  public void linkStalled(String address) {
+    send(address, new Message.Stalled(false));
+  }
+
   /**
    * A call to it has failed, with nothing lost. There will be a new roster only if it stays silent.
    */
@@ -228,9 +233,8 @@ public final class Membership {
     }
   }
 
-  /** False while this node's own disk or workers are stuck. */
-  public void setHealthy(boolean healthy) {
-    petitioner.setHealthy(healthy);
+  public void setFitness(Fitness fitness) {
+    petitioner.setFitness(fitness);
   }
 
   /** True while this node works so much slower than the others that it holds them up. */
@@ -374,7 +378,15 @@ public final class Membership {
     boolean isBehind = theirs < newestNumber();
     switch (letter.message()) {
       case Message.Ping ping ->
-          send(from, new Message.Pong(ping.sentMillis(), self.process(), contact.ages()));
+          send(
+              from,
+              new Message.Pong(ping.sentMillis(), self.process(), contact.ages(), ping.isPadded()));
+      case Message.Stalled stalled -> {
+        watch.stalled(sitting.view, from);
+        if (!stalled.isAnswer()) {
+          send(from, new Message.Stalled(true));
+        }
+      }
       case Message.Pong pong -> {
         watch.answered(from, pong);
         if (isLevel) {

@@ -9,7 +9,16 @@ sealed interface Message {
   /** These mean something only between nodes that have the same newest roster. */
   sealed interface OfRoster extends Message {}
 
-  record Ping(long sentMillis) implements Message {}
+  /**
+   * Asks for a pong.
+   *
+   * @param isPadded whether it is as long as a full packet, and so its answer. A way that loses
+   *     large packets then shows as dead
+   */
+  record Ping(long sentMillis, boolean isPadded) implements Message {}
+
+  /** A link for data between the two has been given up for its silence. */
+  record Stalled(boolean isAnswer) implements Message {}
 
   /**
    * Answers a ping.
@@ -17,7 +26,8 @@ sealed interface Message {
    * @param ages how long ago the sender had news of each member, as {@link Contact} writes them
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares or changes it.
-  record Pong(long pingSentMillis, long process, byte[] ages) implements Message {}
+  record Pong(long pingSentMillis, long process, byte[] ages, boolean isPadded)
+      implements Message {}
 
   /** Only shows the sender's roster number, so that whoever is behind gets the newer roster. */
   record Compare() implements Message {}

@@ -23,7 +23,7 @@ record Petition(
     long process,
     long sequence,
     Optional<Seat> seat,
-    boolean unhealthy,
+    Fitness fitness,
     boolean stopping,
     boolean changesSlow,
     boolean renew,
@@ -53,7 +53,7 @@ record Petition(
 
   boolean isEmpty() {
     return !isPressing()
-        && !unhealthy
+        && fitness == Fitness.WELL
         && !stopping
         && !changesSlow
         && complete.isEmpty()
@@ -78,7 +78,7 @@ record Petition(
         process,
         number,
         seat,
-        unhealthy,
+        fitness,
         stopping,
         changesSlow,
         renew,
@@ -97,7 +97,7 @@ record Petition(
         .writeList(
             seat.stream().toList(),
             (it, list) -> list.writeString(it.machine()).writeString(it.zone()))
-        .writeBoolean(unhealthy)
+        .writeEnum(fitness)
         .writeBoolean(stopping)
         .writeBoolean(changesSlow)
         .writeBoolean(renew)
@@ -117,7 +117,7 @@ record Petition(
         in.readLong(),
         in.readLong(),
         in.readList(list -> new Seat(list.readString(), list.readString())).stream().findFirst(),
-        in.readBoolean(),
+        in.readEnum(Fitness.class),
         in.readBoolean(),
         in.readBoolean(),
         in.readBoolean(),

@@ -39,7 +39,7 @@ final class Petitioner {
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
   private OptionalLong commonEpoch = OptionalLong.empty();
-  private boolean healthy = true;
+  private Fitness fitness = Fitness.WELL;
   private boolean stopping;
   private boolean slow;
   private long sequence;
@@ -53,7 +53,7 @@ final class Petitioner {
   }
 
   void adopt(View view) {
-    comeback.adopt(view);
+    comeback.adopt(view, watch.hadLastingStalls());
     report(List.of(), List.of());
     commonEpoch = OptionalLong.empty();
     sent = null;
@@ -68,8 +68,8 @@ final class Petitioner {
     commonEpoch = OptionalLong.of(epoch);
   }
 
-  void setHealthy(boolean isHealthy) {
-    healthy = isHealthy;
+  void setFitness(Fitness now) {
+    fitness = now;
   }
 
   void setSlow(boolean isSlow) {
@@ -144,7 +144,7 @@ final class Petitioner {
     boolean wantsSeat =
         view.seat.isEmpty()
             && !stopping
-            && (healthy || isNeeded)
+            && (fitness == Fitness.WELL || isNeeded)
             && comeback.isDue(self.now(), watch.reachesAll(), isNeeded);
     List<NodeId> lost = watch.lost();
     return new Petition(
@@ -153,7 +153,7 @@ final class Petitioner {
         wantsSeat
             ? Optional.of(new Petition.Seat(self.origin().machine(), self.origin().zone()))
             : Optional.empty(),
-        !healthy,
+        fitness,
         stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
         view.seat.filter(seat -> seat.slow() != slow).isPresent(),
         needsSuccessor || !lost.isEmpty(),

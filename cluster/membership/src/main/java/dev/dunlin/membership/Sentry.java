@@ -96,6 +96,10 @@ public final class Sentry {
     loop.execute(() -> membership.linkBroken(address));
   }
 
+  public void linkStalled(String address) {
+    loop.execute(() -> membership.linkStalled(address));
+  }
+
   public void linkDown(String address) {
     loop.execute(() -> membership.linkDown(address));
   }
@@ -121,8 +125,8 @@ public final class Sentry {
     loop.execute(() -> membership.reportCommonEpoch(rosterNumber, epoch));
   }
 
-  public void setHealthy(boolean healthy) {
-    loop.execute(() -> membership.setHealthy(healthy));
+  public void setFitness(Fitness fitness) {
+    loop.execute(() -> membership.setFitness(fitness));
   }
 
   public void setSlow(boolean slow) {

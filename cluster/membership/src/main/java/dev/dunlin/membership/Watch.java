@@ -26,6 +26,8 @@ final class Watch {
   /** The peers to or from which a message may be lost, each with the roster of its last loss. */
   private final Map<NodeId, Long> lossy = new TreeMap<>();
 
+  private final Stalls stalls = new Stalls();
+  private boolean hadLastingStalls;
   private long awake;
   private long tickedMillis;
   private boolean isSeated;
@@ -36,6 +38,8 @@ final class Watch {
   }
 
   void adopt(View view) {
+    hadLastingStalls = stalls.areTooMany(self.now());
+    stalls.adopt(view);
     lossy
         .entrySet()
         .removeIf(loss ->
@@ -78,7 +82,7 @@ final class Watch {
         .removeIf(link -> link.everyMillis == Self.NEVER && link.trouble(awake).isEmpty());
     for (Link link : links.values()) {
       if (link.ping(awake)) {
-        view.sendDirectly(link.peer.address(), new Message.Ping(now));
+        view.sendDirectly(link.peer.address(), new Message.Ping(now, link.pads(awake)));
       }
     }
   }
@@ -87,6 +91,9 @@ final class Watch {
     Link link = links.get(address);
     if (link != null && link.peer.process() == pong.process()) {
       link.answered(pong.pingSentMillis());
+      if (pong.isPadded()) {
+        link.answeredPadded(awake);
+      }
     }
   }
 
@@ -99,6 +106,17 @@ final class Watch {
       }
       links.computeIfAbsent(address, _ -> new Link(peer.get())).broke(awake, self.now());
     }
+  }
+
+  void stalled(View view, String address) {
+    view.memberAt(address)
+        .filter(peer -> isSeated && peer.isUp())
+        .ifPresent(peer -> stalls.note(peer.id(), self.now()));
+  }
+
+  /** Whether links kept stalling under the roster before this one. */
+  boolean hadLastingStalls() {
+    return hadLastingStalls;
   }
 
   void lostAll(View view) {
@@ -120,8 +138,12 @@ final class Watch {
   List<Petition.Complaint> complaints() {
     List<Petition.Complaint> complaints = new ArrayList<>();
     if (isSeated) {
+      List<NodeId> stalling = stalls.lasting(self.now());
+      stalling.forEach(
+          peer -> complaints.add(new Petition.Complaint(peer, Petition.Trouble.LASTING)));
       for (Link link : links.values()) {
         link.trouble(awake)
+            .filter(_ -> !stalling.contains(link.peer.id()))
             .ifPresent(trouble -> complaints.add(new Petition.Complaint(link.peer.id(), trouble)));
       }
     }

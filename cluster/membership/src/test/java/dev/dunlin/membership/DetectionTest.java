@@ -195,10 +195,10 @@ class DetectionTest {
         5,
         world -> {
           Host sick = world.any();
-          sick.membership().setHealthy(false);
+          sick.membership().setFitness(Fitness.AILING);
           assertOutInOneChange(world, List.of(sick), 600);
           world.assertStill(20_000);
-          sick.membership().setHealthy(true);
+          sick.membership().setFitness(Fitness.WELL);
           world.await(1_000, world::isWhole);
         });
   }
@@ -208,13 +208,13 @@ class DetectionTest {
     inWorlds(
         9,
         world -> {
-          world.pick(5).forEach(host -> host.membership().setHealthy(false));
+          world.pick(5).forEach(host -> host.membership().setFitness(Fitness.AILING));
           world.assertStill(10_000);
         });
     inWorlds(
         3,
         world -> {
-          world.any().membership().setHealthy(false);
+          world.any().membership().setFitness(Fitness.AILING);
           world.assertStill(10_000);
         });
   }

@@ -57,7 +57,7 @@ class FaultsTest {
       for (Host host : world.hosts) {
         host.syncMillisMax = 3;
         if (host.isRunning()) {
-          host.membership().setHealthy(true);
+          host.membership().setFitness(Fitness.WELL);
         }
       }
       startAll();
@@ -88,7 +88,8 @@ class FaultsTest {
         case 7 -> world.hosts.forEach(other -> world.cut(other, host));
         case 8 -> backups.put(host, host.disk.backUp());
         case 9, 10 -> forget(host);
-        case 11 -> host.membership().setHealthy(random.nextBoolean());
+        case 11 ->
+            host.membership().setFitness(random.nextBoolean() ? Fitness.WELL : Fitness.AILING);
         case 12, 13 -> host.membership().linkBroken(world.any().address);
         case 14 -> changeMembers(host);
         case 15, 16, 17 -> world.heal();

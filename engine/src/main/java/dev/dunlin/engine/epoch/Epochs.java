@@ -15,7 +15,6 @@ import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
-import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import java.time.InstantSource;
@@ -68,7 +67,7 @@ public final class Epochs {
   private @Nullable ResumePoint start;
   private @Nullable Replay replay;
   private OptionalLong commonEpoch = OptionalLong.empty();
-  private long nodesUp;
+  private long memberCount;
   private long safeCut;
   private long trimmedThrough = -1;
   private long shortages;
@@ -102,7 +101,7 @@ public final class Epochs {
 
   /** Takes a later roster of the same routing term. */
   public void adopt(Roster roster) {
-    nodesUp = roster.members().stream().filter(Member::isUp).count();
+    memberCount = roster.members().size();
     // A group may have changed. The checkpoints say again what each has.
     storedCuts.clear();
   }
@@ -208,9 +207,9 @@ public final class Epochs {
     pace.wantAtOnce(epoch);
   }
 
-  /** The shard's holders know of no safe cut past this one. */
-  public void surveyed(ShardId shard, long cut) {
-    handshake.surveyed(shard, cut);
+  /** The shard's holders know of no safe cut past this one, and have no delta past the last. */
+  public void surveyed(ShardId shard, long cut, long lastCut) {
+    handshake.surveyed(shard, cut, lastCut);
   }
 
   /** The shard's deltas up to this cut are on all three of its replicas. */
@@ -341,7 +340,7 @@ public final class Epochs {
       if (ledger.isCut(ledger.current())) {
         pace.cutCalled();
       }
-      expiry.setTime(ClusterTime.of(barrier.nodesByClock(), nodesUp));
+      expiry.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
       straggling.heard(barrier.nodesByCost());
       shortages = barrier.shortages();
       headroom.heard(shortages);

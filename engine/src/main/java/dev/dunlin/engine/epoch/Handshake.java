@@ -26,6 +26,7 @@ final class Handshake {
   private final InputLog log;
   private final ShardWorker.Trunk trunk;
   private final Map<ShardId, Long> surveyedCuts = new HashMap<>();
+  private final Map<ShardId, Long> lastCuts = new HashMap<>();
   private final Map<ShardId, Long> openEpochs = new HashMap<>();
 
   Handshake(Ring ring, Residents residents, InputLog log, ShardWorker.Trunk trunk) {
@@ -35,8 +36,9 @@ final class Handshake {
     this.trunk = trunk;
   }
 
-  /** The shard's holders know of no safe cut past this one. */
-  void surveyed(ShardId shard, long safeCut) {
+  /** The shard's holders know of no safe cut past this one, and have no delta past the last. */
+  void surveyed(ShardId shard, long safeCut, long lastCut) {
+    lastCuts.merge(shard, lastCut, Math::max);
     surveyedCuts.merge(shard, safeCut, Math::max);
   }
 
@@ -60,6 +62,14 @@ final class Handshake {
           Math.max(
               Math.max(ledger.safeCut(), resident.loadTarget()),
               Math.max(surveyedCuts.getOrDefault(id, 0L), log.trimmedThrough(id)));
+      // A delta of epochs that the log has yet to close is from before a restore, and would take
+      // the
+      // place of new inputs. Reporting its cut has the shard found outdated. A new history drops
+      // it.
+      long lastCut = lastCuts.getOrDefault(id, 0L);
+      if (lastCut >= openEpoch(id) && !ring.roster().histories().isPending()) {
+        safeCut = Math.max(safeCut, lastCut);
+      }
       trunk.send(
           id,
           Routes.HANDSHAKE,

@@ -86,5 +86,10 @@ final class LinkThread implements Environment.Network, AutoCloseable {
     public void linkBroken(String peer) {
       onHub.linkBroken(peer);
     }
+
+    @Override
+    public void linkStalled(String peer) {
+      onHub.linkStalled(peer);
+    }
   }
 }

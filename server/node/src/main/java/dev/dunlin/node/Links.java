@@ -47,6 +47,9 @@ final class Links implements Environment.Network, OutLink.Listener {
 
     /** Messages to the peer were dropped. */
     void linkBroken(String peer);
+
+    /** Follows {@link #linkBroken} if the peer had confirmed nothing for long. */
+    default void linkStalled(String peer) {}
   }
 
   /**
@@ -189,6 +192,9 @@ final class Links implements Environment.Network, OutLink.Listener {
       receiver.linkDown(link.peer());
     } else {
       receiver.linkBroken(link.peer());
+      if (link.isStalled()) {
+        receiver.linkStalled(link.peer());
+      }
     }
   }
 

@@ -35,6 +35,7 @@ final class OutLink implements OutConnection.Listener {
   private @Nullable OutConnection connection;
   private boolean isFlushing;
   private boolean hasEnded;
+  private boolean isStalled;
   private boolean hasRedialledAtOnce;
   private int silentSweeps;
   private int idleSweeps;
@@ -58,6 +59,11 @@ final class OutLink implements OutConnection.Listener {
 
   Lane lane() {
     return greeting.lane();
+  }
+
+  /** Whether it was given up for its silence, and not for overload or a refusal. */
+  boolean isStalled() {
+    return isStalled;
   }
 
   void dial() {
@@ -107,6 +113,7 @@ final class OutLink implements OutConnection.Listener {
         retire();
       }
     } else if (++silentSweeps > SILENT_SWEEPS_MAX) {
+      isStalled = true;
       giveUp("it does not answer");
     } else if (silentSweeps == SILENT_SWEEPS_BEFORE_REDIAL
         && connection != null

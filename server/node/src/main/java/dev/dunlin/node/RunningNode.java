@@ -365,6 +365,11 @@ public final class RunningNode implements AutoCloseable {
     public void linkBroken(String peer) {
       engine.join().linkBroken(peer);
     }
+
+    @Override
+    public void linkStalled(String peer) {
+      engine.join().linkStalled(peer);
+    }
   }
 
   private final class ToOperator implements Environment.Observer {

@@ -3,6 +3,7 @@ package dev.dunlin.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,15 @@ final class Chain {
 
   Optional<Delta> find(Label label) {
     return find(label.span()).filter(delta -> delta.label().equals(label));
+  }
+
+  Collection<Delta> all() {
+    return deltas.values();
+  }
+
+  /** One of its deltas has been read whole, and is intact. */
+  void proved() {
+    changed.run();
   }
 
   boolean has(Delta delta) {

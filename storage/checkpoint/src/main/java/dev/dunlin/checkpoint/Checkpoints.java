@@ -48,8 +48,12 @@ public final class Checkpoints {
   public interface Outbox {
     void send(NodeId to, Consumer<WireWriter> message);
 
-    /** The owner has heard every holder that is up, and none knows of a safe cut past this one. */
-    void surveyed(long rosterNumber, ShardId shard, long safeCut);
+    /**
+     * The owner has heard every holder that is up, and none knows of a safe cut past this one.
+     *
+     * @param lastCut the last that any of them has a delta for
+     */
+    void surveyed(long rosterNumber, ShardId shard, long safeCut, long lastCut);
 
     /** The owner's deltas from the safe cut up to this one are synced on the whole group. */
     void stored(long rosterNumber, ShardId shard, long through);
@@ -79,7 +83,7 @@ public final class Checkpoints {
             loop,
             out,
             settings,
-            delta -> replicas.values().forEach(replica -> replica.chain.damaged(delta)));
+            () -> replicas.values().stream().map(replica -> replica.chain).toList());
     merges = new Merges(host, mergers);
     for (String file : disk.list()) {
       ShardFiles.Name.parse(file)
@@ -238,7 +242,10 @@ public final class Checkpoints {
   }
 
   private void loadFiles() {
-    unloaded.forEach((name, found) -> replica(name.shard()).chain.load(name.file(), found));
+    unloaded.forEach((name, found) -> {
+      replica(name.shard()).chain.load(name.file(), found);
+      found.deltas().forEach(host.scrubber::doubt);
+    });
     unloaded.clear();
   }
 

@@ -1,6 +1,6 @@
 package dev.dunlin.checkpoint;
 
-import dev.dunlin.core.disk.Disk;
+import java.util.Optional;
 
 /** A delta whose contents are synced in a file, from {@code offset} on. */
 record Delta(Label label, String file, long offset) {
@@ -8,7 +8,12 @@ record Delta(Label label, String file, long offset) {
     return label.span();
   }
 
-  byte[] read(Disk disk, long from, int length) {
-    return disk.read(file, offset + from, length);
+  /** Empty if the disk cannot read it. It then counts as damaged. */
+  Optional<byte[]> read(Host host, long from, int length) {
+    Optional<byte[]> bytes = host.read(file, offset + from, length);
+    if (bytes.isEmpty()) {
+      host.damaged.accept(this);
+    }
+    return bytes;
   }
 }

@@ -1,7 +1,6 @@
 package dev.dunlin.checkpoint;
 
 import dev.dunlin.core.ShardId;
-import dev.dunlin.core.disk.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,19 +49,20 @@ record FileScan(List<Delta> deltas, boolean isClean) {
       at += Header.BYTES + header.label().length();
     }
     long trusted = settled;
-    boolean anyTorn =
-        found.removeIf(delta -> delta.offset() > trusted && !isIntact(host.disk, delta));
+    boolean anyTorn = found.removeIf(delta -> delta.offset() > trusted && !isIntact(host, delta));
     return new FileScan(found, at == size && !anyTorn);
   }
 
-  private static boolean isIntact(Disk disk, Delta delta) {
+  private static boolean isIntact(Host host, Delta delta) {
     Label label = delta.label();
-    return Label.checksumOf(delta.read(disk, 0, Math.toIntExact(label.length())))
-        == label.checksum();
+    return host.read(delta.file(), delta.offset(), Math.toIntExact(label.length()))
+        .filter(bytes -> Label.checksumOf(bytes) == label.checksum())
+        .isPresent();
   }
 
   private static Optional<Header> header(Host host, ShardId shard, String file, long offset) {
-    Optional<Header> header = Header.decode(host.disk.read(file, offset, Header.BYTES), file);
+    Optional<Header> header =
+        host.read(file, offset, Header.BYTES).flatMap(bytes -> Header.decode(bytes, file));
     header.ifPresent(found -> {
       host.belongTo(found.cluster());
       if (!found.shard().equals(shard)) {

@@ -124,8 +124,8 @@ final class Format4 implements RunStream {
   }
 
   private static WireReader checked(Host host, Delta delta, long offset, int length, int checksum) {
-    byte[] bytes = delta.read(host.disk, offset, length);
-    if (Label.checksumOf(bytes) != checksum) {
+    byte[] bytes = delta.read(host, offset, length).orElse(null);
+    if (bytes == null || Label.checksumOf(bytes) != checksum) {
       host.damaged.accept(delta);
       throw new DamagedSegmentError(delta.file() + " is damaged");
     }

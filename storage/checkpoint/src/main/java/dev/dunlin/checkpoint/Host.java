@@ -5,10 +5,14 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.overlay.Histories;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What all the shards of a node share. */
 final class Host {
@@ -23,6 +27,7 @@ final class Host {
   /** Tells every chain that has a delta that its bytes are bad. */
   final Consumer<Delta> damaged;
 
+  final Scrubber scrubber;
   final Spread spread = new Spread();
   final CopyRate copyRate;
   final Pacer saves;
@@ -49,13 +54,14 @@ final class Host {
       Loop loop,
       Checkpoints.Outbox out,
       CheckpointSettings settings,
-      Consumer<Delta> damaged) {
-    this.damaged = damaged;
+      Supplier<List<Chain>> chains) {
+    damaged = delta -> chains.get().forEach(chain -> chain.damaged(delta));
     this.disk = disk;
     this.room = room;
     this.loop = loop;
     this.out = out;
     this.settings = settings;
+    scrubber = new Scrubber(this, chains);
     copyRate = new CopyRate(settings.historyBytesPerSecond());
     saves = ofNewDeltas(spread::saveMillis);
     recentCopies = ofNewDeltas(spread::copyMillis);
@@ -92,6 +98,18 @@ final class Host {
 
   void numberTaken(long number) {
     lastNumber = Math.max(lastNumber, number);
+  }
+
+  /** Empty if the disk cannot, which is how it shows most damage. */
+  Optional<byte[]> read(String file, long offset, int length) {
+    Disk.Reader reader = disk.open(file);
+    try {
+      return Optional.of(reader.read(offset, length));
+    } catch (UncheckedIOException _) {
+      return Optional.empty();
+    } finally {
+      reader.close();
+    }
   }
 
   void share(String file) {

@@ -249,7 +249,7 @@ final class Replica {
             ? current.peers.joint(chain.inventory()).bestTiling(safeCut).orElse(List.of())
             : List.of());
     Inventory own = chain.inventory();
-    if (current.report(own, safeCut)) {
+    if (current.report(own, safeCut, host.scrubber.trusts(chain.all()))) {
       chain.dropSuspects();
     }
     Peers peers = current.peers;

@@ -32,8 +32,12 @@ final class Term {
     return shard.group().contains(self);
   }
 
-  /** Says whatever has become true, and returns whether this node has all that it should. */
-  boolean report(Inventory own, long safeCut) {
+  /**
+   * Says whatever has become true, and returns whether this node has all that it should.
+   *
+   * @param isIntact whether this process has written or read all those deltas
+   */
+  boolean report(Inventory own, long safeCut, boolean isIntact) {
     boolean isOwner = shard.owner().equals(self);
     if (isOwner && peers.areAllHeard()) {
       reportAsOwner(own, safeCut);
@@ -49,7 +53,9 @@ final class Term {
                 .map(Message.Status::surveyedEnd)
                 .orElse(Message.Status.UNSURVEYED);
     boolean isWhole =
-        needed != Message.Status.UNSURVEYED && own.reach(0) >= Math.max(needed, safeCut);
+        isIntact
+            && needed != Message.Status.UNSURVEYED
+            && own.reach(0) >= Math.max(needed, safeCut);
     if (isWhole && safeCut > saidHeld) {
       saidHeld = safeCut;
       host.out.holds(roster, shard.id(), safeCut);
@@ -76,7 +82,7 @@ final class Term {
   private void reportAsOwner(Inventory own, long safeCut) {
     if (surveyedEnd == Message.Status.UNSURVEYED) {
       surveyedEnd = Math.max(own.end(), peers.end());
-      host.out.surveyed(roster, shard.id(), safeCut);
+      host.out.surveyed(roster, shard.id(), safeCut, surveyedEnd);
     }
     long stored = own.reach(safeCut);
     for (NodeId follower : shard.group().subList(1, shard.group().size())) {

@@ -408,6 +408,46 @@ class CheckpointsTest {
   }
 
   @Test
+  void aReplicaThatReturnsWithDamageIsMendedBeforeItCounts() {
+    history = new History(2, 4000);
+    place(List.of(0, 1, 2));
+    advance(10);
+    damageLongestDelta(1);
+    restart(1, node(1).disk.backUp());
+    place(List.of(0, 1, 2));
+    cluster.clock.runUntil("it is held", () -> node(1).held.containsKey(SHARD));
+    assertAloneReadsBack(1);
+  }
+
+  @Test
+  void damageThatNobodyReadsIsFoundInTime() {
+    history = new History(2, 4000);
+    place(List.of(0, 1, 2));
+    advance(10);
+    damageLongestDelta(1);
+    cluster.clock.run(2 * Scrubber.ROUND_GAP_MILLIS);
+    assertAloneReadsBack(1);
+  }
+
+  @Test
+  void aSourceThatCannotReadItsFilesGoesOnAndIsMended() {
+    place(List.of(0, 1, 2));
+    advance(10);
+    node(1).unreadable.addAll(node(1).disk.list());
+    node(2).kill();
+    place(List.of(0, 1, 3), 2);
+    cluster.clock.run(60_000);
+    assertReadsBack(3);
+    cluster.clock.run(2 * Scrubber.ROUND_GAP_MILLIS);
+    assertAloneReadsBack(1);
+  }
+
+  private void assertAloneReadsBack(int number) {
+    cluster.nodes.stream().filter(node -> !node.equals(node(number))).forEach(TestNode::kill);
+    assertReadsBack(number);
+  }
+
+  @Test
   void anUnknownFormatIsRefused() {
     byte[] header =
         new Header(1, SHARD, new Label(SHARD, 0, new Span(0, STEP, 0, false), 0, 0, 0, 0), 0)

@@ -12,7 +12,9 @@ import dev.dunlin.core.disk.ForwardingDisk;
 import dev.dunlin.core.disk.MemoryDisk;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
+import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,10 @@ final class TestNode implements Checkpoints.Outbox {
   final Map<ShardId, Long> stored = new TreeMap<>();
   final Map<ShardId, Long> held = new TreeMap<>();
   final List<String> losses = new ArrayList<>();
+
+  /** Files whose first half gives an error. */
+  final List<String> unreadable = new ArrayList<>();
+
   long process = Member.DOWN;
   long capacityBytes = 1L << 40;
   long reserveBytes = 1 << 20;
@@ -127,7 +133,7 @@ final class TestNode implements Checkpoints.Outbox {
   }
 
   @Override
-  public void surveyed(long rosterNumber, ShardId shard, long safeCut) {
+  public void surveyed(long rosterNumber, ShardId shard, long safeCut, long lastCut) {
     assertThat(rosterNumber).isEqualTo(roster);
     assertThat(surveyed.put(shard, safeCut)).isNull();
   }
@@ -216,6 +222,7 @@ final class TestNode implements Checkpoints.Outbox {
 
     @Override
     public byte[] read(String file, long offset, int length) {
+      assertThat(unreadable).as("a read whose failure stops the node").doesNotContain(file);
       readBytes += length;
       readCount++;
       return disk.read(file, offset, length);
@@ -228,6 +235,9 @@ final class TestNode implements Checkpoints.Outbox {
       return new Reader() {
         @Override
         public byte[] read(long offset, int length) {
+          if (unreadable.contains(file) && offset < disk.size(file) / 2) {
+            throw new UncheckedIOException(new IOException("Input/output error"));
+          }
           readBytes += length;
           return reader.read(offset, length);
         }

@@ -343,7 +343,9 @@ public final class Faults {
         scheduler.note(
             () -> "a bit of %s flips at %s of %s".formatted(file, offset, drive.size(file)));
         drive.flipBit(file, offset, random.nextInt(Byte.SIZE));
-        losses.addFlaw(machine, drive, file);
+        if (machine.process().isPresent()) {
+          losses.addFlaw(machine, drive, file);
+        }
       }
     }
   }

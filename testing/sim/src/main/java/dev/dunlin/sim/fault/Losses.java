@@ -28,7 +28,7 @@ final class Losses {
   private final Operator operator;
   private final Set<Machine> harmed = new LinkedHashSet<>();
 
-  /** A flipped bit may lie unseen for as long as its file is kept. */
+  /** A bit that flips under a running node lies unseen until its next round, longer than a run. */
   private final List<Flaw> flaws = new ArrayList<>();
 
   /** The holders of each shard, in all rosters since the cluster was last whole. */

@@ -1,0 +1,12 @@
+package dev.dunlin.membership;
+
+/** What a node finds of its own disks and threads. */
+public enum Fitness {
+  WELL,
+
+  /** It asks to be voted out, unless many do: the cause is then load, and not the nodes. */
+  AILING,
+
+  /** Something has not moved for longer than load explains. */
+  STUCK
+}

@@ -1,0 +1,65 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Drive;
+import dev.dunlin.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DiskFaultsTest {
+  private static final long SECOND = 1_000_000;
+
+  @Test
+  void aNodeWhoseCheckpointsCannotBeSyncedIsVotedOut() {
+    Console console = Console.quick(5, Settings.DEFAULT, 1L << 30);
+    Machine stuck = console.cluster.machines().getLast();
+    assertRiddenOut(console, List.of(stuck), List.of(stuck.checkpoints()));
+  }
+
+  @Test
+  void twoNodesOfFiveWhoseDisksHangAreVotedOut() {
+    Console console = Console.quick(5, Settings.DEFAULT, 1L << 30);
+    List<Machine> stuck = console.cluster.machines().subList(3, 5);
+    assertRiddenOut(
+        console, stuck, stuck.stream().flatMap(machine -> machine.drives().stream()).toList());
+  }
+
+  @Test
+  void logsThatAreOlderThanTheirCheckpointsAreNotGoneOnWith() {
+    Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
+    Cluster cluster = console.cluster;
+    Database database = cluster.processes().getFirst().database();
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
+    console.write(database, 1, "INSERT INTO t VALUES (1)");
+    console.scheduler.runFor(10 * SECOND);
+    List<Machine.Backup> copies = cluster.machines().stream().map(Machine::backUp).toList();
+    console.write(database, 2, "INSERT INTO t VALUES (2)");
+    console.scheduler.runFor(10 * SECOND);
+
+    for (Machine machine : cluster.machines()) {
+      cluster.stop(machine, Cluster.Ending.KILL);
+      machine.restore(copies.get(cluster.machines().indexOf(machine)), List.of(machine.log()));
+    }
+    cluster.machines().forEach(cluster::start);
+    assertThat(console.scheduler.runUntil(cluster::isServing, 30 * SECOND)).isFalse();
+  }
+
+  private static void assertRiddenOut(Console console, List<Machine> stuck, List<Drive> drives) {
+    Cluster cluster = console.cluster;
+    Database database = cluster.processes().getFirst().database();
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
+    drives.forEach(drive -> drive.gate().shut());
+    var _ = console.startWrite(database, 1, "INSERT INTO t VALUES (1)");
+    console.awaitUntil(() -> stuck.stream().noneMatch(cluster::isSeated) && cluster.isServing());
+    console.scheduler.runFor(40 * SECOND);
+    console.write(database, 2, "INSERT INTO t VALUES (2)");
+    assertThat(console.countRows(database, "SELECT * FROM t WHERE k = 2")).isEqualTo(1);
+
+    drives.forEach(drive -> drive.gate().open());
+    console.awaitUntil(cluster::isHealthy);
+  }
+}
