@@ -81,6 +81,19 @@ class PlanVersionsTest {
     assertThat(all(Step.Join.class)).hasSize(1);
   }
 
+  @Test
+  void aShadowReportsATargetThatItHasStopped() {
+    planner.add(sql.view("SELECT id FROM t WHERE card > 0"));
+    Overruns overruns = withLater(plan());
+    overruns.stopTarget(first(Step.Keep.class).operator().number(), Overrun.Kind.FLOOD);
+    overruns.publish(plan());
+    assertThat(overruns.found()).as("an owner waits for the halt").isEmpty();
+
+    overruns.setShadow(true);
+    overruns.publish(plan());
+    assertThat(overruns.found()).hasSize(1);
+  }
+
   private Overruns withLater(SharedPlan before) {
     Epoch later = new Epoch(2, before, plan(), new Watchers(plan(), Set.of()), Map.of());
     return new Overruns(new Halts(), List.of(later));

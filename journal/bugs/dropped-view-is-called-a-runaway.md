@@ -1,0 +1,13 @@
+# A dropped view's subscriber is told that its query has run away
+
+**Found by** an independent tester (a model) of the dataflow.
+
+**How it showed.** A view was dropped during a large correction. Its subscription ended with `55000`, not `42P01`.
+
+**Cause.** The sign of a halt was taken for a runaway, whatever its kind.
+
+**Fix.** At the sign, a subscriber waits for the logged reason. If the view has been built again since, or no reason comes in 5 s, it gets `72000`.
+
+**Tests.** `LargeVersionTest.theSubscriberOfAViewWhoseWorkIsGivenUpHearsThatItWasDropped` and `oneWhoResumesFromBeforeARebuildIsToldToStartFromASnapshot`.
+
+**Cost.** The error comes a few epochs later.
