@@ -11,3 +11,5 @@
 **Tests.** `GuardedWritesTest`.
 
 **Cost.** Arguments make such writes larger. A `DELETE` with arguments is a new kind of logged mutation, with tag 24, and there is one new mark of error. Under a name, or if it is taken in pages, a write whose subquery is outdated gets `40001`. Not measured.
+
+**Wrong guess.** At first a conjunct with a subquery beside an `OR` required all its columns to be unchanged, since the subquery might fail for a row that does not need it. A tester of the fix showed that a bulk `UPDATE` then failed beside a few other writes a second. Now only a row whose subquery did fail must be unchanged.

@@ -173,7 +173,7 @@ final class Feeds {
 
   private boolean closes(RelationId relation, Feed feed) {
     for (Subscriber subscriber : feed.subscribers) {
-      if (feed.hasEnded() && !subscriber.isFetching()) {
+      if (feed.hasEnded() && !subscriber.isFetching() && !subscriber.fetchesRest()) {
         subscriber.outlet.end(feed.whyEnded());
       } else if (desk.outageOutlasts(feed.openedAtMillis)) {
         subscriber.outlet.end(Desk.unavailable());

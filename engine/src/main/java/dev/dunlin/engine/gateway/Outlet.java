@@ -29,7 +29,6 @@ final class Outlet implements Subscription {
   /** What a version's changes come of. */
   enum Cause {
     INPUTS,
-    SEVERAL_EPOCHS,
     SWITCH
   }
 

@@ -8,6 +8,7 @@ import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.message.ChangeRange;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -54,8 +55,8 @@ final class Subscriber {
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
 
-  /** A version that stands for several, if there has been one. */
-  private long netVersion = NO_VERSION;
+  /** Whether the relation has given way to other columns, so that only its changes are left. */
+  private boolean isReplaced;
 
   private QueryVersions queryVersions;
 
@@ -149,14 +150,35 @@ final class Subscriber {
     attach(version, queryVersions);
   }
 
+  /**
+   * The feed will give nothing more. Returns whether this is still owed versions from before a
+   * change of columns, which it then goes on to fetch as it has room.
+   */
+  boolean fetchesRest() {
+    CatalogVersion catalog = desk.rules().catalog();
+    Optional<QueryVersions> versions =
+        catalog.successorOf(relation.origin()).map(catalog::queryVersions);
+    if (given == NO_VERSION || versions.isEmpty()) {
+      return false;
+    }
+    long last = versions.get().endOf(relation.origin()).orElseThrow() - 1;
+    if (given >= last) {
+      return false;
+    }
+    isReplaced = true;
+    leaveFeed();
+    attach(last, versions.get());
+    return true;
+  }
+
   private void join(Cluster cluster) {
     Optional<Relation> live = cluster.rules().catalog().findByOrigin(relation.origin());
-    if (live.isEmpty() || !claim.isReached(cluster)) {
+    if ((live.isEmpty() && !isReplaced) || !claim.isReached(cluster)) {
       return;
     }
     checkResumable();
     if (given == NO_VERSION) {
-      fetchSnapshot(live.get(), cluster.versionWithAllSaved());
+      fetchSnapshot(live.orElseThrow(), cluster.versionWithAllSaved());
     } else if (given >= feedVersion) {
       base = given;
     } else if (large.firstAfter(given) == given + 1) {
@@ -248,8 +270,10 @@ final class Subscriber {
     } else if (isTooLarge) {
       large.add(given + 1);
       detach();
+    } else if (isReplaced) {
+      outlet.end(error);
     } else {
-      base = Math.min(base, feedVersion);
+      leaveFeed();
       fetchDifference();
     }
   }
@@ -358,9 +382,12 @@ final class Subscriber {
     }
   }
 
+  /**
+   * Shards can read their last few seconds' versions, and so compare two. It goes one version at a
+   * time, since a row that came and went would not show in the difference over several.
+   */
   private void fetchDifference() {
-    long version = base;
-    netVersion = version;
+    long version = given + 1;
     fetch(
         version,
         new Question.Difference(relation.origin(), given),
@@ -437,8 +464,6 @@ final class Subscriber {
   }
 
   private Outlet.Cause causeOf(long version) {
-    return queryVersions.switchesAt(version)
-        ? Outlet.Cause.SWITCH
-        : version == netVersion ? Outlet.Cause.SEVERAL_EPOCHS : Outlet.Cause.INPUTS;
+    return queryVersions.switchesAt(version) ? Outlet.Cause.SWITCH : Outlet.Cause.INPUTS;
   }
 }

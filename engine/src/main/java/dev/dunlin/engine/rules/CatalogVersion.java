@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog after some number of definitions. */
@@ -88,13 +87,18 @@ public final class CatalogVersion implements Catalog {
 
   @Override
   public SqlException whyEnded(RelationId origin) {
-    for (Entry entry : byId.values()) {
-      OptionalLong end = entry.versions().endOf(origin);
-      if (end.isPresent()) {
-        return Violations.columnsChanged(entry.relation().name(), end.getAsLong());
-      }
-    }
-    return Violations.dropped();
+    return successorOf(origin)
+        .map(next ->
+            Violations.columnsChanged(next.name(), queryVersions(next).endOf(origin).orElseThrow()))
+        .orElseGet(Violations::dropped);
+  }
+
+  /** The view that has taken an origin's place with other columns, if that is remembered. */
+  public Optional<Relation> successorOf(RelationId origin) {
+    return byId.values().stream()
+        .filter(entry -> entry.versions().endOf(origin).isPresent())
+        .map(Entry::relation)
+        .findFirst();
   }
 
   @Override

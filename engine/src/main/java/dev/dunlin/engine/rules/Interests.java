@@ -49,11 +49,21 @@ final class Interests {
     return standing;
   }
 
-  /** Forgets the relations that have been dropped, and says what is wanted of the rest. */
+  /**
+   * Forgets the relations that have been dropped, and says what is wanted of the rest. The changes
+   * of one that gave way to other columns are still owed to the subscribers that are behind.
+   */
   Watches watches(CatalogVersion catalog, Plan plan) {
-    audiences.keySet().removeIf(catalog::isDropped);
-    Watches watches = new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>());
+    audiences
+        .keySet()
+        .removeIf(origin -> catalog.isDropped(origin) && catalog.successorOf(origin).isEmpty());
+    Watches watches =
+        new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>(), new HashMap<>());
     audiences.forEach((relation, audience) -> {
+      if (catalog.isDropped(relation)) {
+        watches.endedFrom().put(relation, audience.firstEpoch());
+        return;
+      }
       RelationId live = catalog.findByOrigin(relation).orElseThrow().id();
       int stage = catalog.isTable(live) ? Routes.TABLE_STAGE : plan.stageOf(live);
       List<NodeId> pushTo =

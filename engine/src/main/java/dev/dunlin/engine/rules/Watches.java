@@ -11,10 +11,21 @@ import java.util.Set;
  *
  * @param views the ids of their live query versions
  * @param feeds the routes that carry changes to some node
+ * @param endedFrom for each that gave way to other columns, the epoch from which its changes were
+ *     kept
  */
 public record Watches(
-    Map<RelationId, Watched> byRelation, Set<RelationId> views, Set<Integer> feeds) {
-  static final Watches NONE = new Watches(Map.of(), Set.of(), Set.of());
+    Map<RelationId, Watched> byRelation,
+    Set<RelationId> views,
+    Set<Integer> feeds,
+    Map<RelationId, Long> endedFrom) {
+  static final Watches NONE = new Watches(Map.of(), Set.of(), Set.of(), Map.of());
+
+  /** The epoch from which a relation's changes have been kept with no gap, if they are kept. */
+  public long keptFrom(RelationId origin) {
+    Watched watched = byRelation.get(origin);
+    return watched == null ? endedFrom.getOrDefault(origin, Long.MAX_VALUE) : watched.firstEpoch();
+  }
 
   /**
    * One relation's audience.

@@ -167,9 +167,7 @@ final class History {
    */
   Optional<Iterable<Tagged>> between(
       RelationId relation, long after, long through, Watches watches) {
-    Watches.Watched watched = watches.byRelation().get(relation);
-    if (watched == null
-        || watched.firstEpoch() > after + 1
+    if (watches.keptFrom(relation) > after + 1
         || Math.max(stored.discardedBefore(), toForget + 1) > after + 1) {
       return Optional.empty();
     }

@@ -54,25 +54,45 @@ class GuardedWritesTest {
   }
 
   @Test
+  void aSubqueryBesideAnOrNeitherFailsARowThatHasChangedNorOneThatDoesNotNeedIt() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      createTables(db, "PRIMARY KEY");
+      Database.Write write =
+          searched("UPDATE t SET n = n + 1 WHERE n > 0 OR id IN (SELECT fee FROM fees)");
+      run(db, "UPDATE t SET n = 5");
+      assertThat(CLUSTER.nodes().database(0).write(write).join().rowCount()).isOne();
+      assertThat(
+              run(
+                  db,
+                  "UPDATE t SET n = n + 1 WHERE n > 0 OR n = (SELECT 1 / (fee - 80) FROM fees)"))
+          .isOne();
+      assertThat(rows(db, "SELECT n FROM t")).containsExactly("7");
+    }
+  }
+
+  @Test
   void aDeleteLeavesARowThatNoLongerMatchesItsJoin() throws Exception {
     try (Connection db = CLUSTER.connect(0)) {
       createTables(db, "PRIMARY KEY");
       Database database = CLUSTER.nodes().database(0);
-      Statement.Write delete =
-          (Statement.Write)
-              Binder.bind(
-                  Sql.parse("DELETE FROM t USING fees WHERE n >= fee").getFirst(),
-                  database::catalog);
-      Batch found = database.read(delete.rows().orElseThrow(), 0, false).join().rows();
-      Database.Write write =
-          new Database.Write(
-              Optional.empty(), delete.table(), delete.mutation().withRows(found), false);
+      Database.Write write = searched("DELETE FROM t USING fees WHERE n >= fee");
+
       run(db, "ALTER TABLE t ADD COLUMN more INT DEFAULT 0");
       run(db, "UPDATE t SET n = 79");
       assertThat(database.write(write).join().rowCount()).isZero();
       run(db, "UPDATE t SET n = 81");
       assertThat(database.write(write).join().rowCount()).isOne();
     }
+  }
+
+  /** A write whose keys have been found, and which has not been sent. */
+  private static Database.Write searched(String sql) {
+    Database database = CLUSTER.nodes().database(0);
+    Statement.Write write =
+        (Statement.Write) Binder.bind(Sql.parse(sql).getFirst(), database::catalog);
+    Batch found = database.read(write.rows().orElseThrow(), 0, false).join().rows();
+    return new Database.Write(
+        Optional.empty(), write.table(), write.mutation().withRows(found), false);
   }
 
   private static void createTables(Connection db, String key) throws SQLException {

@@ -5,6 +5,7 @@ import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.row;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -115,6 +116,90 @@ class SubscribeTest {
           });
       assertThat(dropped.getSQLState()).isEqualTo("42P01");
       assertThat(number(db, "SELECT 1")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void oneWithoutASnapshotGetsEveryChangeAfterItsDeclare() throws Exception {
+    try (Connection db = CLUSTER.connect(0);
+        Connection writer = CLUSTER.connect(1)) {
+      for (String table : List.of("new1", "new2", "new3")) {
+        run(db, "CREATE TABLE %s (id INT)".formatted(table));
+        run(db, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE %s WITHOUT SNAPSHOT".formatted(table));
+        long version =
+            number(writer, "INSERT INTO %s VALUES (1) RETURNING _version".formatted(table));
+        assertThat(changesThrough(db, version)).containsExactly(version + "|1|insert|1");
+        run(db, "CLOSE c");
+      }
+    }
+  }
+
+  @Test
+  void aHeldCursorEndsWithAFetchThatFailsAfterSomeRows() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(
+          db,
+          "DECLARE c CURSOR WITH HOLD FOR SELECT g, 'row ' || g FROM generate_series(1, 1000000) g");
+      assertThat(stateOf(db, "SELECT 1 / 0")).isEqualTo("22012");
+      assertThat(rows(db, "FETCH c")).hasSize(1);
+      run(db, "SET statement_timeout = '20ms'");
+      assertThat(stateOf(db, "FETCH ALL FROM c")).isEqualTo("57014");
+      run(db, "RESET statement_timeout");
+      try {
+        // On a busy machine the time may have passed before the first row.
+        assertThat(rows(db, "FETCH c")).containsExactly("2|row 2");
+      } catch (SQLException ended) {
+        assertThat(ended.getSQLState()).isEqualTo("55000");
+      }
+    }
+  }
+
+  @Test
+  void versionsWhoseChangesWereNotKeptComeOneByOne() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(db, "CREATE TABLE alerts (id INT PRIMARY KEY)");
+      long before = number(db, "SHOW last_version");
+      long came = number(db, "INSERT INTO alerts VALUES (1) RETURNING _version");
+      long went = number(db, "DELETE FROM alerts WHERE id = 1 RETURNING _version");
+      run(db, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE alerts AFTER " + before);
+      try {
+        assertThat(changesThrough(db, went))
+            .containsExactly(came + "|1|insert|1", went + "|1|delete|1");
+      } catch (SQLException tooLate) {
+        assertThat(tooLate.getSQLState()).isEqualTo("72000");
+      }
+    }
+  }
+
+  @Test
+  void oneThatIsBehindGetsEveryVersionBeforeOtherColumns() throws Exception {
+    try (Connection db = CLUSTER.connect(0);
+        Connection writer = CLUSTER.connect(1)) {
+      run(db, "CREATE TABLE wide (id INT PRIMARY KEY, pad TEXT)");
+      run(db, "INSERT INTO wide SELECT g, repeat('x', 1000) || g FROM generate_series(1, 40000) g");
+      run(db, "CREATE MATERIALIZED VIEW shown AS TABLE wide");
+      run(db, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE shown");
+      run(db, "FETCH c");
+      long version = number(writer, "INSERT INTO wide VALUES (0, 'late') RETURNING _version");
+      run(writer, "CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT *, 1 AS more FROM wide");
+      assertThat(changesThrough(db, version))
+          .hasSize(40_000)
+          .endsWith(version + "|1|insert|0|late");
+      assertThat(error(() -> changesThrough(db, Long.MAX_VALUE)).getSQLState()).isEqualTo("42804");
+    }
+  }
+
+  /** Fetches from the cursor {@code c}. */
+  private static List<String> changesThrough(Connection db, long version) throws SQLException {
+    List<String> changes = new ArrayList<>();
+    while (true) {
+      for (String row : rows(db, "FETCH 5000 FROM c")) {
+        if (!row.contains("|progress|")) {
+          changes.add(row);
+        } else if (Long.parseLong(row.substring(0, row.indexOf('|'))) >= version) {
+          return changes;
+        }
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.wire.Backend;
@@ -41,6 +42,9 @@ public final class Portal {
 
   /** Whether the client has yet to be told of its columns, so that they may still change. */
   private boolean isUntold;
+
+  /** Whether a FETCH has taken some of its rows, and has not ended. */
+  private boolean isInFetch;
 
   Portal(Session session, Optional<List<Field>> fields, Formats formats, Action action) {
     this.session = session;
@@ -144,6 +148,23 @@ public final class Portal {
     return result;
   }
 
+  /** The rows of one FETCH. */
+  Rows fetch(long count) throws IOException {
+    Rows rows = result().rows().take(count);
+    return countMax -> {
+      Batch part = rows.next(countMax);
+      isInFetch = part != null;
+      return part;
+    };
+  }
+
+  /** After an error. The client may have dropped the rows of its FETCH, so none may follow them. */
+  void endIfInFetch() {
+    if (isInFetch) {
+      close();
+    }
+  }
+
   void declare(boolean hold) {
     cursorNumber = session.transaction().numberCursor();
     life = hold ? Life.SESSION_IF_COMMITTED : Life.TRANSACTION;
@@ -170,6 +191,9 @@ public final class Portal {
 
   private void send(Result running, OptionalLong countMax) throws IOException {
     Replies replies = session.replies();
+    if (countMax.isPresent()) {
+      running.rows().beginFetch();
+    }
     if (fields.isPresent()) {
       session.saveHeld();
     }

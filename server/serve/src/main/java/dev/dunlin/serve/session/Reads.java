@@ -213,8 +213,8 @@ record Reads(Session session) {
 
   Result fetch(Statement.Fetch fetch) throws IOException {
     session.confirmGrants();
-    Rows cursor = session.portals().get(fetch.cursor()).result().rows();
-    Result result = new Result(cursor.take(fetch.count()), fetch.move() ? "MOVE" : "FETCH", true);
+    Rows rows = session.portals().get(fetch.cursor()).fetch(fetch.count());
+    Result result = new Result(rows, fetch.move() ? "MOVE" : "FETCH", true);
     if (!fetch.move()) {
       return result;
     }

@@ -104,4 +104,8 @@ public final class Registry<T> {
   void clear() {
     removeIf(_ -> true);
   }
+
+  void forEach(Consumer<T> action) {
+    byName.values().forEach(entry -> action.accept(entry.item()));
+  }
 }

@@ -15,6 +15,9 @@ interface Rows {
     return false;
   }
 
+  /** A driver drops all the rows of a fetch that fails, so it has only those from before this. */
+  default void beginFetch() {}
+
   default void close() {}
 
   /**
@@ -22,6 +25,7 @@ interface Rows {
    * caught up. Closing it leaves these rows open.
    */
   default Rows take(long count) {
+    beginFetch();
     return new Rows() {
       private long taken;
 
@@ -61,6 +65,11 @@ interface Rows {
       @Override
       public boolean hasCaughtUp() {
         return Rows.this.hasCaughtUp();
+      }
+
+      @Override
+      public void beginFetch() {
+        Rows.this.beginFetch();
       }
 
       @Override

@@ -203,6 +203,7 @@ public final class Session implements AutoCloseable {
       error = earlier;
     }
 
+    portals.forEach(Portal::endIfInFetch);
     if (transaction.inBlock()) {
       transaction.fail();
       portals.removeIf(portal -> !portal.endTransaction(false));

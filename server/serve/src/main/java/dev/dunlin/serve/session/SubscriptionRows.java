@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -49,7 +50,10 @@ final class SubscriptionRows implements Rows {
   private int queryVersion;
   private OptionalLong resumeAfter;
 
-  SubscriptionRows(Session session, Statement.Subscribe statement) {
+  /** What {@link #resumeAfter} was when the last fetch began. Absent if the rows are streamed. */
+  private Optional<OptionalLong> beforeFetch = Optional.empty();
+
+  SubscriptionRows(Session session, Statement.Subscribe statement) throws IOException {
     session.checkMaySubscribe();
     this.session = session;
     relation = statement.relation();
@@ -62,6 +66,24 @@ final class SubscriptionRows implements Rows {
             .subscribe(
                 relation, statement.after(), statement.snapshot(), session.versions().floor());
     subscription.reportProgressEvery(TimeUnit.NANOSECONDS.toMillis(IDLE_PROGRESS_NANOS) / 4);
+    if (statement.after().isEmpty() && !statement.snapshot()) {
+      awaitStart();
+    }
+  }
+
+  /** It starts some epochs after it is asked for, and must miss nothing once it is open. */
+  private void awaitStart() throws IOException {
+    try {
+      accept(awaitNext());
+    } catch (IOException | RuntimeException failure) {
+      subscription.close();
+      throw failure;
+    }
+  }
+
+  @Override
+  public void beginFetch() {
+    beforeFetch = Optional.of(resumeAfter);
   }
 
   @Override
@@ -188,9 +210,14 @@ final class SubscriptionRows implements Rows {
         || error.state().equals(SqlState.VERSION_TOO_OLD)) {
       return error;
     }
+    // The client may or may not have a progress row that came in the fetch that fails.
     String advice =
-        "Drop any rows after the last progress row, and resume with SUBSCRIBE %s AFTER %d."
-            .formatted(relation.name(), resumeAfter.getAsLong());
+        "Drop any rows after the last progress row, and resume with SUBSCRIBE %s AFTER %s."
+            .formatted(
+                relation.name(),
+                beforeFetch.stream().allMatch(resumeAfter::equals)
+                    ? resumeAfter.getAsLong()
+                    : "that row's version");
     return error.withDetail((error.detail() + " " + advice).strip());
   }
 }

@@ -2,6 +2,7 @@ package dev.dunlin.sql.query;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Pins;
@@ -13,12 +14,11 @@ import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.JoinTree;
 import dev.dunlin.sql.relational.Symbols;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * How an UPDATE or a DELETE finds its rows. The owner of a key has only that key's row. So whatever
@@ -67,26 +67,51 @@ public final class RowSearch {
    * #lower} and before {@link #rows}.
    */
   public Expr condition() {
-    Set<Expr> mustStay =
-        new LinkedHashSet<>(columns.stream().filter(symbols::isReadBySubquery).toList());
     List<Expr> checked = new ArrayList<>();
+    List<Expr> guards = new ArrayList<>();
+    guards.add(areAsRead(columns.stream().filter(symbols::isReadBySubquery).toList()));
     for (Expr part : where) {
-      if (mayLeaveOutSubquery(part)) {
-        mustStay.addAll(Symbols.in(part));
-      } else if (scan.covers(part) || Symbols.in(part).stream().anyMatch(this::mayChange)) {
-        checked.add(part);
+      if (scan.covers(part) || Symbols.in(part).stream().anyMatch(this::mayChange)) {
+        checked.add(
+            part.mapLeaves(
+                leaf -> symbols.hasSubquery(leaf) ? unlessFailed(leaf, part, guards) : leaf));
       }
     }
-    List<Expr> same = new ArrayList<>();
-    for (Expr column : mustStay.stream().filter(this::mayChange).toList()) {
-      Expr read = symbols.fresh(column.type());
-      arguments.put(read, column);
-      same.add(Calls.apply(Ops.NOT_DISTINCT, column, read));
-    }
-    if (!same.isEmpty()) {
-      checked.add(Calls.apply(Ops.UNCHANGED, Ops.and(same)));
+    guards.removeIf(Ops.TRUE::equals);
+    if (!guards.isEmpty()) {
+      checked.add(Calls.apply(Ops.UNCHANGED, Ops.and(guards)));
     }
     return Ops.and(checked.stream().map(this::lower).toList());
+  }
+
+  /**
+   * A subquery may fail for a row that passes without it. It is then sent as NULL, which will do
+   * only while the rest of that part is as it was read.
+   */
+  private Expr unlessFailed(Expr subquery, Expr part, List<Expr> guards) {
+    if (!mayLeaveOutSubquery(part)) {
+      return subquery;
+    }
+    Expr fails = new Expr.Call(Ops.IS_ERROR, List.of(subquery), Type.BOOLEAN);
+    guards.add(
+        Calls.apply(Ops.OR, Calls.apply(Ops.NOT, argument(fails)), areAsRead(Symbols.in(part))));
+    return argument(
+        Calls.apply(Ops.CASE, fails, new Expr.Literal(subquery.type(), null), subquery));
+  }
+
+  private Expr areAsRead(Collection<Expr> read) {
+    return Ops.and(
+        read.stream()
+            .filter(this::mayChange)
+            .map(column -> Calls.apply(Ops.NOT_DISTINCT, column, argument(column)))
+            .toList());
+  }
+
+  /** A symbol for what this was in the read. */
+  private Expr argument(Expr value) {
+    Expr symbol = symbols.fresh(value.type());
+    arguments.put(symbol, value);
+    return symbol;
   }
 
   /** The part of the condition that reads nothing but the row. */
@@ -98,7 +123,6 @@ public final class RowSearch {
     return columns.contains(symbol) && !table.primaryKey().contains(columns.indexOf(symbol));
   }
 
-  /** Such a subquery may fail for a row that does not need it, so it cannot be an argument. */
   private boolean mayLeaveOutSubquery(Expr part) {
     return part instanceof Expr.Call call
         && symbols.hasSubquery(call)
