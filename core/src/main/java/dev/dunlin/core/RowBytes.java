@@ -1,5 +1,6 @@
 package dev.dunlin.core;
 
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** Weighs rows with their texts, which {@link Batch#estimatedBytes} leaves out. */
@@ -39,6 +40,21 @@ public final class RowBytes {
     return bytes;
   }
 
+  /** No row is wider than this. */
+  public static long widest(Batch rows) {
+    long bytes = Long.BYTES * (rows.width() + 1L);
+    for (Column column : rows.columns()) {
+      if (column instanceof ObjectColumn objects) {
+        int longest = 0;
+        for (Object cell : objects.values()) {
+          longest = Math.max(longest, length(cell));
+        }
+        bytes += longest;
+      }
+    }
+    return bytes;
+  }
+
   /** Where the rows from {@code from} on first reach {@code bytesMax}, or their end. */
   public static int endOfRun(Batch rows, int from, long bytesMax) {
     long fixedBytes = Long.BYTES * (rows.width() + 1L);
@@ -57,6 +73,9 @@ public final class RowBytes {
   private static int length(@Nullable Object cell) {
     if (cell instanceof String text) {
       return text.length();
+    }
+    if (cell instanceof BigDecimal number) {
+      return number.unscaledValue().bitLength() / Byte.SIZE;
     }
     return cell instanceof Bytes binary ? binary.array().length : 0;
   }

@@ -13,6 +13,7 @@ import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.resident.Resident;
@@ -87,6 +88,7 @@ final class Requests {
           var _ = Command.decode(command);
         }
       }
+      case Message.Offer offer -> vetted(offer.append());
       case Message.Try trial -> requireOwned(trial.shard());
       case Message.Reserve reserve -> requireOwned(reserve.shard());
       case Message.AppendIn append -> {
@@ -125,6 +127,14 @@ final class Requests {
       case Message.Append append -> {
         closer.append(append.shard(), append.command().array());
         run.queueTurn();
+      }
+      case Message.Offer offer -> {
+        if (residents.worker(offer.append().shard()).widestRowBytes(offer.table())
+            <= offer.rowBytesMax()) {
+          handle(offer.append());
+        } else {
+          run.reply(offer.gateway(), new Message.Written(offer.ticket(), new Outcome.Postponed()));
+        }
       }
       case Message.Reserve reserve ->
           run.reply(
@@ -188,8 +198,7 @@ final class Requests {
     resident
         .worker()
         .tryOut(
-            trial.ticket(),
-            trial.command().array(),
+            trial,
             epochs.clockMicros() + TRIAL_LEAD_MICROS,
             ledger.rulesAt(Math.min(resident.closed() + 1, ledger.current())).orElseThrow());
   }

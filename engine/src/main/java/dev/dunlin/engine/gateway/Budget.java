@@ -2,10 +2,13 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the rows and bytes that this node has let in and whose results are not out yet. What a row
@@ -42,8 +45,14 @@ final class Budget {
   /** What a row may cause in a table that has yet to show it. */
   private static final long UNKNOWN_ROW_BYTES = 2_000;
 
-  private static final int DISK_ROOM_PARTS = 4;
+  static final int DISK_ROOM_PARTS = 4;
+
+  /** The stored rows that writes change may take this many times as much as the writes. */
+  private static final int WEIGHT_DIVISOR = 4;
+
   private static final int KNOWN_TABLES_MAX = 4_096;
+
+  private record Held(long rows, long bytes) {}
 
   private record Saved(long rows, long bytes, long admittedAtMillis) {}
 
@@ -51,10 +60,12 @@ final class Budget {
   private final long causedBytesMax;
 
   private final NavigableMap<Long, Saved> byPosition = new TreeMap<>();
-  private final Map<PendingWrite, Long> onTrial = new HashMap<>();
+  private final Map<PendingWrite, Held> held = new HashMap<>();
   private final Map<RelationId, Long> rowsByTable = new HashMap<>();
   private long rowsMax = ROWS_AT_START;
   private long rows;
+  private @Nullable Catalog catalog;
+  private long viewCount;
   private boolean hasSeenResults;
   private long backlogRowsMax;
   private long backlogEndsAtMillis;
@@ -82,7 +93,8 @@ final class Budget {
 
   /** Every gateway has the same room to go by, so each takes a small part of it. */
   boolean fitsOnDisk(long roomBytes, double bytesCausedByRow) {
-    return (double) bytes + (double) rows * bytesCausedByRow < (double) roomBytes / DISK_ROOM_PARTS;
+    return (double) (WEIGHT_DIVISOR * bytes) + (double) rows * bytesCausedByRow
+        < (double) roomBytes / DISK_ROOM_PARTS;
   }
 
   /**
@@ -119,17 +131,34 @@ final class Budget {
     lateAtMillis = Long.MAX_VALUE;
   }
 
-  /** A write that passes its trial is sent at once, so it counts from the trial's start. */
-  void startTrial(PendingWrite write) {
-    long count = Math.min(TRIAL_ROWS_MAX, write.rowCount());
-    onTrial.put(write, count);
-    rows += count;
+  /** A write that is on trial, or looks for its epoch, counts before its pieces are sent. */
+  void hold(PendingWrite write, long weight) {
+    Held more = new Held(Math.min(TRIAL_ROWS_MAX, write.rowCount()), weight / WEIGHT_DIVISOR);
+    held.put(write, more);
+    rows += more.rows();
+    bytes += more.bytes();
   }
 
-  /** Does nothing if the write is not on trial. */
-  void endTrial(PendingWrite write) {
-    Long count = onTrial.remove(write);
-    rows -= count == null ? 0 : count;
+  /** Does nothing if the write is not held. */
+  void release(PendingWrite write) {
+    Held less = held.remove(write);
+    if (less != null) {
+      rows -= less.rows();
+      bytes -= less.bytes();
+    }
+  }
+
+  /** What rows have caused so far says nothing of a new view. */
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  void noteViews(Catalog newest) {
+    if (newest != catalog) {
+      catalog = newest;
+      long count = newest.relations().stream().filter(Relation.View.class::isInstance).count();
+      if (count > viewCount) {
+        rowsByTable.clear();
+      }
+      viewCount = count;
+    }
   }
 
   /**
@@ -148,20 +177,24 @@ final class Budget {
 
   void take(Strand.Piece piece) {
     rows += piece.rowCount();
-    bytes += piece.command().array().length;
+    bytes += bytesOf(piece);
+  }
+
+  private static long bytesOf(Strand.Piece piece) {
+    return piece.command().array().length + piece.weight() / WEIGHT_DIVISOR;
   }
 
   /** The piece may still wait for a disk or a worker, so it counts until the cluster moves on. */
   void abandon(Strand.Piece piece) {
     abandonedRows += piece.rowCount();
-    abandonedBytes += piece.command().array().length;
+    abandonedBytes += bytesOf(piece);
   }
 
   /** Rows that were taken are given back once their position is finished. */
   void saved(Strand.Piece piece, long position, long admittedAtMillis) {
     byPosition.merge(
         position,
-        new Saved(piece.rowCount(), piece.command().array().length, admittedAtMillis),
+        new Saved(piece.rowCount(), bytesOf(piece), admittedAtMillis),
         (a, b) ->
             new Saved(
                 a.rows() + b.rows(),

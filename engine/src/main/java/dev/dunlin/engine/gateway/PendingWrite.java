@@ -11,9 +11,11 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.overlay.Ring;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,8 +54,8 @@ final class PendingWrite {
   /** Whether it ends with its trial. */
   final boolean isTrial;
 
-  /** Whether it is saved by an {@link Attempt}. */
-  final boolean isWhole;
+  /** Whether it is to be saved by an {@link Attempt}, if it is not too large. */
+  private final boolean wantsWhole;
 
   final CompletableFuture<Database.Saved> result;
   final long bytes;
@@ -66,8 +68,14 @@ final class PendingWrite {
 
   Phase phase = Phase.QUEUED;
 
-  /** When it arrived, or a piece of it was last answered. */
+  /** When it arrived, or was last sent again. */
+  long queuedAtMillis;
+
+  /** When it arrived, or last got further than it had been. Starting over does not count. */
   long movedAtMillis;
+
+  private long triedRows;
+  private long triedRowsMax;
 
   /** Whether its pieces have ever been sent to be saved. */
   boolean mayBeLogged;
@@ -123,14 +131,47 @@ final class PendingWrite {
       unsettled.addAll(split.strands(split.rowsToSend(), 0, Database.Stretch.WHOLE, ring));
     }
     // One row is whole by itself.
-    isWhole =
+    wantsWhole =
         naming.isPresent()
             || (rowCount() > 1 && splits.stream().allMatch(split -> split.request().inOneEpoch()));
     needsTrial =
-        isTrial || isWhole || splits.stream().anyMatch(split -> split.needsTrial(desk.clockMicros));
+        isTrial
+            || wantsWhole
+            || splits.stream().anyMatch(split -> split.needsTrial(desk.clockMicros));
     bytes =
         unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum()
             + naming.map(given -> given.description().array().length).orElse(0);
+  }
+
+  /** What its rows weigh on their shards, as far as trials have told. */
+  long weight() {
+    return splits.stream().mapToLong(split -> split.weights().total()).sum();
+  }
+
+  /** Call after its trial. A commit has been cut to size already. */
+  boolean isWhole(Memory memory) {
+    return wantsWhole
+        && (isCommit()
+            || (rowCount() <= memory.wholeWriteRowsMax()
+                && 2 * weight() <= memory.wholeWriteBytesMax()));
+  }
+
+  boolean isCommit() {
+    return splits.stream()
+        .allMatch(split -> split.request().mutation() instanceof Mutation.CompareAndSet);
+  }
+
+  /** About how much its answer will hold. */
+  long returnedBytes() {
+    return splits.stream().anyMatch(split -> split.request().returning()) ? weight() : 0;
+  }
+
+  void tried(int count, long nowMillis) {
+    triedRows += count;
+    if (triedRows > triedRowsMax) {
+      triedRowsMax = triedRows;
+      movedAtMillis = nowMillis;
+    }
   }
 
   int rowCount() {
@@ -160,6 +201,7 @@ final class PendingWrite {
     // A shard that has logged the last trial's refusal gives it again.
     rejection = next == Phase.TRYING ? null : rejection;
     phase = next;
+    triedRows = 0;
     mayBeLogged |= next == Phase.SAVING;
     open.clear();
     unsettled.forEach(strand ->
@@ -167,19 +209,19 @@ final class PendingWrite {
   }
 
   /**
-   * Whether its client has left. One that is only leaving counts too if the write {@code
-   * hasWaited}, or is about to overwrite: nothing tells how long it lay in the socket of a node
-   * that stalled.
+   * Whether it is to be dropped because its client has left. One that has begun to be saved is
+   * finished, unless it could take the place of rows that the client has saved since. A client that
+   * is only leaving counts too if the write {@code hasWaited}, or is about to overwrite: nothing
+   * tells how long it lay in the socket of a node that stalled.
    */
   boolean isOrphan(boolean hasWaited) {
+    boolean mayOverwrite = splits.stream().anyMatch(SplitWrite::mayOverwrite);
+    if (mayBeLogged && !mayOverwrite) {
+      return false;
+    }
     Caller.Presence presence = caller.presence().get();
     return presence == Caller.Presence.GONE
-        || (presence == Caller.Presence.LEAVING && (hasWaited || (mayOverwrite() && !mayBeLogged)));
-  }
-
-  /** Whether its rows could take the place of ones that were saved after it began. */
-  boolean mayOverwrite() {
-    return splits.stream().anyMatch(SplitWrite::mayOverwrite);
+        || (presence == Caller.Presence.LEAVING && (hasWaited || (mayOverwrite && !mayBeLogged)));
   }
 
   /** Whether it is on trial, or has passed or failed and has heard nothing since. */

@@ -11,8 +11,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
-import dev.dunlin.expr.Failures;
-import dev.dunlin.expr.OpenEnded;
+import dev.dunlin.engine.shard.TrialMeter;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
@@ -38,16 +37,23 @@ record SplitWrite(
     LongColumn hashes,
     Optional<LongColumn> firstRows,
     Command.Report report,
-    boolean placesByKey) {
+    boolean placesByKey,
+    RowWeights weights) {
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
     // Only the owner knows the whole of a row that is merged.
     boolean isPartial = mutation instanceof Mutation.Put put && put.isPartial();
-    Violations.checkCells(
-        write.table(),
-        mutation instanceof Mutation.CompareAndSet change ? change.puts() : rows,
-        findsItsKeys(mutation) || isPartial);
+    // No time-out could stop a slow CHECK here.
+    var _ =
+        new TrialMeter(rows.size())
+            .during(() -> {
+              Violations.checkCells(
+                  write.table(),
+                  mutation instanceof Mutation.CompareAndSet change ? change.puts() : rows,
+                  findsItsKeys(mutation) || isPartial);
+              return rows;
+            });
     List<Column> key = rows.columns(write.table().primaryKey());
     return new SplitWrite(
         write,
@@ -59,7 +65,8 @@ record SplitWrite(
         write.returning()
             ? Command.Report.ROWS
             : write.searched().isPresent() ? Command.Report.HASHES : Command.Report.COUNT,
-        findsItsKeys(mutation));
+        findsItsKeys(mutation),
+        new RowWeights(rows.size()));
   }
 
   /** A write with no rows, which asks every shard how its pieces under this name ended. */
@@ -73,11 +80,12 @@ record SplitWrite(
         new LongColumn(new long[0]),
         Optional.empty(),
         Command.Report.EARLIER_OUTCOME,
-        false);
+        false,
+        new RowWeights(0));
   }
 
   SplitWrite withPlacesByKey() {
-    return new SplitWrite(request, id, hashes, firstRows, report, true);
+    return new SplitWrite(request, id, hashes, firstRows, report, true, weights);
   }
 
   /**
@@ -159,12 +167,24 @@ record SplitWrite(
 
   /** Whether it must be tried before any piece of it is logged. */
   boolean needsTrial(long clockMicros) {
-    // Nothing can stop a slow expression once its write is logged.
-    boolean mayBeSlow =
-        hashes.size() > 0 && request.mutation().expressions().stream().anyMatch(OpenEnded::isIn);
-    return mayBeSlow
+    // Nothing can stop an expression or a CHECK once its write is logged.
+    boolean computes =
+        !request.mutation().expressions().isEmpty()
+            || (request.mutation() instanceof Mutation.Put put && put.isPartial());
+    // Only some shards may have a trace of a forgotten sequence. Dated producers count theirs up.
+    boolean mayBeForgotten = request.id().isPresent() && id.date().isEmpty();
+    return (hashes.size() > 0 && computes)
         || (hashes.size() > 1
-            && (mayBeRejected() || StoredWrites.mayBeTooOld(request, clockMicros)));
+            && (mayBeRejected()
+                || mayBeForgotten
+                || StoredWrites.mayBeTooOld(request, clockMicros)));
+  }
+
+  /** Whether its keys may have stored rows, which its shards will read. */
+  boolean readsStoredRows() {
+    return RowIds.widthIn(request.table()) == 0
+        || !(request.mutation() instanceof Mutation.Put
+            || request.mutation() instanceof Mutation.Sourced);
   }
 
   /** Whether its rows could take the place of ones that were saved after it began. */
@@ -182,8 +202,8 @@ record SplitWrite(
       case Mutation.Put put -> put.isPartial();
       case Mutation.Sourced _ -> false;
       case Mutation.Insert insert -> !insert.skipConflicts();
-      case Mutation.Delete delete -> Failures.mayFail(delete.condition());
-      case Mutation.Upsert _, Mutation.Update _, Mutation.CompareAndSet _ -> true;
+      case Mutation.Delete _, Mutation.Upsert _, Mutation.Update _, Mutation.CompareAndSet _ ->
+          true;
     };
   }
 }

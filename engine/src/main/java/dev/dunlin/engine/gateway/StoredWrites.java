@@ -6,6 +6,7 @@ import dev.dunlin.core.Grouping;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
@@ -49,7 +50,10 @@ final class StoredWrites {
             .options()
             .retention()
             .filter(kept ->
-                kept.firstTooOld(write.mutation().rows(), clockMicros + NEAR_EXPIRY_MICROS) >= 0)
+                // The shards keep their time while the cluster cannot agree on one.
+                clockMicros == ClusterTime.UNKNOWN.earliestMicros()
+                    || kept.firstTooOld(write.mutation().rows(), clockMicros + NEAR_EXPIRY_MICROS)
+                        >= 0)
             .isPresent();
   }
 

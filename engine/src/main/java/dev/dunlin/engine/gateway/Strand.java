@@ -1,10 +1,13 @@
 package dev.dunlin.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
@@ -26,8 +29,12 @@ final class Strand {
   /** A piece for each shard is on its way at once, and together they must fit in a link. */
   private static final long PIECE_BYTES_MAX = 1 << 20;
 
-  /** The strand's rows from some place up to {@code to}. */
-  record Piece(long ticket, int to, int rowCount, Bytes command) {}
+  /** The strand's rows from some place up to {@code to}, with what they weigh on their shard. */
+  record Piece(long ticket, int to, int rowCount, Bytes command, long weight) {
+    Piece weighing(long bytes) {
+      return new Piece(ticket, to, rowCount, command, bytes);
+    }
+  }
 
   final Shard shard;
   final SplitWrite write;
@@ -40,6 +47,14 @@ final class Strand {
 
   private int from;
   private int doneCount;
+
+  /**
+   * Whether its shard takes no piece that it has not weighed, though the write has had no trial.
+   */
+  boolean isHeavy;
+
+  /** How many of the next rows it has then weighed. */
+  private int weighedCount;
 
   Strand(SplitWrite write, Shard shard, int[] rows, int from) {
     this.write = write;
@@ -61,7 +76,7 @@ final class Strand {
    * its key, so it must be tried with them.
    */
   Strand forTrial() {
-    if (pieces.size() == 1
+    if (rows.length == 1
         || !(write.request().mutation() instanceof Mutation.Put put && put.isPartial())) {
       return copy();
     }
@@ -89,11 +104,40 @@ final class Strand {
   }
 
   Piece next(Desk desk) {
-    return pieces.computeIfAbsent(from, _ -> cut(desk));
+    int rowsMax = weighedCount > 0 ? weighedCount : PIECE_ROWS_MAX;
+    int end =
+        write.weights().endOfPiece(rows, doneCount, Math.min(rows.length, doneCount + rowsMax));
+    Piece piece = pieces.get(from);
+    if (piece == null || doneCount + piece.rowCount() > end) {
+      piece = cut(desk, end);
+      pieces.put(from, piece);
+    }
+    return piece.weighing(write.weights().of(rows, doneCount, doneCount + piece.rowCount()));
+  }
+
+  /** Takes the weight of its next rows, which are then to be saved. */
+  void weighed(Outcome.Passed passed) {
+    write.weights().note(rows, doneCount, passed);
+    weighedCount = passed.rowCount();
+  }
+
+  boolean isWeighed() {
+    return weighedCount > 0;
+  }
+
+  /** For one on trial, which goes on after the rows that have passed. */
+  void passed(Outcome.Passed passed) {
+    write.weights().note(rows, doneCount, passed);
+    if (requireNonNull(pieces.remove(from)).rowCount() > passed.rowCount()) {
+      pieces.clear();
+    }
+    doneCount += passed.rowCount();
+    from = doneCount == rows.length ? Command.Write.END : write.place(rows[doneCount]);
   }
 
   /** The rows before this place are settled. Returns those that were not before. */
   int[] advance(int to) {
+    weighedCount = 0;
     pieces.remove(from);
     from = to;
     int first = doneCount;
@@ -114,10 +158,9 @@ final class Strand {
             ring);
   }
 
-  private Piece cut(Desk desk) {
+  private Piece cut(Desk desk, int endMax) {
     Mutation mutation = write.request().mutation();
-    Batch next =
-        mutation.rows().gather(rows, doneCount, Math.min(rows.length, doneCount + PIECE_ROWS_MAX));
+    Batch next = mutation.rows().gather(rows, doneCount, endMax);
     if (RowBytes.of(next) > PIECE_BYTES_MAX) {
       next = next.slice(0, RowBytes.endOfRun(next, 0, PIECE_BYTES_MAX));
     }
@@ -141,6 +184,6 @@ final class Strand {
             write.request().table().id(),
             write.report(),
             mutation.withRows(next));
-    return new Piece(ticket, to, next.size(), new Bytes(command.encode()));
+    return new Piece(ticket, to, next.size(), new Bytes(command.encode()), 0);
   }
 }

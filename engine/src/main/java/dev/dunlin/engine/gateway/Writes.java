@@ -32,11 +32,20 @@ final class Writes {
   private static final long ORPHAN_WAIT_MILLIS = 20;
   private static final int EPOCHS_TO_A_RESULT = 4;
 
+  /** A write that weighs no more goes on from its trial at once. */
+  private static final long LIGHT_BYTES = 64 << 10;
+
+  /** An untried piece may read stored rows this wide, and so many times as wide as its own. */
+  private static final long UNTRIED_ROW_BYTES = 1024;
+
+  private static final long UNTRIED_ROW_FACTOR = 8;
+
   /** {@code toSave} is what it takes of the budget. */
   private record Sent(
       PendingWrite write, Strand strand, Optional<Strand.Piece> toSave, long sentAtMillis) {}
 
-  private record Paused(PendingWrite write, Strand strand) {}
+  /** The next step of a write that has begun, which waits for room. */
+  private record Paused(PendingWrite write, Runnable step) {}
 
   private final Desk desk;
   private final Budget budget;
@@ -96,6 +105,7 @@ final class Writes {
   }
 
   private void hold(PendingWrite write) {
+    write.queuedAtMillis = desk.nowMillis();
     write.movedAtMillis = desk.nowMillis();
     heldBytes += write.bytes;
     pending.add(write);
@@ -131,7 +141,7 @@ final class Writes {
     registrations.resend();
     paused.clear();
     for (PendingWrite write : List.copyOf(pending)) {
-      write.movedAtMillis = desk.nowMillis();
+      write.queuedAtMillis = desk.nowMillis();
       write.mayBeUnheard = write.mayBeLogged;
       if (write.attempt != null && write.attempt.isDeciding()) {
         // Its barrier settles it, under any roster.
@@ -166,6 +176,7 @@ final class Writes {
       budget.disregardUntil(now);
     }
     budget.finished(version, now, graceMillis());
+    budget.noteViews(requireNonNull(desk.cluster()).rules().catalog());
     if (!stalls.isRecovering()) {
       budget.reviewBacklog(now);
     }
@@ -202,15 +213,25 @@ final class Writes {
       return;
     }
     PendingWrite write = answered.write();
-    write.movedAtMillis = desk.nowMillis();
+    Strand strand = answered.strand();
     switch (written.outcome()) {
-      case Outcome.Registered _, Outcome.Committed _, Outcome.Prepared _, Outcome.Postponed _ ->
+      case Outcome.Registered _, Outcome.Committed _, Outcome.Prepared _ ->
           throw new IllegalStateException("no answer to a plain piece: " + written);
-      case Outcome.Passed _ -> passed(write, answered.strand());
+      case Outcome.Passed passed when write.phase == PendingWrite.Phase.TRYING ->
+          passed(write, strand, passed);
+      case Outcome.Passed passed -> {
+        strand.weighed(passed);
+        pause(write, () -> send(write, strand));
+      }
+      case Outcome.Postponed _ -> {
+        answered.toSave().ifPresent(budget::abandon);
+        strand.isHeavy = true;
+        send(write, strand);
+      }
       case Outcome.Applied applied -> applied(answered, applied);
       case Outcome.Rejected rejected -> {
         answered.toSave().ifPresent(budget::abandon);
-        rejected(write, answered.strand(), rejected.error());
+        rejected(write, strand, rejected.error());
       }
     }
   }
@@ -238,7 +259,7 @@ final class Writes {
                 : barred(cluster));
       } else if (write.phase == PendingWrite.Phase.QUEUED
           && cluster != null
-          && now - write.movedAtMillis > stalls.roomWaitMillis(now) + graceMillis()) {
+          && now - write.queuedAtMillis > stalls.roomWaitMillis(now) + graceMillis()) {
         shedding.refusedOne(now);
         fail(write, overloaded());
       }
@@ -252,12 +273,17 @@ final class Writes {
     while (cluster != null && hasRoom(cluster) && !(paused.isEmpty() && queued.isEmpty())) {
       if (!paused.isEmpty()) {
         Paused next = paused.removeFirst();
-        if (outgrowsMemory(next.write(), cluster)) {
-          fail(next.write(), Violations.unknownOutcome("the cluster ran out of memory for it"));
-        } else if (next.write().mayOverwrite() && next.write().isOrphan(false)) {
-          dropOrphan(next.write());
+        PendingWrite write = next.write();
+        if (outgrowsMemory(write, cluster)) {
+          fail(
+              write,
+              write.mayBeLogged
+                  ? Violations.unknownOutcome("the cluster ran out of memory for it")
+                  : barred(cluster));
+        } else if (write.isOrphan(false)) {
+          dropOrphan(write);
         } else {
-          send(next.write(), next.strand());
+          next.step().run();
         }
       }
       if (!queued.isEmpty()) {
@@ -280,7 +306,7 @@ final class Writes {
     shedding.review(
         desk.cluster() == null || queued.isEmpty() || stalls.isOn(now)
             ? 0
-            : now - queued.getFirst().movedAtMillis,
+            : now - queued.getFirst().queuedAtMillis,
         now);
   }
 
@@ -292,20 +318,32 @@ final class Writes {
     withdraw(write);
     write.begin(phase, desk.place().ring());
     if (phase == PendingWrite.Phase.TRYING) {
-      budget.startTrial(write);
+      budget.hold(write, 0);
     }
     if (phase == PendingWrite.Phase.COMMITTING) {
+      budget.hold(write, write.weight());
       write.attempt = new Attempt(write, desk, budget, attempts, endings);
       write.attempt.start();
     } else if (write.open.isEmpty()) {
       endPhase(write);
+    } else if (phase == PendingWrite.Phase.SAVING && write.weight() > LIGHT_BYTES) {
+      write
+          .open
+          .keySet()
+          .forEach(strand -> paused.add(new Paused(write, () -> send(write, strand))));
     } else {
       List.copyOf(write.open.keySet()).forEach(strand -> send(write, strand));
     }
   }
 
-  private void passed(PendingWrite write, Strand strand) {
-    var _ = strand.advance(strand.next(desk).to());
+  private void pause(PendingWrite write, Runnable step) {
+    paused.add(new Paused(write, step));
+    admit();
+  }
+
+  private void passed(PendingWrite write, Strand strand, Outcome.Passed passed) {
+    write.tried(passed.rowCount(), desk.nowMillis());
+    strand.passed(passed);
     if (strand.isDone()) {
       close(write, strand);
     } else {
@@ -319,12 +357,12 @@ final class Writes {
     answered
         .toSave()
         .ifPresent(piece -> budget.saved(piece, applied.position(), answered.sentAtMillis()));
+    write.movedAtMillis = desk.nowMillis();
     write.applied(strand, applied);
     if (strand.isDone() || write.phase == PendingWrite.Phase.REFUSING) {
       close(write, strand);
     } else {
-      paused.add(new Paused(write, strand));
-      admit();
+      pause(write, () -> send(write, strand));
     }
   }
 
@@ -363,9 +401,50 @@ final class Writes {
       finish(write);
     } else if (write.isOrphan(false)) {
       dropOrphan(write);
+    } else if (write.returnedBytes() > LIGHT_BYTES && !hasRoomToReturn(write)) {
+      refuse(write, returnsTooMuch(write));
+    } else if (write.weight() > LIGHT_BYTES) {
+      budget.release(write);
+      pause(
+          write,
+          () ->
+              save(write, requireNonNull(desk.cluster()).diskRoomBytes() / Budget.DISK_ROOM_PARTS));
     } else {
-      begin(write, write.isWhole ? PendingWrite.Phase.COMMITTING : PendingWrite.Phase.SAVING);
+      save(write, Long.MAX_VALUE);
     }
+  }
+
+  /** What is saved whole cannot wait on the way for merges to make room. */
+  private void save(PendingWrite write, long diskBytesMax) {
+    if (!write.isWhole(desk.memory)) {
+      begin(write, PendingWrite.Phase.SAVING);
+    } else if (write.weight() <= diskBytesMax) {
+      begin(write, PendingWrite.Phase.COMMITTING);
+    } else if (write.isCommit()) {
+      fail(write, diskFull());
+    } else {
+      begin(write, PendingWrite.Phase.SAVING);
+    }
+  }
+
+  /** Its rows are gathered, and then joined into one more copy. */
+  private boolean hasRoomToReturn(PendingWrite write) {
+    return 2
+            * pending.stream()
+                .filter(other -> other.equals(write) || other.phase != PendingWrite.Phase.TRYING)
+                .mapToLong(PendingWrite::returnedBytes)
+                .sum()
+        <= desk.memory.answerBytesMax();
+  }
+
+  private SqlException returnsTooMuch(PendingWrite write) {
+    long bytesMax = desk.memory.answerBytesMax() / 2;
+    return write.returnedBytes() > bytesMax
+        ? new SqlException(
+                SqlState.LIMIT_EXCEEDED,
+                "the rows of RETURNING would take over %d MB".formatted(bytesMax >> 20))
+            .withDetail("Nothing was saved. Write fewer rows at a time.")
+        : Desk.outOfMemory("the write was not saved");
   }
 
   private void finish(PendingWrite write) {
@@ -383,18 +462,37 @@ final class Writes {
       return;
     }
     Strand.Piece piece = strand.next(desk);
-    if (write.phase == PendingWrite.Phase.TRYING) {
+    boolean isOnTrial = write.phase == PendingWrite.Phase.TRYING;
+    if (isOnTrial || (strand.isHeavy && !strand.isWeighed() && piece.rowCount() > 0)) {
       long ticket = desk.newTicket();
-      transmit(
-          write, strand, ticket, Optional.empty(), new Message.Try(shard, ticket, piece.command()));
-    } else {
       transmit(
           write,
           strand,
-          piece.ticket(),
-          Optional.of(piece),
-          new Message.Append(shard, piece.command()));
+          ticket,
+          Optional.empty(),
+          new Message.Try(shard, ticket, piece.command(), isOnTrial));
+      return;
     }
+    Message.Append append = new Message.Append(shard, piece.command());
+    boolean isSafe =
+        write.needsTrial
+            || strand.isHeavy
+            || piece.rowCount() == 0
+            || !strand.write.readsStoredRows();
+    transmit(
+        write,
+        strand,
+        piece.ticket(),
+        Optional.of(piece),
+        isSafe
+            ? append
+            : new Message.Offer(
+                append,
+                desk.place().self(),
+                piece.ticket(),
+                strand.write.request().table().id(),
+                UNTRIED_ROW_BYTES
+                    + UNTRIED_ROW_FACTOR * piece.command().array().length / piece.rowCount()));
   }
 
   private void transmit(
@@ -415,7 +513,7 @@ final class Writes {
   }
 
   private void withdraw(PendingWrite write) {
-    budget.endTrial(write);
+    budget.release(write);
     if (write.attempt != null) {
       write.attempt.close();
       write.attempt = null;
@@ -437,7 +535,7 @@ final class Writes {
   }
 
   private boolean hasWaited(PendingWrite write) {
-    return desk.nowMillis() - write.movedAtMillis > ORPHAN_WAIT_MILLIS;
+    return desk.nowMillis() - write.queuedAtMillis > ORPHAN_WAIT_MILLIS;
   }
 
   private void dropOrphan(PendingWrite write) {
@@ -476,9 +574,13 @@ final class Writes {
 
   private static SqlException barred(Cluster cluster) {
     return cluster.isShortOf(Shortage.DISK)
-        ? new SqlException(
-            SqlState.DISK_FULL, "a node's disk is nearly full, and the write was not saved")
+        ? diskFull()
         : Desk.outOfMemory("the write was not saved");
+  }
+
+  private static SqlException diskFull() {
+    return new SqlException(
+        SqlState.DISK_FULL, "a node's disk is nearly full, and the write was not saved");
   }
 
   private static SqlException overloaded() {

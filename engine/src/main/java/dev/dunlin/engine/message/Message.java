@@ -3,6 +3,7 @@ package dev.dunlin.engine.message;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
@@ -20,8 +21,18 @@ public sealed interface Message {
   /** Log this {@link Command}. */
   record Append(ShardId shard, Bytes command) implements Message {}
 
-  /** Say whether this {@link Command.Write} would be rejected, and change nothing. */
-  record Try(ShardId shard, long ticket, Bytes command) implements Message {}
+  /**
+   * Log this {@link Command.Write}, which has not been weighed, unless its table may have rows
+   * wider than {@code rowBytesMax}. Then answer that it is postponed.
+   */
+  record Offer(Append append, NodeId gateway, long ticket, RelationId table, long rowBytesMax)
+      implements Message {}
+
+  /**
+   * Weigh the first rows of this {@link Command.Write}, and change nothing. If it {@code judges},
+   * also say whether they would be rejected.
+   */
+  record Try(ShardId shard, long ticket, Bytes command, boolean judges) implements Message {}
 
   /** Keep an epoch open for a write, until a Conclude or a Release of this ticket. */
   record Reserve(ShardId shard, NodeId gateway, long ticket) implements Message {}
@@ -68,7 +79,16 @@ public sealed interface Message {
           out.writeByte(2)
               .writeInt(trial.shard().number())
               .writeLong(trial.ticket())
-              .writeBytes(trial.command().array());
+              .writeBytes(trial.command().array())
+              .writeBoolean(trial.judges());
+      case Offer offer ->
+          out.writeByte(13)
+              .writeInt(offer.append().shard().number())
+              .writeBytes(offer.append().command().array())
+              .writeInt(offer.gateway().number())
+              .writeLong(offer.ticket())
+              .writeInt(offer.table().number())
+              .writeLong(offer.rowBytesMax());
       case Reserve reserve -> writeReserve(reserve, out.writeByte(8));
       case AppendIn append ->
           writeReserve(append.reservation(), out.writeByte(9))
@@ -107,7 +127,12 @@ public sealed interface Message {
     byte tag = in.readByte();
     return switch (tag) {
       case 1 -> new Append(new ShardId(in.readInt()), new Bytes(in.readBytes()));
-      case 2 -> new Try(new ShardId(in.readInt()), in.readLong(), new Bytes(in.readBytes()));
+      case 2 ->
+          new Try(
+              new ShardId(in.readInt()),
+              in.readLong(),
+              new Bytes(in.readBytes()),
+              in.readBoolean());
       case 3 -> readAsk(in);
       case 4 -> new Written(in.readLong(), Outcome.read(in));
       case 5 ->
@@ -130,6 +155,13 @@ public sealed interface Message {
       case 10 -> readRelease(in);
       case 11 -> new Reserved(in.readLong(), new ShardId(in.readInt()), in.readLong());
       case 12 -> new Conclude(readRelease(in), new Bytes(in.readBytes()));
+      case 13 ->
+          new Offer(
+              new Append(new ShardId(in.readInt()), new Bytes(in.readBytes())),
+              new NodeId(in.readInt()),
+              in.readLong(),
+              new RelationId(in.readInt()),
+              in.readLong());
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

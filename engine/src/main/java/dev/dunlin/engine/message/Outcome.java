@@ -26,8 +26,18 @@ public sealed interface Outcome {
   /** Nothing of the piece was applied, or ever will be, unless the error says "unknown". */
   record Rejected(SqlException error) implements Outcome {}
 
-  /** A trial found no reason to reject the piece. */
-  record Passed() implements Outcome {}
+  /**
+   * A trial found no reason to reject the piece's first rows. It stops where they would be too much
+   * to apply at once.
+   *
+   * @param bytes of the stored rows that they read, or of those that they write if that is more
+   */
+  record Passed(int rowCount, long bytes) implements Outcome {
+    /** No piece is logged whose rows have been found to weigh more, unless it has only one. */
+    public static final long BYTES_MAX = 2 << 20;
+
+    public static final Passed NO_ROWS = new Passed(0, 0);
+  }
 
   /** What the first {@link Command.Register} of a name said. */
   record Registered(Bytes description) implements Outcome {}
@@ -43,7 +53,7 @@ public sealed interface Outcome {
    */
   record Prepared(Outcome outcome, List<Long> rivals) implements Outcome {}
 
-  /** The piece has left no trace, and its write is to start over from its trial. */
+  /** The piece has left no trace, and must be tried before it is sent again. */
   record Postponed() implements Outcome {}
 
   default void write(WireWriter out) {
@@ -56,7 +66,7 @@ public sealed interface Outcome {
         writeIfAny(applied.returned(), out);
       }
       case Rejected rejected -> rejected.error().write(out.writeByte(2));
-      case Passed _ -> out.writeByte(3);
+      case Passed passed -> out.writeByte(3).writeInt(passed.rowCount()).writeLong(passed.bytes());
       case Committed committed ->
           out.writeByte(5)
               .writeLong(committed.position())
@@ -82,7 +92,7 @@ public sealed interface Outcome {
               readIfAny(in).map(hashes -> (LongColumn) hashes.column(0)),
               readIfAny(in));
       case 2 -> new Rejected(SqlException.read(in));
-      case 3 -> new Passed();
+      case 3 -> new Passed(in.readInt(), in.readLong());
       case 4 -> new Registered(new Bytes(in.readBytes()));
       case 5 -> new Committed(in.readLong(), new Bytes(in.readBytes()));
       case 6 -> {

@@ -30,7 +30,7 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
     return new Effects(
         switch (mutation) {
           case Mutation.Put put ->
-              put.isPartial() ? PartialRows.complete(put, table, stored) : rows;
+              put.isPartial() ? PartialRows.complete(put, table, stored, Optional.empty()) : rows;
           case Mutation.Sourced sifted -> AddedColumns.first(rows, sifted.width());
           case Mutation.CompareAndSet change -> {
             Conflicts.check(change, table, stored);

@@ -19,7 +19,7 @@ public record ExpiryPlan(
     boolean wantsDate) {
   static final ExpiryPlan NONE =
       new ExpiryPlan(
-          List.of(), new Progress(0, 0, 0, -1), Long.MAX_VALUE, EpochDates.Dates.NONE, false);
+          List.of(), new Progress(0, 0, 0, -1, 0, 0), Long.MAX_VALUE, EpochDates.Dates.NONE, false);
 
   /** A sweep that may have something to expire, once the clock has passed a time. */
   public record Due(
@@ -32,6 +32,14 @@ public record ExpiryPlan(
    * @param writtenRows how many it has been given since the sweep began
    * @param density the rows that its last slice took for each point of the arc, or below 0 if that
    *     is not known
+   * @param rowBytes about how wide its rows are
+   * @param writtenBytes those of the written rows
    */
-  public record Progress(long cursor, long rowCount, long writtenRows, double density) {}
+  public record Progress(
+      long cursor,
+      long rowCount,
+      long writtenRows,
+      double density,
+      long rowBytes,
+      long writtenBytes) {}
 }

@@ -3,6 +3,7 @@ package dev.dunlin.engine.shard;
 import dev.dunlin.core.Batch;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -14,13 +15,14 @@ import java.util.List;
  * @param table in its {@link RowIds#stored stored} form
  * @param tombstones none, if the table has no revision column
  */
-record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones) {
+record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones, Level level) {
   /** For keys that hold nothing. */
   static Judge ofEmpty(Relation.Table table) {
     return new Judge(
         table,
         new KnownRows(table.primaryKey(), Batch.empty(table.types())),
-        Tombstones.none(table));
+        Tombstones.none(table),
+        Level.NEWEST);
   }
 
   /** What a mutation would do. Throws if it must be rejected. */
@@ -34,7 +36,7 @@ record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones) {
     Effects effects =
         table.options().revision().isEmpty()
             ? Effects.of(mutation, table, rows)
-            : new Revisions(table, tombstones).effectsOf(mutation, table, rows);
+            : new Revisions(table, tombstones, level).effectsOf(mutation, table, rows);
     if (setsTime(mutation)) {
       Violations.checkAge(table, effects.puts(), clockMicros);
     }
@@ -45,7 +47,8 @@ record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones) {
     return new Judge(
         table,
         rows.after(effects.puts()),
-        effects.tombstones().map(tombstones::after).orElse(tombstones));
+        effects.tombstones().map(tombstones::after).orElse(tombstones),
+        level);
   }
 
   /**

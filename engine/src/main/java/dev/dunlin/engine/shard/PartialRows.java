@@ -10,7 +10,11 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -37,8 +41,16 @@ final class PartialRows {
     Arrays.setAll(sources, _ -> IntStream.range(0, rows.size()).toArray());
   }
 
-  /** Returns one whole row for each. Throws if one must be rejected. */
-  static Batch complete(Mutation.Put partial, Relation.Table table, KnownRows stored) {
+  /**
+   * Returns one whole row for each. Throws if one must be rejected.
+   *
+   * @param tombstones present if a row that loses to one must not lie under the next
+   */
+  static Batch complete(
+      Mutation.Put partial,
+      Relation.Table table,
+      KnownRows stored,
+      Optional<KnownRows> tombstones) {
     Batch sent = AddedColumns.first(partial.rows(), partial.width());
     KnownRows.Found found = stored.lookup(sent);
     int[] first = Grouping.firstRows(sent.columns(table.primaryKey()), sent.size());
@@ -49,8 +61,32 @@ final class PartialRows {
       current[first[found.places()[i]]] = sent.size() + i;
     }
     PartialRows all = new PartialRows(partial, table, Batch.concat(List.of(sent, found.stored())));
+    // By each key's first row: the revision up to which it is deleted so far.
+    Map<Integer, Long> buried = new HashMap<>();
+    tombstones.ifPresent(graves -> {
+      KnownRows.Found old = graves.lookup(sent.withColumns(sent.columns(table.primaryKey())));
+      long[] revisions = ((LongColumn) old.stored().column(table.primaryKey().size())).values();
+      for (int i = 0; i < old.places().length; i++) {
+        buried.put(first[old.places()[i]], revisions[i]);
+      }
+    });
     for (int row = 0; row < sent.size(); row++) {
-      current[first[row]] = all.layOver(row, current[first[row]]);
+      int key = first[row];
+      int below = current[key];
+      current[key] = all.layOver(row, below);
+      if (tombstones.isEmpty()) {
+        continue;
+      }
+      if (current[key] == NONE) {
+        // A delete that names no revision has that of the row which it finds.
+        OptionalLong revision = all.revisionOf(row);
+        (revision.isEmpty() && below != NONE ? all.revisionOf(below) : revision)
+            .ifPresent(highest -> buried.merge(key, highest, Math::max));
+      } else if (below == NONE
+          && buried.containsKey(key)
+          && all.revisionOf(row).orElse(Long.MIN_VALUE) <= buried.get(key)) {
+        current[key] = NONE;
+      }
     }
     Batch whole =
         sent.withColumns(
@@ -85,6 +121,14 @@ final class PartialRows {
       throw Violations.wouldWipe(table, rows, row, wiped);
     }
     return row;
+  }
+
+  private OptionalLong revisionOf(int row) {
+    int c = table.options().revision().orElseThrow();
+    LongColumn revisions = (LongColumn) rows.column(c);
+    return revisions.mark(sources[c][row]) == Marks.NULL
+        ? OptionalLong.empty()
+        : OptionalLong.of(revisions.values()[sources[c][row]]);
   }
 
   private IntStream omitted(int row) {

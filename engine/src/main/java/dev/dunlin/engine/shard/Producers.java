@@ -156,7 +156,7 @@ final class Producers {
   }
 
   ExpiryPlan.Progress sweepProgress() {
-    return sweep.progress(stored.latest().estimatedWeight());
+    return sweep.progress(stored.latest().estimatedWeight(), stored.latest().meanRowBytes());
   }
 
   /** Nodes differ in how long they remember, so it acts only on a logged record. */

@@ -8,6 +8,7 @@ import dev.dunlin.core.Grouping;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
@@ -26,8 +27,10 @@ final class Revisions {
   private final int keyWidth;
   private final List<Type> types;
   private final KnownRows tombstones;
+  private final Level level;
 
-  Revisions(Relation.Table table, KnownRows tombstones) {
+  Revisions(Relation.Table table, KnownRows tombstones, Level level) {
+    this.level = level;
     keyWidth = table.primaryKey().size();
     types = Tombstones.types(table);
     this.tombstones = tombstones;
@@ -42,6 +45,8 @@ final class Revisions {
             refuseRivals(insert.rows(), table, stored);
             yield insert.rows();
           }
+          case Mutation.Put put when put.isPartial() && level.isAtLeast(Level.V6) ->
+              PartialRows.complete(put, table, stored, Optional.of(tombstones));
           case Mutation.Upsert upsert -> {
             KnownRows.Found found = stored.lookup(upsert.rows());
             int[] isOutdated = new int[upsert.rows().size()];

@@ -270,12 +270,19 @@ public final class ShardWorker {
     return tables.expiryPlan();
   }
 
-  public void tryOut(long ticket, byte[] command, long clockMicros, Rules rules) {
+  /** As far as the shard knows, if that is over a kilobyte. It queues nothing. */
+  public long widestRowBytes(RelationId table) {
+    return tables.widestRowBytes(table);
+  }
+
+  public void tryOut(Message.Try trial, long clockMicros, Rules rules) {
     turns.submit(() -> {
-      if (readable(command) instanceof Command.Write write) {
+      if (readable(trial.command().array()) instanceof Command.Write write) {
         reply(
             write.gateway(),
-            new Message.Written(ticket, tables.tryOut(write, clockMicros, rules.catalog())));
+            new Message.Written(
+                trial.ticket(),
+                tables.tryOut(write, trial.judges(), clockMicros, rules.catalog())));
       }
     });
   }

@@ -4,6 +4,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,11 @@ final class Sweep {
   private final int timeColumn;
 
   private long writtenRows;
+  private long writtenBytes;
+
+  /** The mean of the last rows that it took. */
+  private long takenRowBytes;
+
   private long cursor;
 
   /** How much of the circle it has passed in this turn. */
@@ -56,13 +62,17 @@ final class Sweep {
   /** Takes note of changes that the store has been given. */
   void written(Batch changes) {
     writtenRows += changes.size();
+    writtenBytes += RowBytes.onHeap(changes);
     long least = leastTime(changes, Long.MIN_VALUE);
     earliest = Math.min(earliest, least);
     earliestInTurn = Math.min(earliestInTurn, least);
   }
 
-  ExpiryPlan.Progress progress(long rowCount) {
-    return new ExpiryPlan.Progress(cursor, rowCount, writtenRows, density);
+  /** {@code storedRowBytes} is the mean of the rows in files. */
+  ExpiryPlan.Progress progress(long rowCount, long storedRowBytes) {
+    long rowBytes =
+        Math.max(Math.max(storedRowBytes, takenRowBytes), writtenBytes / Math.max(1, writtenRows));
+    return new ExpiryPlan.Progress(cursor, rowCount, writtenRows, density, rowBytes, writtenBytes);
   }
 
   /** Gives the rows on an arc whose time is before a horizon. The caller is to remove them. */
@@ -91,7 +101,9 @@ final class Sweep {
           }
         });
 
-    density = (double) taken.stream().mapToLong(Batch::size).sum() / (double) length;
+    long takenRows = taken.stream().mapToLong(Batch::size).sum();
+    takenRowBytes = taken.stream().mapToLong(RowBytes::onHeap).sum() / Math.max(1, takenRows);
+    density = (double) takenRows / (double) length;
     cursor = arc.to() % Arc.TURN;
     turned += length;
     if (turned >= Arc.TURN) {

@@ -16,6 +16,9 @@ public final class SweepPace {
   private static final long PASSED_ROWS_MIN = 8192;
   private static final long TAKEN_ROWS_MIN = 1024;
 
+  /** What a slice may take beyond twice the bytes that were written. An epoch holds all of it. */
+  private static final long TAKEN_BYTES_MIN = 2 << 20;
+
   /** Expiry gives way to fresh input until one row in this many has been put off. */
   private static final int ROWS_PER_DEFERRED = 8;
 
@@ -23,6 +26,7 @@ public final class SweepPace {
   private long cursor;
 
   private long seenRows;
+  private long seenBytes;
   private long deferredRows;
 
   /** The part of those that was put off since the last slice. */
@@ -31,10 +35,12 @@ public final class SweepPace {
   public SweepPace(ExpiryPlan.Progress start) {
     cursor = start.cursor();
     seenRows = start.writtenRows();
+    seenBytes = start.writtenBytes();
   }
 
   /** No row is old enough, so what has been written needs no slice. */
   public void rest(ExpiryPlan.Progress now) {
+    seenBytes = now.writtenBytes();
     seenRows = now.writtenRows();
     deferredRows = 0;
     skippedRows = 0;
@@ -48,6 +54,8 @@ public final class SweepPace {
   public Arc next(ExpiryPlan.Progress now, boolean isBehind) {
     long written = Math.max(0, now.writtenRows() - seenRows);
     seenRows = now.writtenRows();
+    long writtenBytes = Math.max(0, now.writtenBytes() - seenBytes);
+    seenBytes = now.writtenBytes();
     if (isBehind && deferredRows + written <= now.rowCount() / ROWS_PER_DEFERRED) {
       deferredRows += written;
       skippedRows += written;
@@ -56,9 +64,13 @@ public final class SweepPace {
 
     // It takes more than has come, so that it catches up with a backlog.
     long extraRows = TAKEN_ROWS_MIN + (isBehind ? 0 : written / (deferredRows > 0 ? 2 : 4));
-    long takenRows = written + extraRows;
+    long fittingRows = 1 + (TAKEN_BYTES_MIN + 2 * writtenBytes) / Math.max(1, now.rowBytes());
+    long takenRows = Math.min(written + extraRows, fittingRows);
     deferredRows = Math.max(0, deferredRows - extraRows);
-    long passedRows = Math.max(PASSED_ROWS_MIN, PASSED_PER_WRITTEN * written);
+    long passedRows =
+        Math.min(
+            Math.max(PASSED_ROWS_MIN, PASSED_PER_WRITTEN * written),
+            PASSED_PER_WRITTEN * fittingRows);
     double rowsPerPoint = (double) Math.max(1, now.rowCount()) / Arc.TURN;
 
     // The rows that were put off lie evenly round the circle, on top of what the last slice found.

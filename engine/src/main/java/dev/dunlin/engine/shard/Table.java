@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Slice;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
@@ -29,14 +32,20 @@ final class Table {
   private Relation.Table definition;
   private TableRows rows;
   private KnownRows noTombstones;
+  private Level level;
+
+  /** The widest row that it has been given since it was opened, or the mean of the older ones. */
+  private long widestRowBytes;
 
   /** Present while it has a retention. */
   private @Nullable Sweep sweep;
 
-  Table(Relation.Table declared, StateTree state) {
+  Table(Relation.Table declared, Level level, StateTree state) {
+    this.level = level;
     this.state = state;
     definition = RowIds.stored(declared);
     rows = new TableRows(definition, state);
+    widestRowBytes = rows.meanRowBytes();
     noTombstones = Tombstones.none(definition);
     tombstones =
         definition.options().revision().isPresent() ? new Tombstones(definition, state) : null;
@@ -44,7 +53,8 @@ final class Table {
   }
 
   /** Follows an ALTER TABLE. To be called between epochs. */
-  void redefine(Relation.Table declared) {
+  void redefine(Relation.Table declared, Level newLevel) {
+    level = newLevel;
     Relation.Table stored = RowIds.stored(declared);
     if (!stored.equals(definition)) {
       definition = stored;
@@ -63,13 +73,28 @@ final class Table {
 
   /** Reads what the keys of some rows hold. The judge serves for each key until that is changed. */
   Judge judgeFor(Batch mutated) {
-    Batch keys = KnownRows.distinctKeys(mutated, definition.primaryKey());
+    return judgeFor(read(mutated, Long.MAX_VALUE));
+  }
+
+  TableRows.Read read(Batch mutated, long bytesMax) {
+    return rows.of(KnownRows.distinctKeys(mutated, definition.primaryKey()), bytesMax);
+  }
+
+  Judge judgeFor(TableRows.Read read) {
     return new Judge(
-        definition, rows.of(keys), tombstones == null ? noTombstones : tombstones.of(keys));
+        definition,
+        rows.known(read),
+        tombstones == null ? noTombstones : tombstones.of(read.keys()),
+        level);
+  }
+
+  long widestRowBytes() {
+    return widestRowBytes;
   }
 
   void apply(long epoch, Judge judge, Effects effects) {
     Batch changes = judge.rows().changesOf(effects.puts());
+    widestRowBytes = Math.max(widestRowBytes, RowBytes.widest(changes));
     change(epoch, changes);
     if (sweep != null) {
       sweep.written(changes);
@@ -89,9 +114,10 @@ final class Table {
   /** Reports on its sweeps, if the table has a retention. */
   void planExpiry(Consumer<ExpiryPlan.Due> out) {
     if (sweep != null) {
-      out.accept(due(sweep, false, rows.estimatedSize()));
+      out.accept(due(sweep.progress(rows.estimatedSize(), rows.meanRowBytes()), sweep, false));
       if (tombstones != null) {
-        out.accept(due(tombstones.sweep, true, tombstones.rowCount()));
+        out.accept(
+            due(tombstones.sweep.progress(tombstones.rowCount(), 0), tombstones.sweep, true));
       }
     }
   }
@@ -101,13 +127,19 @@ final class Table {
     if (sweep == null) {
       return;
     }
-    long horizon = definition.options().retention().orElseThrow().horizon(clockMicros);
+    TableOptions.Retention retention = definition.options().retention().orElseThrow();
+    long horizon = retention.horizon(clockMicros);
     switch (slice) {
       case Slice.OnArc old when old.isOfTombstones() -> {
         if (tombstones != null && !now.isInDoubt()) {
           tombstones
               .sweep
-              .take(old.arc(), horizon, tombstones::scan)
+              .take(
+                  old.arc(),
+                  level.isAtLeast(Level.V6)
+                      ? clockMicros - retention.tombstoneLagMicros()
+                      : horizon,
+                  tombstones::scan)
               .forEach(taken -> tombstones.expire(epoch, taken, now));
         }
       }
@@ -156,11 +188,11 @@ final class Table {
     sweep = definition.options().retention().map(kept -> new Sweep(kept.column())).orElse(null);
   }
 
-  private ExpiryPlan.Due due(Sweep swept, boolean isOfTombstones, long rowCount) {
+  private ExpiryPlan.Due due(ExpiryPlan.Progress progress, Sweep swept, boolean isOfTombstones) {
+    TableOptions.Retention retention = definition.options().retention().orElseThrow();
     long afterMicros =
         Math.clamp(swept.earliest(), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2)
-            + definition.options().retention().orElseThrow().lagMicros();
-    return new ExpiryPlan.Due(
-        definition.id(), isOfTombstones, afterMicros, swept.progress(rowCount));
+            + (isOfTombstones ? retention.tombstoneLagMicros() : retention.lagMicros());
+    return new ExpiryPlan.Due(definition.id(), isOfTombstones, afterMicros, progress);
   }
 }

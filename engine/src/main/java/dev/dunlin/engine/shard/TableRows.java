@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
@@ -25,6 +26,22 @@ import java.util.stream.IntStream;
  * new column rewrites nothing.
  */
 final class TableRows {
+  /** The stored rows of some keys. If they are over the limit of their read, some are missing. */
+  record Read(Batch keys, List<Batch> found, long bytes) {
+    int rowCount() {
+      return found.stream().mapToInt(Batch::size).sum();
+    }
+  }
+
+  /** Unwinds a read that has passed its limit. */
+  private static final class TooMuch extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    TooMuch() {
+      super(null, null, false, false);
+    }
+  }
+
   private final Relation.Table table;
   private final List<RowSet> byAddedColumns;
   private final Batch noRows;
@@ -57,11 +74,38 @@ final class TableRows {
     }
   }
 
-  /** Reads the latest rows of some distinct keys. */
-  KnownRows of(Batch keys) {
+  /** Reads the latest rows of some distinct keys, and stops once it has more than so many bytes. */
+  Read of(Batch keys, long bytesMax) {
     List<Batch> found = new ArrayList<>();
-    read(Long.MAX_VALUE, (rows, out) -> rows.get(keys.columns(), keys.size(), out), found::add);
-    return new KnownRows(table.primaryKey(), found.isEmpty() ? noRows : Batch.concat(found));
+    long[] bytes = {0};
+    try {
+      read(
+          Long.MAX_VALUE,
+          (rows, out) -> rows.get(keys.columns(), keys.size(), out),
+          rows -> {
+            found.add(rows);
+            bytes[0] += RowBytes.of(rows);
+            if (bytes[0] > bytesMax) {
+              throw new TooMuch();
+            }
+          });
+    } catch (TooMuch _) {
+      // The caller sees it by the bytes.
+    }
+    return new Read(keys, found, bytes[0]);
+  }
+
+  KnownRows known(Read read) {
+    return new KnownRows(
+        table.primaryKey(), read.found().isEmpty() ? noRows : Batch.concat(read.found()));
+  }
+
+  /** Of those in files, in the store where it is highest. */
+  long meanRowBytes() {
+    return byAddedColumns.stream()
+        .mapToLong(rows -> rows.latest().meanRowBytes())
+        .max()
+        .orElseThrow();
   }
 
   /** Runs a read on each store, and gives what it finds with all the table's columns. */

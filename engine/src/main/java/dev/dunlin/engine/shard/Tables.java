@@ -32,13 +32,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
+  private static final long WIDE_ROW_BYTES = 1024;
   private final Map<RelationId, Table> tables = new TreeMap<>();
+
+  /** Only the tables whose rows may be over {@link #WIDE_ROW_BYTES}. Any thread may read it. */
+  private final Map<RelationId, Long> widestRowBytes = new ConcurrentHashMap<>();
 
   private final Shard shard;
   private final StateTree state;
@@ -78,7 +84,7 @@ final class Tables {
     tables.clear();
     for (Relation relation : Lists.concat(catalog.relations(), List.of(ConnectorTables.PROGRESS))) {
       if (relation instanceof Relation.Table) {
-        var _ = table(relation.id(), catalog);
+        publishWidth(table(relation.id(), catalog));
       }
     }
   }
@@ -140,7 +146,7 @@ final class Tables {
         requireReached(claim.id(), epoch);
         producers.claim(claim.id(), claim.token(), epoch);
         requireClaim(claim.id(), claim.token());
-        return new Outcome.Passed();
+        return Outcome.Passed.NO_ROWS;
       });
     }
     outcome =
@@ -175,15 +181,15 @@ final class Tables {
         return new Outcome.Prepared(
             earlier != null
                 ? earlier
-                : TrialMeter.tryOut(
-                    write.mutation().rows().size(), () -> piece.foresee(prepare.epoch())),
+                : new TrialMeter(write.mutation().rows().size())
+                    .during(() -> piece.foresee(prepare.epoch())),
             prepared.rivalsOf(prepare, piece.keyHashes()));
       }
       if (earlier != null) {
         throw Conflicts.takenOver();
       }
       prepare.token().ifPresent(token -> requireClaim(prepare.id(), token));
-      return new Outcome.Prepared(new Outcome.Passed(), prepared.rivalsOf(prepare, new long[0]));
+      return new Outcome.Prepared(Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
     });
   }
 
@@ -238,21 +244,29 @@ final class Tables {
     }
   }
 
-  /** Whether a write would be rejected if it were applied now. */
-  Outcome tryOut(Command.Write write, long atMicros, CatalogVersion catalog) {
+  /** Weighs a write's first rows, and if it {@code judges}, says whether they would be rejected. */
+  Outcome tryOut(Command.Write write, boolean judges, long atMicros, CatalogVersion catalog) {
     // Once its first piece is settled, a trial could only find the write's own rows in the way.
     Outcome earlier = producers.earlier(write.id(), 0);
-    if (earlier != null) {
-      return earlier instanceof Outcome.Rejected ? earlier : new Outcome.Passed();
+    if (judges && earlier instanceof Outcome.Rejected) {
+      return earlier;
     }
-    return orRejected(() ->
-        TrialMeter.tryOut(
-            write.mutation().rows().size(),
-            () -> {
-              Judge judge = table(write.table(), catalog).judgeFor(write.mutation().rows());
-              var _ = judge.effectsOf(write.mutation(), Math.max(atMicros, clockMicros));
-              return new Outcome.Passed();
-            }));
+    OptionalLong judgedAtMicros =
+        judges && earlier == null
+            ? OptionalLong.of(Math.max(atMicros, clockMicros))
+            : OptionalLong.empty();
+    return orRejected(
+        () -> new Trial(table(write.table(), catalog), write.mutation(), judgedAtMicros).run());
+  }
+
+  long widestRowBytes(RelationId table) {
+    return widestRowBytes.getOrDefault(table, 0L);
+  }
+
+  private void publishWidth(Table table) {
+    if (table.widestRowBytes() > WIDE_ROW_BYTES) {
+      widestRowBytes.put(table.definition().id(), table.widestRowBytes());
+    }
   }
 
   void tick(Command.Tick tick, long epoch, CatalogVersion catalog) {
@@ -302,6 +316,7 @@ final class Tables {
       Batch changes = table.close();
       if (changes != null) {
         changed.put(id, changes);
+        publishWidth(table);
       }
     });
     List<ExpiryPlan.Due> sweeps = new ArrayList<>();
@@ -378,6 +393,7 @@ final class Tables {
 
   void removeDropped(CatalogVersion catalog) {
     tables.keySet().removeIf(catalog::isDropped);
+    widestRowBytes.keySet().removeIf(catalog::isDropped);
     sourcePlaces.removeDropped(catalog.connectors());
   }
 
@@ -385,14 +401,14 @@ final class Tables {
   private void follow(CatalogVersion catalog) {
     if (catalog != followed) {
       followed = catalog;
-      tables.forEach(
-          (id, table) -> catalog.find(id).ifPresent(now -> table.redefine((Relation.Table) now)));
+      tables.forEach((id, table) ->
+          catalog.find(id).ifPresent(now -> table.redefine((Relation.Table) now, catalog.level())));
     }
   }
 
   private Table table(RelationId id, CatalogVersion catalog) {
     follow(catalog);
     Relation.Table definition = (Relation.Table) catalog.require(id);
-    return tables.computeIfAbsent(id, _ -> new Table(definition, state));
+    return tables.computeIfAbsent(id, _ -> new Table(definition, catalog.level(), state));
   }
 }

@@ -4,17 +4,15 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
-import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import java.util.IdentityHashMap;
-import java.util.function.Supplier;
 
 /**
  * Refuses a piece of a write whose expressions would hold the worker for long. Once logged, it must
  * be applied on every replay, so its trial is the last chance.
  */
-final class TrialMeter extends Meter {
+public final class TrialMeter extends Meter {
   private static final long NANOS_MAX = 100_000_000;
 
   /** All function calls together may always take this long for a row. */
@@ -36,12 +34,8 @@ final class TrialMeter extends Meter {
   private long valueStartNanos = Long.MAX_VALUE;
   private long madeBytes;
 
-  private TrialMeter(int rowCount) {
+  public TrialMeter(int rowCount) {
     pieceRows = rowCount;
-  }
-
-  static Outcome tryOut(int rowCount, Supplier<Outcome> trial) {
-    return new TrialMeter(rowCount).during(trial);
   }
 
   @Override

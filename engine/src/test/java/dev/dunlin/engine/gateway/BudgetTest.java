@@ -8,7 +8,8 @@ import dev.dunlin.engine.api.Memory;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
-  private static final Strand.Piece PIECE = new Strand.Piece(0, 0, 1_000, new Bytes(new byte[0]));
+  private static final Strand.Piece PIECE =
+      new Strand.Piece(0, 0, 1_000, new Bytes(new byte[0]), 0);
   private static final long LATE_MILLIS = 3_000;
 
   private final Budget budget = new Budget(new Memory(1L << 30, () -> false));

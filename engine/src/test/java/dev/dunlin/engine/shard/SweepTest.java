@@ -24,7 +24,7 @@ class SweepTest {
 
   private final RowSet rows = SavedTree.empty().open(1, Layout.keyed(List.of(0)).withTime(1));
   private final Sweep sweep = new Sweep(1);
-  private final SweepPace pace = new SweepPace(sweep.progress(0));
+  private final SweepPace pace = new SweepPace(sweep.progress(0, 0));
   private long nextKey;
 
   @Test
@@ -77,7 +77,7 @@ class SweepTest {
 
   @Test
   void aWorkerThatStandsStillIsNotGivenTheSameLargeSliceAgain() {
-    ExpiryPlan.Progress stalled = new ExpiryPlan.Progress(0, 100_000, 50_000, -1);
+    ExpiryPlan.Progress stalled = new ExpiryPlan.Progress(0, 100_000, 50_000, -1, 0, 0);
     assertThat(rowsOn(pace.next(stalled, true), stalled)).isBetween(50_000L, 52_000L);
     assertThat(rowsOn(pace.next(stalled, true), stalled)).isZero();
     assertThat(rowsOn(pace.next(stalled, false), stalled)).isLessThan(2_000);
@@ -86,7 +86,7 @@ class SweepTest {
   @Test
   void expiryWaitsWhileResultsAreLateButOnlyForAnEighthOfTheRows() {
     for (long written = 10_000; written <= 200_000; written += 10_000) {
-      ExpiryPlan.Progress now = new ExpiryPlan.Progress(0, 800_000, written, -1);
+      ExpiryPlan.Progress now = new ExpiryPlan.Progress(0, 800_000, written, -1, 0, 0);
       long taken = rowsOn(pace.next(now, true), now);
       if (written <= 100_000) {
         assertThat(taken).isZero();
@@ -94,8 +94,14 @@ class SweepTest {
         assertThat(taken).isBetween(10_000L, 12_000L);
       }
     }
-    ExpiryPlan.Progress fresh = new ExpiryPlan.Progress(0, 800_000, 210_000, -1);
+    ExpiryPlan.Progress fresh = new ExpiryPlan.Progress(0, 800_000, 210_000, -1, 0, 0);
     assertThat(rowsOn(pace.next(fresh, false), fresh)).isBetween(15_000L, 17_000L);
+  }
+
+  @Test
+  void aSliceOfWideRowsHasFewOfThem() {
+    ExpiryPlan.Progress wide = new ExpiryPlan.Progress(0, 4_000, 0, -1, 100_000, 0);
+    assertThat(rowsOn(pace.next(wide, false), wide)).isBetween(10L, 30L);
   }
 
   private static long rowsOn(Arc arc, ExpiryPlan.Progress store) {
@@ -103,7 +109,7 @@ class SweepTest {
   }
 
   private ExpiryPlan.Progress progress() {
-    return sweep.progress(rows.latest().estimatedWeight());
+    return sweep.progress(rows.latest().estimatedWeight(), 0);
   }
 
   private void write(long epoch, int count, @Nullable Long time) {

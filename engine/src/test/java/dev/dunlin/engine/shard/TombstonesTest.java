@@ -12,6 +12,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Slice;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
@@ -42,7 +43,7 @@ class TombstonesTest {
                   List.of(),
                   List.of()));
 
-  private final Table table = new Table(DECLARED, SavedTree.empty());
+  private final Table table = new Table(DECLARED, Level.NEWEST, SavedTree.empty());
 
   @Test
   void aDeleteUnderASlowClockOutlastsTheRevisionsBeforeIt() {

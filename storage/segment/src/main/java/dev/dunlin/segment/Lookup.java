@@ -116,6 +116,12 @@ final class Lookup {
       costs[passed[i]] +=
           Math.ceilDiv(settings.blockRows(), HELD_BLOCK_PART)
               + (long) (to - from - 1) * settings.blockRows();
+      // A block is far longer than usual only if it has a very wide row.
+      for (int block = from; block < Math.min(to, from + 2); block++) {
+        costs[passed[i]] +=
+            Math.max(0, run.lengthOf(block) - 2 * settings.blockBytes())
+                / SegmentSettings.ROW_BYTES;
+      }
     }
     inRuns.put(run, hits);
   }

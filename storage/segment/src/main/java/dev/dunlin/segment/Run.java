@@ -198,6 +198,14 @@ final class Run {
     source.prefetch(offset + offsets[from], Math.toIntExact(offsets[to] - offsets[from]));
   }
 
+  long lengthOf(int block) {
+    if (blockCount() == 1) {
+      return info.length();
+    }
+    long[] offsets = page(block / Page.BLOCKS).offsets();
+    return offsets[block % Page.BLOCKS + 1] - offsets[block % Page.BLOCKS];
+  }
+
   /** Gives some neighbouring blocks, with one read for each page. */
   void read(int fromBlock, int toBlock, Consumer<Block> out) {
     noteVisit(READ_COST_ROWS);

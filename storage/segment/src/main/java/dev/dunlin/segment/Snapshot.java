@@ -132,6 +132,11 @@ public final class Snapshot {
         recent -> recent.rowCount(version));
   }
 
+  /** The mean length of the rows that are in files, or 0 if there are none. */
+  public long meanRowBytes() {
+    return sum(RunInfo::length, _ -> 0) / Math.max(1, sum(RunInfo::rowCount, _ -> 0));
+  }
+
   /** The sum of all weights. It counts discarded rows, and a split's other half, until merges. */
   public long estimatedWeight() {
     return sum(RunInfo::weight, recent -> recent.weight(version));

@@ -162,6 +162,25 @@ class HttpTest {
   }
 
   @Test
+  void aPartialRowTakesNoValueFromADeletedRevision() throws Exception {
+    first.sql(
+        "CREATE TABLE cards (id INT PRIMARY KEY, rev INT, holder TEXT) WITH (revision = 'rev')");
+    first.sql("DELETE FROM cards WHERE id = 1 AND rev <= 5");
+    String merged =
+        """
+        {"id": 1, "rev": 3, "holder": "late"}
+        {"id": 1, "rev": 6}
+        {"id": 2, "rev": 5, "_op": "delete"}
+        {"id": 2, "rev": 3, "holder": "late"}
+        {"id": 2, "rev": 6}\
+        """;
+    assertThat(first.post("/v1/tables/cards/rows?partial=merge", LINES, merged).statusCode())
+        .isEqualTo(200);
+    assertThat(second.attempt("SELECT * FROM cards ORDER BY id").body())
+        .contains("[[1,6,null],[2,6,null]]");
+  }
+
+  @Test
   void noColumnPassesForTheOperation() throws Exception {
     first.sql(
         "CREATE TABLE audit (id INT PRIMARY KEY, _op TEXT); INSERT INTO audit VALUES (1, 'delete')");

@@ -112,6 +112,24 @@ class CommitTest {
   }
 
   @Test
+  void aRepeatThatGotAnUndoneAnswerDoesNotSucceed() throws SQLException {
+    String take = "UPDATE b SET n = n + 1 RETURNING n;";
+    run(db, "BEGIN; SET write_id = 'undone:1'; SAVEPOINT s;" + take + "ROLLBACK TO s");
+    run(other, take);
+    run(db, take + "COMMIT");
+    assertThat(stateOf(db, "BEGIN; SET write_id = 'undone:1';" + take + "COMMIT"))
+        .isEqualTo("40003");
+    run(
+        db,
+        "BEGIN; SET write_id = 'undone:1'; SAVEPOINT s;"
+            + take
+            + "ROLLBACK TO s;"
+            + take
+            + "COMMIT");
+    assertThat(rows(db, "SELECT n FROM b")).containsExactly("2");
+  }
+
+  @Test
   void aConflictLeavesTheNameFreeForTheNextTry() throws SQLException {
     String writes =
         "BEGIN; SET write_id = 'again:1'; UPDATE a SET n = n - 1; UPDATE b SET n = n + 3";

@@ -38,6 +38,9 @@ final class NamedTransaction implements AutoCloseable {
   /** An earlier try that has been committed. */
   private record First(long version, CommitRecord record, Transcript.Reader answers) {}
 
+  /** The fingerprints of a write and of its answer. */
+  private record Standing(Bytes statement, Bytes answer) {}
+
   private final Session session;
   private final WriteId name;
   private final WriteId scoped;
@@ -45,8 +48,8 @@ final class NamedTransaction implements AutoCloseable {
   private final ClientMemory.Share share;
   private final Transcript transcript = new Transcript();
 
-  /** The fingerprints of the writes that have succeeded, and are not undone. */
-  private final List<Bytes> statements = new ArrayList<>();
+  /** The writes that have succeeded, and are not undone. */
+  private final List<Standing> statements = new ArrayList<>();
 
   private final Optional<First> first;
 
@@ -83,12 +86,14 @@ final class NamedTransaction implements AutoCloseable {
     if (registered.isPresent()) {
       return registered.get().run(text, table, write);
     }
-    Database.Saved saved =
-        first.isPresent()
-            ? repeat(first.get(), statement, table, returning)
-            : run(statement, returning, write);
-    statements.add(statement);
-    return saved;
+    Transcript.Done done =
+        first.isPresent() ? repeat(first.get(), statement) : run(statement, returning, write);
+    statements.add(new Standing(statement, done.fingerprint()));
+    return new Database.Saved(
+        0,
+        done.rowCount(),
+        new LongColumn(new long[0]),
+        returning ? AddedColumns.fit(done.returned(), table) : done.returned());
   }
 
   int savepoint() {
@@ -105,22 +110,32 @@ final class NamedTransaction implements AutoCloseable {
       return;
     }
     Fingerprint all = new Fingerprint().add("transaction");
-    statements.forEach(statement -> all.add(statement.array()));
+    Fingerprint answers = new Fingerprint();
+    for (Standing each : statements) {
+      all.add(each.statement().array());
+      answers.add(each.answer().array());
+    }
     Bytes request = all.finish();
     if (first.isEmpty()) {
       try {
         commit.run(
             workspace,
             session.memory(),
-            Optional.of(new Commit.Name(scoped, token, request, transcript.encode())));
+            Optional.of(
+                new Commit.Name(scoped, token, request, answers.finish(), transcript.encode())));
       } catch (SqlException error) {
         throw unlessOvertaken(error);
       }
-    } else if (first.get().record().request().equals(request)) {
+    } else if (!first.get().record().request().equals(request)) {
+      throw NamedWrite.usedForAnother(name);
+    } else if (!first.get().record().standing().equals(answers.finish())) {
+      throw new SqlException(
+              SqlState.OUTCOME_UNKNOWN,
+              "the transaction has been saved, but this repeat was given the answer of a write that it undid")
+          .withDetail("Send it again with all its writes and savepoints.");
+    } else {
       session.versions().wrote(first.get().version());
       first.get().record().rest().ifPresent(commit::finish);
-    } else {
-      throw NamedWrite.usedForAnother(name);
     }
   }
 
@@ -129,7 +144,7 @@ final class NamedTransaction implements AutoCloseable {
     share.close();
   }
 
-  private Database.Saved run(Bytes statement, boolean returning, Write write) throws IOException {
+  private Transcript.Done run(Bytes statement, boolean returning, Write write) throws IOException {
     Database.Saved saved;
     try {
       saved = write.run();
@@ -140,16 +155,17 @@ final class NamedTransaction implements AutoCloseable {
       }
       throw unlessOvertaken(error);
     }
-    note(
+    Transcript.Done done =
         new Transcript.Done(
-            statement, saved.rowCount(), returning ? saved.returned() : Batch.empty(List.of())));
-    return saved;
+            statement, saved.rowCount(), returning ? saved.returned() : Batch.empty(List.of()));
+    note(done);
+    return done;
   }
 
   private void note(Transcript.Entry entry) {
     int before = transcript.bytes();
     transcript.add(entry);
-    share.growAnyway(2L * (transcript.bytes() - before) + 64);
+    share.growAnyway(2L * (transcript.bytes() - before) + 128);
     long bytesMax =
         Math.min(TRANSCRIPT_BYTES_MAX, session.database().memory().wholeWriteBytesMax());
     if (transcript.bytes() > bytesMax) {
@@ -161,19 +177,13 @@ final class NamedTransaction implements AutoCloseable {
     }
   }
 
-  private Database.Saved repeat(
-      First earlier, Bytes statement, Relation.Table table, boolean returning) {
+  private Transcript.Done repeat(First earlier, Bytes statement) {
     return switch (earlier
         .answers()
         .next(statement)
         .orElseThrow(() -> NamedWrite.usedForAnother(name))) {
       case Transcript.Failed failed -> throw failed.error();
-      case Transcript.Done done ->
-          new Database.Saved(
-              0,
-              done.rowCount(),
-              new LongColumn(new long[0]),
-              returning ? AddedColumns.fit(done.returned(), table) : done.returned());
+      case Transcript.Done done -> done;
     };
   }
 

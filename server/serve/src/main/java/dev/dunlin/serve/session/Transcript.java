@@ -18,7 +18,13 @@ final class Transcript {
     Bytes statement();
   }
 
-  record Done(Bytes statement, long rowCount, Batch returned) implements Entry {}
+  record Done(Bytes statement, long rowCount, Batch returned) implements Entry {
+    Bytes fingerprint() {
+      return new Fingerprint()
+          .add(WireWriter.encode(out -> BatchCodec.write(returned, out.writeLong(rowCount))))
+          .finish();
+    }
+  }
 
   record Failed(Bytes statement, SqlException error) implements Entry {}
 

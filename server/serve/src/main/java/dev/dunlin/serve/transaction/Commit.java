@@ -44,10 +44,10 @@ public final class Commit {
   }
 
   /** A transaction's name, the token of its {@link Database#claim}, and what to keep under it. */
-  public record Name(WriteId id, long token, Bytes request, Bytes answers) {
+  public record Name(WriteId id, long token, Bytes request, Bytes standing, Bytes answers) {
     Database.Naming with(Optional<CommitRecord.Rest> rest) {
       return new Database.Naming(
-          id, OptionalLong.of(token), new CommitRecord(request, answers, rest).encode());
+          id, OptionalLong.of(token), new CommitRecord(request, standing, answers, rest).encode());
     }
   }
 

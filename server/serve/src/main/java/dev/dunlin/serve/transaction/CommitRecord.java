@@ -10,10 +10,11 @@ import java.util.Optional;
  * What the cluster keeps under the name of a transaction that has been committed.
  *
  * @param request the fingerprint of its writes. It comes first, as in the description of any name
- * @param answers what its statements gave
+ * @param standing the fingerprint of the answers to those
+ * @param answers what all its statements gave, undone or not
  * @param rest where the later parts of a large one are
  */
-public record CommitRecord(Bytes request, Bytes answers, Optional<Rest> rest) {
+public record CommitRecord(Bytes request, Bytes standing, Bytes answers, Optional<Rest> rest) {
   /** The parts after the first. Each has one name for its copy, and one under which it is saved. */
   public record Rest(String producer, int partCount) {
     WriteId copyOf(int part) {
@@ -26,7 +27,11 @@ public record CommitRecord(Bytes request, Bytes answers, Optional<Rest> rest) {
   }
 
   Bytes encode() {
-    WireWriter out = new WireWriter().writeBytes(request.array()).writeBytes(answers.array());
+    WireWriter out =
+        new WireWriter()
+            .writeBytes(request.array())
+            .writeBytes(standing.array())
+            .writeBytes(answers.array());
     out.writeBoolean(rest.isPresent());
     rest.ifPresent(parts -> out.writeString(parts.producer()).writeInt(parts.partCount()));
     return new Bytes(out.toBytes());
@@ -35,6 +40,7 @@ public record CommitRecord(Bytes request, Bytes answers, Optional<Rest> rest) {
   public static CommitRecord decode(Bytes encoded) {
     WireReader in = new WireReader(encoded.array());
     return new CommitRecord(
+        new Bytes(in.readBytes()),
         new Bytes(in.readBytes()),
         new Bytes(in.readBytes()),
         in.readBoolean() ? Optional.of(new Rest(in.readString(), in.readInt())) : Optional.empty());

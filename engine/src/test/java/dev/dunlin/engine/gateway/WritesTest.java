@@ -1,0 +1,135 @@
+package dev.dunlin.engine.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Caller;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.membership.Tenure;
+import dev.dunlin.plan.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+class WritesTest {
+  private static final int ROWS = 400;
+  private static final int ROWS_PER_PIECE = 16;
+  private static final Caller STAYING = Caller.staying(Tenure.FIRST);
+
+  private final LoneGateway gateway = new LoneGateway();
+  private final List<Integer> logged = new ArrayList<>();
+  private long rowBytes = Outcome.Passed.BYTES_MAX / ROWS_PER_PIECE;
+
+  @Test
+  void piecesAreCutByTheStoredRowsThatTheyChange() {
+    List<Mutation> deletes =
+        List.of(
+            new Mutation.Delete(LoneGateway.keys(ROWS), Ops.TRUE),
+            new Mutation.Put(LoneGateway.keys(ROWS).negate()));
+    for (Mutation delete : deletes) {
+      logged.clear();
+      CompletableFuture<Database.Saved> result = gateway.start(delete, false, STAYING);
+      answerAll();
+      // It waits for results before it sends more than its share of the heap.
+      assertThat(result).isNotDone();
+      while (!result.isDone()) {
+        gateway.writes.finished(1);
+        answerAll();
+      }
+      gateway.writes.finished(1);
+      assertThat(result.resultNow().rowCount()).isEqualTo(ROWS);
+      assertThat(logged).allMatch(rows -> rows <= ROWS_PER_PIECE);
+    }
+  }
+
+  @Test
+  void evenOneRowIsTriedIfItsShardComputes() {
+    List<Expr> same = Ops.identity(LoneGateway.TABLE.types());
+    var _ = gateway.start(new Mutation.Update(LoneGateway.keys(1), Ops.TRUE, same), false, STAYING);
+    assertThat(gateway.sent).singleElement().isInstanceOf(Message.Try.class);
+  }
+
+  @Test
+  void aWriteThatWouldReturnTooMuchIsRefusedBeforeItIsLogged() {
+    rowBytes = 1 << 20;
+    CompletableFuture<Database.Saved> result =
+        gateway.start(new Mutation.Delete(LoneGateway.keys(ROWS), Ops.TRUE), true, STAYING);
+    answerAll();
+    assertThat(((SqlException) result.exceptionNow()).state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
+    assertThat(logged).isEmpty();
+  }
+
+  @Test
+  void newRostersDoNotRenewTheTimeOfAWrite() {
+    rowBytes = 0;
+    CompletableFuture<Database.Saved> result =
+        gateway.start(new Mutation.Insert(LoneGateway.keys(ROWS), false), false, STAYING);
+    for (; gateway.nowMillis < 70_000; gateway.nowMillis += 7_000) {
+      gateway.changeRoster();
+      if (!gateway.sent.isEmpty()) {
+        answer(gateway.sent.remove());
+      }
+      gateway.writes.tick();
+    }
+    assertThat(((SqlException) result.exceptionNow()).state()).isEqualTo(SqlState.UNAVAILABLE);
+  }
+
+  @Test
+  void anInsertThatHasBegunIsFinishedAfterAFailoverThoughItsClientHasLeft() {
+    rowBytes = 0;
+    AtomicReference<Caller.Presence> presence = new AtomicReference<>(Caller.Presence.PRESENT);
+    CompletableFuture<Database.Saved> result =
+        gateway.start(
+            new Mutation.Insert(LoneGateway.keys(ROWS), true),
+            false,
+            new Caller(Tenure.FIRST, presence::get));
+    answer(gateway.sent.remove());
+    presence.set(Caller.Presence.GONE);
+    gateway.changeRoster();
+    answerAll();
+    assertThat(result.resultNow().rowCount()).isEqualTo(ROWS);
+  }
+
+  private void answerAll() {
+    while (!gateway.sent.isEmpty()) {
+      answer(gateway.sent.remove());
+    }
+  }
+
+  private void answer(Message message) {
+    switch (message) {
+      case Message.Try trial -> {
+        int rows = LoneGateway.pieceIn(trial.command()).mutation().rows().size();
+        int passed = (int) Math.min(rows, Outcome.Passed.BYTES_MAX / Math.max(1, rowBytes));
+        reply(trial.ticket(), new Outcome.Passed(passed, passed * rowBytes));
+      }
+      case Message.Offer offer when rowBytes > offer.rowBytesMax() ->
+          reply(offer.ticket(), new Outcome.Postponed());
+      case Message.Offer offer -> answer(offer.append());
+      default -> {
+        Command command = Command.decode(((Message.Append) message).command().array());
+        if (command instanceof Command.Refusal refusal) {
+          reply(refusal.ticket(), new Outcome.Rejected(refusal.error()));
+        } else if (command instanceof Command.Write piece) {
+          logged.add(piece.mutation().rows().size());
+          reply(
+              piece.ticket(),
+              new Outcome.Applied(1, piece.to(), Optional.empty(), Optional.empty()));
+        }
+      }
+    }
+  }
+
+  private void reply(long ticket, Outcome outcome) {
+    gateway.writes.written(new Message.Written(ticket, outcome));
+  }
+}

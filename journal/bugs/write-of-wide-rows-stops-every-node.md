@@ -1,0 +1,18 @@
+# An `UPDATE`, `DELETE` or expiry of wide rows stops every node, at each start
+
+**Found by** an independent tester (a model) of the write path, and another under stress.
+
+**How it showed.** `UPDATE` or `TRUNCATE` of 400 MB of wide rows, or a short retention, ended nodes of 256 MB with `OutOfMemoryError`. Each replay did the same.
+
+**Cause.** Pieces were cut by the client's bytes, which are only keys. Lookups and sweeps went by counts of rows.
+
+**Fix.** A trial reads stored rows up to 2 MiB, and says how many keys that was. The gateway cuts the pieces there, and counts their weight in its budget. Lookups slice by the lengths of blocks, and sweeps by the mean width of rows.
+
+Plain puts have no trial, and must not get slower. So each carries a bound of 1 kB plus eight times its own rows, and the owner sends it back to be weighed if it knows of wider ones.
+Cutting a piece as it is applied was no option, since the halves of a split would stop elsewhere.
+
+**Open.** After a restart an owner knows only the mean width of its stored rows, and during a failover nothing. So puts or deletes from the Java client, HTTP or Kafka that pick many rare wide rows can still go unweighed.
+
+**Test.** `WeighingTest`, `WritesTest.piecesAreCutByTheStoredRowsThatTheyChange` and `SweepTest.aSliceOfWideRowsHasFewOfThem`.
+
+**Cost.** A round trip and a second lookup for each `UPDATE`, `DELETE` and upsert, and for narrow puts into a table that has a wide row. New messages.
