@@ -18,9 +18,11 @@ import java.util.OptionalLong;
  *
  * @param forks where each history after the first left the one before
  * @param pendingSince the roster that gave up a holder, if its fork is yet to be found
+ * @param lastOfFormat4 the last roster under which format 4 wrote the logs, whose commands look
+ *     like later ones. It is 0 unless the cluster has come straight from that format
  */
-public record Histories(List<Fork> forks, OptionalLong pendingSince) {
-  public static final Histories FIRST = new Histories(List.of(), OptionalLong.empty());
+public record Histories(List<Fork> forks, OptionalLong pendingSince, long lastOfFormat4) {
+  public static final Histories FIRST = new Histories(List.of(), OptionalLong.empty(), 0);
 
   /**
    * Where two histories part.
@@ -54,11 +56,11 @@ public record Histories(List<Fork> forks, OptionalLong pendingSince) {
   }
 
   Histories beginIn(long roster) {
-    return new Histories(forks, OptionalLong.of(roster));
+    return new Histories(forks, OptionalLong.of(roster), lastOfFormat4);
   }
 
   Histories forkAfter(long commonEpoch) {
     Fork fork = new Fork(pendingSince.orElseThrow(), commonEpoch);
-    return new Histories(Lists.concat(forks, List.of(fork)), OptionalLong.empty());
+    return new Histories(Lists.concat(forks, List.of(fork)), OptionalLong.empty(), lastOfFormat4);
   }
 }

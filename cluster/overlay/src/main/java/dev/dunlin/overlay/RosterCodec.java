@@ -36,6 +36,7 @@ public final class RosterCodec {
             roster.histories().forks(),
             (fork, to) -> to.writeLong(fork.roster()).writeLong(fork.commonEpoch()))
         .writeLong(roster.histories().pendingSince().orElse(0))
+        .writeLong(roster.histories().lastOfFormat4())
         .writeLong(roster.routing())
         .writeLong(roster.descent().since())
         .writeList(
@@ -50,9 +51,11 @@ public final class RosterCodec {
       throw new MalformedException("a roster has the unknown format version " + version);
     }
     boolean isReleased = version == RELEASED_VERSION;
+    long cluster = in.readLong();
+    long number = in.readLong();
     return new Roster(
-        in.readLong(),
-        in.readLong(),
+        cluster,
+        number,
         in.readList(each -> readMember(each, isReleased)),
         in.readList(each -> readShard(each, isReleased)),
         in.readInt(),
@@ -60,7 +63,9 @@ public final class RosterCodec {
         in.readInt(),
         new Places(in.readInts(), readNodes(in)),
         in.readInt(),
-        isReleased ? Histories.FIRST : readHistories(in),
+        isReleased
+            ? new Histories(List.of(), OptionalLong.empty(), number)
+            : readHistories(in, version),
         isReleased ? 0 : in.readLong(),
         version == FORMAT_VERSION ? readDescent(in) : Descent.NONE);
   }
@@ -72,12 +77,14 @@ public final class RosterCodec {
             each -> new Descent.Revival(each.readLong(), each.readLong(), each.readBoolean())));
   }
 
-  private static Histories readHistories(WireReader in) {
+  private static Histories readHistories(WireReader in, int version) {
     List<Histories.Fork> forks =
         in.readList(each -> new Histories.Fork(each.readLong(), each.readLong()));
     long pendingSince = in.readLong();
     return new Histories(
-        forks, pendingSince == 0 ? OptionalLong.empty() : OptionalLong.of(pendingSince));
+        forks,
+        pendingSince == 0 ? OptionalLong.empty() : OptionalLong.of(pendingSince),
+        version == FORMAT_5_VERSION ? 0 : in.readLong());
   }
 
   private static void writeMember(Member member, WireWriter out) {

@@ -119,7 +119,11 @@ final class Replay {
       Rules rules = ledger.rulesAt(epoch).orElseThrow();
       switch (entry) {
         case Entry.Input input -> {
-          resident.take(input.payload(), rules, epoch < handshake.openEpoch(id));
+          boolean isOfFormat4 = input.stamp() <= ring.roster().histories().lastOfFormat4();
+          resident.take(
+              isOfFormat4 ? Command.asOfFormat4(input.payload()) : input.payload(),
+              rules,
+              epoch < handshake.openEpoch(id));
           if (!Command.isCut(input.payload())) {
             pace.tookInput();
           }

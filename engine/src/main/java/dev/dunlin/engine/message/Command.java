@@ -10,6 +10,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Level;
@@ -45,6 +46,9 @@ public sealed interface Command {
   byte PREPARE = 42;
   byte DECIDE = 43;
   byte UPGRADE = 60;
+
+  /** Never logged. A replay gives it to the writes that format 4 logged. */
+  byte FORMAT_4_WRITE = 61;
 
   /** A command that settles one piece of a write, unless an earlier one has. Its shard answers. */
   sealed interface OfPiece extends Command {
@@ -278,13 +282,28 @@ public sealed interface Command {
 
   static boolean isOfPiece(byte[] encoded) {
     return switch (encoded[0]) {
-      case WRITE, REFUSAL, REGISTER, CLAIM, PREPARE -> true;
+      case WRITE, FORMAT_4_WRITE, REFUSAL, REGISTER, CLAIM, PREPARE -> true;
       default -> false;
     };
   }
 
   static boolean isPrepare(byte[] encoded) {
     return encoded[0] == PREPARE;
+  }
+
+  /** A command that format 4 has logged, such that {@link #meaningOf} can tell. */
+  static byte[] asOfFormat4(byte[] encoded) {
+    byte[] marked = encoded.clone();
+    marked[0] = encoded[0] == WRITE ? FORMAT_4_WRITE : encoded[0];
+    return marked;
+  }
+
+  /** What the functions in a write meant when it was logged, at that level. */
+  static Meaning meaningOf(byte[] encoded, Level level) {
+    return switch (level) {
+      case V5 -> encoded[0] == FORMAT_4_WRITE ? Meaning.FORMAT_4 : Meaning.FORMAT_5;
+      case V6 -> Meaning.NEWEST;
+    };
   }
 
   static boolean isTick(byte[] encoded) {
@@ -385,7 +404,7 @@ public sealed interface Command {
   private static Command read(WireReader in) {
     byte tag = in.readByte();
     return switch (tag) {
-      case WRITE ->
+      case WRITE, FORMAT_4_WRITE ->
           new Write(
               new NodeId(in.readInt()),
               in.readLong(),

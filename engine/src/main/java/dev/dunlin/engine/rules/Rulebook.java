@@ -13,6 +13,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.OldChecks;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
@@ -168,6 +169,12 @@ public final class Rulebook {
   private void upgrade(Level level, long version) {
     if (!catalog.level().isAtLeast(level)) {
       catalog = viewChanges.distrustAll(catalog, version).with(level);
+      for (Relation relation : catalog.relations()) {
+        if (relation instanceof Relation.Table table
+            && !OldChecks.keptWorking(table).equals(table)) {
+          catalog = catalog.altered(OldChecks.keptWorking(table), version);
+        }
+      }
       recapped = version;
     }
   }

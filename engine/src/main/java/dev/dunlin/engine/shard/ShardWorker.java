@@ -248,14 +248,16 @@ public final class ShardWorker {
       }
       // A half cannot speak for the whole. Its gateway will ask each half again.
       boolean isAwaited = !replayed && write.shard().equals(shard.id());
-      tables.take(
-          write,
-          epoch,
-          rules.catalog(),
-          isAwaited
-              ? Optional.of(
-                  outcome -> reply(write.gateway(), new Message.Written(write.ticket(), outcome)))
-              : Optional.empty());
+      Command.meaningOf(command, rules.catalog().level())
+          .run(() ->
+              tables.take(
+                  write,
+                  epoch,
+                  rules.catalog(),
+                  isAwaited
+                      ? Optional.of(outcome ->
+                          reply(write.gateway(), new Message.Written(write.ticket(), outcome)))
+                      : Optional.empty()));
     });
   }
 

@@ -1,27 +1,17 @@
 package dev.dunlin.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static dev.dunlin.node.ReleasedFolders.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.StringJoiner;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,19 +24,14 @@ final class ReleasedFormatTest {
   /** A folder names its node's address. */
   private static final List<Address> ADDRESSES = Address.loopbackRange(14_441, 3);
 
-  /** Lets test runs on one machine take turns at those ports. */
-  private static final Path PORTS_LOCK =
-      Path.of(System.getProperty("java.io.tmpdir"), "dunlin-format-4.lock");
-
   private static final long LAST_VERSION_READ = 190;
 
   @TempDir Path directory;
 
   @Test
   void format4OpensWholeAndCarriesOn() throws IOException, SQLException {
-    unzip("folders.zip");
-    try (FileChannel ports = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
-        FileLock _ = ports.lock();
+    ReleasedFolders.unzip("format-4/folders.zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("format-4");
         TestCluster cluster = TestCluster.open(directory, ADDRESSES)) {
       try (Connection connection = cluster.connect(0);
           Statement sql = connection.createStatement()) {
@@ -68,19 +53,15 @@ final class ReleasedFormatTest {
   }
 
   private static void checkReleasedAnswers(Statement sql) throws IOException, SQLException {
-    String answers;
-    try (InputStream in = resource("answers.txt")) {
-      answers = new String(in.readAllBytes(), UTF_8);
-    }
-    for (String section : answers.substring("# ".length()).split("\n# ", -1)) {
-      List<String> lines = section.lines().toList();
-      if (lines.getFirst().endsWith("dunlin.query_versions")) {
-        checkEachViewHasOneMoreVersion(sql, lines.subList(1, lines.size()));
-        continue;
+    Map<String, List<String>> answers = ReleasedFolders.answers("format-4/answers.txt");
+    for (String query : answers.keySet()) {
+      if (query.endsWith("dunlin.query_versions")) {
+        checkEachViewHasOneMoreVersion(sql, answers.get(query));
+      } else {
+        assertThat(rows(sql, query))
+            .as(query)
+            .containsExactlyInAnyOrderElementsOf(answers.get(query));
       }
-      assertThat(rows(sql, lines.getFirst()))
-          .as(lines.getFirst())
-          .containsExactlyInAnyOrderElementsOf(lines.subList(1, lines.size()));
     }
     assertThat(Long.parseLong(rows(sql, "SELECT max(_version) FROM late").getFirst()))
         .isGreaterThanOrEqualTo(LAST_VERSION_READ);
@@ -156,37 +137,5 @@ final class ReleasedFormatTest {
           .as(view)
           .containsExactlyInAnyOrderElementsOf(rows(sql, query));
     }
-  }
-
-  /** Each row as {@code psql -At} prints it. */
-  private static List<String> rows(Statement sql, String query) throws SQLException {
-    List<String> rows = new ArrayList<>();
-    try (ResultSet result = sql.executeQuery(query)) {
-      while (result.next()) {
-        StringJoiner row = new StringJoiner("|");
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-          row.add(Objects.toString(result.getString(column), ""));
-        }
-        rows.add(row.toString());
-      }
-    }
-    return rows;
-  }
-
-  private void unzip(String name) throws IOException {
-    try (ZipInputStream zip = new ZipInputStream(resource(name))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        Path path = directory.resolve(entry.getName());
-        if (entry.isDirectory()) {
-          Files.createDirectories(path);
-        } else {
-          Files.copy(zip, path);
-        }
-      }
-    }
-  }
-
-  private static InputStream resource(String name) {
-    return ReleasedFormatTest.class.getResourceAsStream("format-4/" + name);
   }
 }

@@ -284,3 +284,6 @@ SELECT n = r, n IN (0, r), n NOT IN (r, 1), r IN (0.1, 0.2), r IN (n, 0.1) FROM 
 SELECT r = ANY (ARRAY[0.1, 0.2]), r = ANY ('{0.1, 0.2}'), n = ANY (ARRAY[r, 0]), r <> ALL (ARRAY[0.1::real, 0.2]) FROM (VALUES (1234567.89, 1234567.9::real), (5, 0.1)) v (n, r)
 SELECT -(9223372036854775808) / 3, -(-2147483648), - -2147483648, -(-(1)), -(2147483648) / 7
 SELECT E'Kyoto\u3000' = ANY (E'{Kyoto\u3000}'), 'a' = ANY (E'{\u001Ca}'), 'a' = ANY (E' { a\t} ')
+SELECT E'a\013b' ~ '\s', E'\013' ~ '\S', E'\013' ~ '[x\s]', E'\013' ~* '[x\S]', E'\013' ~ '[^\s]', regexp_replace(E'a\013b', '\S+', 'x') = E'x\013b', substring('a b' FROM '(\S+)\s')
+SELECT to_date('2027x11-05', E'YYYY"\U0001F600"MM-DD'), to_date(E'2027\U0001F60011-05', 'YYYY"x"MM-DD')
+SELECT '[1, 2]'::jsonb #>> '{" 1"}', '[1, 2]'::jsonb #>> '{"1 "}'

@@ -86,7 +86,7 @@ class EventTimeZonesTest {
       }
     }
     copy("t (id)", "16\n");
-    assertThat(post("{\"id\": 17}")).isEqualTo(200);
+    assertThat(post("{\"id\": 17}", "")).isEqualTo(200);
     assertThat(number(db, NEAR_NOW)).isEqualTo(17);
   }
 
@@ -100,7 +100,7 @@ class EventTimeZonesTest {
         .isEqualTo("22023");
     assertThat(stateOf(db, "UPDATE t SET at = '2099-01-01 00:00Z'")).isEqualTo("22023");
     assertThat(error(() -> copy("t", "1\t" + west + "\n")).getSQLState()).isEqualTo("22023");
-    assertThat(post("{\"id\": 1, \"at\": \"" + west + "\"}")).isEqualTo(422);
+    assertThat(post("{\"id\": 1, \"at\": \"" + west + "\"}", "")).isEqualTo(422);
     try (PreparedStatement insert = db.prepareStatement("INSERT INTO t VALUES (1, ?)")) {
       Timestamp now = Timestamp.from(Instant.now());
       insert.setTimestamp(1, now, Calendar.getInstance(TimeZone.getTimeZone("UTC")));
@@ -113,15 +113,22 @@ class EventTimeZonesTest {
     assertThat(rows(db, "TABLE t")).containsExactly("1|2099-01-01 00:00:00");
   }
 
+  @Test
+  void anOldRowThatLeavesOutAColumnIsABadRow() throws Exception {
+    run(db, "ALTER TABLE t ADD COLUMN note TEXT");
+    run(db, "INSERT INTO t VALUES (1)");
+    assertThat(post("{\"id\": 2, \"at\": \"2001-01-01\"}", "?partial=merge")).isEqualTo(400);
+  }
+
   private void copy(String target, String lines) throws SQLException, IOException {
     db.unwrap(PGConnection.class)
         .getCopyAPI()
         .copyIn("COPY " + target + " FROM STDIN", new StringReader(lines));
   }
 
-  private static int post(String line) throws IOException, InterruptedException {
+  private static int post(String line, String options) throws IOException, InterruptedException {
     try (HttpClient client = HttpClient.newHttpClient()) {
-      URI uri = URI.create("http://127.0.0.1:" + CLUSTER.port(0) + "/v1/tables/t/rows");
+      URI uri = URI.create("http://127.0.0.1:" + CLUSTER.port(0) + "/v1/tables/t/rows" + options);
       return client
           .send(
               HttpRequest.newBuilder(uri)

@@ -50,6 +50,7 @@ extract(timezone FROM z), extract(timezone_hour FROM z), extract(timezone_minute
 to_char(z, 'YYYY-MM-DD HH24:MI'), concat(z, '!'), 'at ' || z, date(z), z AT TIME ZONE 'Asia/Tokyo', w AT TIME ZONE 'UTC'
 date_bin('1 day', z, '1700-01-01'), z > '2026-11-01 01:00', timestamp '2026-07-01' = timestamptz '2026-07-01'
 (SELECT count(*) FROM times other WHERE other.w = times.z), w IN (SELECT z FROM times)
+timestamptz '2026-03-08 03:15' < ANY (SELECT w FROM (VALUES (timestamp '2026-03-08 02:30'), ('2026-03-08 03:00')) v (w))
 age(z, timestamptz '2026-03-01 12:00'), make_timestamptz(2026, 11, 1, 1, 30, 0), to_timestamp(t, 'YYYY-MM-DD HH24:MI'), format('%s', z)
 count(*) OVER (ORDER BY z RANGE '1 day' PRECEDING), count(*) OVER (ORDER BY z DESC RANGE BETWEEN '1 month' PRECEDING AND '25 hours' FOLLOWING)
 (SELECT count(*) FROM times other WHERE other.z BETWEEN times.z - interval '1 day' AND times.z + interval '1 month')

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Views of windows, as corrections move rows and as errors come and go. */
 @Timeout(120)
@@ -51,6 +53,37 @@ class WindowsTest {
     run(db, "UPDATE t SET at = '2026-03-09 03:59Z' WHERE at = '2026-11-02 04:00Z'");
 
     assertThat(rows(db, odd)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/Berlin, 1 day, 150 minutes",
+    "America/New_York, 45 minutes, 0",
+    "America/New_York, 90 minutes, 0",
+    "America/Santiago, 40 minutes, 0",
+    "Australia/Lord_Howe, 1 hour, 0"
+  })
+  void windowsTileTheTimeWhenTheClocksChange(String zone, String size, String offset)
+      throws SQLException {
+    run(db, "SET TIME ZONE '" + zone + "'");
+    run(
+        db,
+        "INSERT INTO t (id, at) SELECT i, TIMESTAMPTZ '2026-03-01 00:00Z' + i * INTERVAL '10 minutes' FROM generate_series(0, 36000) i");
+    String windows = "TUMBLE(t, at, '%s', INTERVAL '%s')".formatted(size, offset);
+    assertThat(
+            rows(db, "SELECT at FROM " + windows + " WHERE at < window_start OR at >= window_end"))
+        .isEmpty();
+    assertThat(
+            rows(
+                db,
+                """
+                SELECT * FROM (
+                  SELECT window_start, lag(window_end) OVER (ORDER BY window_start) AS last_end
+                  FROM %s GROUP BY window_start, window_end) w
+                WHERE window_start <> last_end\
+                """
+                    .formatted(windows)))
+        .isEmpty();
   }
 
   @Test

@@ -28,6 +28,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Runs the statements in a request's body. */
 final class SqlEndpoint {
+  /** A number with more has an exponent, since the parser takes no longer one. */
+  private static final int PLAIN_DECIMALS_MAX = 1000;
+
   private record Call(List<Command> commands, List<JsonNode> parameters) {}
 
   /** With these, a number keeps the digits that it was written with. */
@@ -83,6 +86,9 @@ final class SqlEndpoint {
     List<Expr.Literal> values = new ArrayList<>();
     for (Type type : types) {
       try {
+        if (call.parameters().get(values.size()).isString()) {
+          prepared.checkText(values.size(), call.parameters().get(values.size()).stringValue());
+        }
         values.add(
             new Expr.Literal(
                 type, cell(type, call.parameters().get(values.size()), session.zone())));
@@ -117,6 +123,11 @@ final class SqlEndpoint {
   }
 
   private static String scalar(JsonNode value) {
+    if (value.isBigDecimal()
+        && value.decimalValue().scale() >= 0
+        && value.decimalValue().scale() <= PLAIN_DECIMALS_MAX) {
+      return value.decimalValue().toPlainString();
+    }
     return value.isString() ? value.stringValue() : value.toString();
   }
 

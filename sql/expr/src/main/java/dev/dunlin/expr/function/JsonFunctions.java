@@ -9,6 +9,8 @@ import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Json;
+import dev.dunlin.expr.value.Meaning;
+import dev.dunlin.expr.value.Texts;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,11 +86,15 @@ final class JsonFunctions {
         return null;
       }
       value =
-          value instanceof Json.Items && step.matches("[-+]?[0-9]{1,10}")
-              ? value.item(Long.parseLong(step))
+          value instanceof Json.Items && isIndex(step)
+              ? value.item(Long.parseLong(Texts.trimSpace(step)))
               : value.member(step);
     }
     return value;
+  }
+
+  private static boolean isIndex(String step) {
+    return step.matches(Meaning.FORMAT_5.applies() ? "[-+]?[0-9]{1,10}" : "\\s*[-+]?[0-9]{1,10}");
   }
 
   private static String concatenate(Arguments row) {

@@ -18,7 +18,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE and regular expressions. A constant pattern is compiled once. */
-final class PatternFunctions {
+public final class PatternFunctions {
+  /** Ends the names under which two functions do what they did in format 4. */
+  private static final String ANY_GROUPS = "_of_any_groups";
+
   private static final String BACKSLASH = "\\";
 
   /** Makes a test from the arguments after the text: a pattern, and perhaps an escape. */
@@ -43,12 +46,32 @@ final class PatternFunctions {
     matching(table.define("~", TEXT, TEXT), (pattern, _) -> RegexPattern.compile(pattern, false));
     matching(table.define("~*", TEXT, TEXT), (pattern, _) -> RegexPattern.compile(pattern, true));
     finding(table.define("substring", TEXT, TEXT), (regex, row) -> regex.firstGroup(row.text(0)));
+    finding(
+        table.define("substring" + ANY_GROUPS, TEXT, TEXT),
+        (regex, row) -> regex.readingAnyGroups().firstGroup(row.text(0)));
     finding(table.define("regexp_substr", TEXT, TEXT), (regex, row) -> regex.part(row.text(0), 0));
     for (Type[] parameters : new Type[][] {{TEXT, TEXT, TEXT}, {TEXT, TEXT, TEXT, TEXT}}) {
       finding(
           table.define("regexp_replace", parameters),
           (regex, row) -> regex.replace(row.text(0), row.text(2)));
+      finding(
+          table.define("regexp_replace" + ANY_GROUPS, parameters),
+          (regex, row) -> regex.readingAnyGroups().replace(row.text(0), row.text(2)));
     }
+  }
+
+  /** A stored expression, in which no constant pattern is refused for its groups. */
+  public static Expr readingAnyGroups(Expr stored) {
+    if (!(stored instanceof Expr.Call(String function, List<Expr> arguments, Type type))) {
+      return stored;
+    }
+    Regex regex =
+        List.of("substring", "regexp_replace").contains(function) ? constantRegex(arguments) : null;
+    boolean isRefused = regex != null && !regex.hasSureGroups();
+    return new Expr.Call(
+        isRefused ? function + ANY_GROUPS : function,
+        arguments.stream().map(PatternFunctions::readingAnyGroups).toList(),
+        type);
   }
 
   /** For a function of a text and a pattern, whose fourth argument, if it has one, is the flags. */

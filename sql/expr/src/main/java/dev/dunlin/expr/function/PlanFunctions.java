@@ -37,6 +37,9 @@ public final class PlanFunctions {
   /** When a zone's clocks first show a time. */
   public static final String FIRST_READING = "first_reading";
 
+  /** For a zone and an instant: the highest time that the zone's clocks have shown by then. */
+  public static final String HIGHEST_READING = "highest_reading";
+
   /** For a cell, a width and an origin: the number of the bucket of that width that holds it. */
   public static final String BUCKET = "bucket_number";
 
@@ -77,6 +80,9 @@ public final class PlanFunctions {
     table
         .define(FIRST_READING, TEXT, TIMESTAMP)
         .returns(TIMESTAMPTZ, row -> Zones.firstInstant(Zones.named(row.text(0)), row.whole(1)));
+    table
+        .define(HIGHEST_READING, TEXT, TIMESTAMPTZ)
+        .returns(TIMESTAMP, row -> Zones.highestLocal(Zones.named(row.text(0)), row.whole(1)));
     table
         .define(SORT_TEXT, UNKNOWN, Type.BOOLEAN, Type.BOOLEAN)
         .compilesTo(

@@ -22,7 +22,7 @@ public final class FloatText {
   public static double parse(Type type, String input) {
     String text = Texts.trimSpace(input);
     if (!DecimalText.NUMBER.matcher(text).matches()) {
-      if (text.matches("(?i)[+-]?nan")) {
+      if (text.matches(Meaning.FORMAT_4.applies() ? "(?i)nan" : "(?i)[+-]?nan")) {
         return Double.NaN;
       }
       if (!DecimalText.NOT_FINITE.matcher(text).matches()) {

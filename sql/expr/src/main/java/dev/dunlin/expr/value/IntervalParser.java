@@ -104,8 +104,12 @@ public final class IntervalParser {
     add(DateField.MINUTE, sign * below(60, part.group("minutes")), 0);
     if (part.group("seconds") != null) {
       add(DateField.SECOND, sign * below(61, part.group("seconds")), 0);
-      // Unlike a quantity's fraction, a clock's rounds a half to the even microsecond.
-      add(0, 0, sign * Floats.toLong(fraction(part.group("subsecond")) * Timestamps.SECOND));
+      if (Meaning.FORMAT_4.applies()) {
+        add(DateField.SECOND, 0, sign * fraction(part.group("subsecond")));
+      } else {
+        // Unlike a quantity's fraction, a clock's rounds a half to the even microsecond.
+        add(0, 0, sign * Floats.toLong(fraction(part.group("subsecond")) * Timestamps.SECOND));
+      }
     }
   }
 

@@ -12,10 +12,27 @@ public final class Regex {
   private final boolean hasSureGroups;
 
   Regex(Pattern pattern, boolean lowered, boolean everyMatch) {
+    this(
+        pattern,
+        lowered,
+        everyMatch,
+        pattern.groupCount() == 0 || RegexGroups.areAsInPostgres(pattern.pattern()));
+  }
+
+  private Regex(Pattern pattern, boolean lowered, boolean everyMatch, boolean hasSureGroups) {
     this.pattern = pattern;
     this.lowered = lowered;
     this.everyMatch = everyMatch;
-    hasSureGroups = pattern.groupCount() == 0 || RegexGroups.areAsInPostgres(pattern.pattern());
+    this.hasSureGroups = hasSureGroups;
+  }
+
+  public boolean hasSureGroups() {
+    return hasSureGroups;
+  }
+
+  /** One that reads its groups as RE2 divides the match, where PostgreSQL might do otherwise. */
+  public Regex readingAnyGroups() {
+    return new Regex(pattern, lowered, everyMatch, true);
   }
 
   boolean isIn(String text) {
@@ -70,7 +87,7 @@ public final class Regex {
   }
 
   private @Nullable String group(Matcher match, String text, int group) {
-    if (group > 0 && !hasSureGroups) {
+    if (group > 0 && !hasSureGroups && !Meaning.FORMAT_4.applies()) {
       throw RegexPattern.unsupported("reading groups that could divide a match in several ways");
     }
     return group > pattern.groupCount() || match.start(group) < 0

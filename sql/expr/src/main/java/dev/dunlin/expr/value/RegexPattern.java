@@ -94,7 +94,7 @@ public final class RegexPattern {
           "*+?".indexOf(source.charAt(at)) >= 0
               || COUNT.matcher(source).region(at, source.length()).lookingAt();
       switch (source.charAt(at)) {
-        case '\\' -> escape();
+        case '\\' -> escape(false);
         case '[' -> bracket();
         case '(' -> open(start);
         case ')' -> {
@@ -167,7 +167,7 @@ public final class RegexPattern {
       } else if (source.startsWith("[:", at) && source.indexOf(":]", at) > at) {
         copy(source.indexOf(":]", at) + 2 - at);
       } else if (source.charAt(at) == '\\') {
-        escape();
+        escape(true);
       } else {
         translated.append(source.charAt(at) == '^' ? "\\" : "");
         copy(1);
@@ -184,13 +184,19 @@ public final class RegexPattern {
     }
   }
 
-  private void escape() {
+  private void escape(boolean isInBracket) {
     char letter = at + 1 < source.length() ? source.charAt(at + 1) : '\\';
     String renamed =
         switch (letter) {
           case 'y' -> "\\b";
           case 'Y' -> "\\B";
           case 'Z' -> "\\z";
+          // RE2's \s leaves out the vertical tab.
+          case 's', 'S' ->
+              Meaning.FORMAT_5.applies()
+                  ? ""
+                  : (isInBracket ? "%s" : "[%s]")
+                      .formatted(letter == 's' ? "[:space:]" : "[:^space:]");
           default -> "";
         };
     if (!renamed.isEmpty()) {

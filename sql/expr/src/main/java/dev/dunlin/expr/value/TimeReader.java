@@ -51,9 +51,19 @@ public final class TimeReader {
     return reader.time();
   }
 
+  /** Skips as many characters as a quoted part of the pattern has, whatever they are. */
+  private void skip(String quoted) {
+    if (Meaning.FORMAT_5.applies()) {
+      at = Math.min(text.length(), at + quoted.length());
+      return;
+    }
+    int left = text.codePointCount(at, text.length());
+    at = text.offsetByCodePoints(at, Math.min(left, quoted.codePointCount(0, quoted.length())));
+  }
+
   private void take(Matcher part, boolean runsOn) {
     if (part.group("quoted") != null) {
-      at = Math.min(text.length(), at + part.group("quoted").length());
+      skip(part.group("quoted"));
       return;
     }
     while (at < text.length() && Texts.isSpace(text.charAt(at))) {
@@ -107,6 +117,10 @@ public final class TimeReader {
 
   /** A field may be given twice only with one value. As in PostgreSQL, zero counts as not given. */
   private int agreed(String field, int value) {
+    if (Meaning.FORMAT_4.applies()) {
+      given.merge(field, value, Integer::sum);
+      return value;
+    }
     Integer before = given.put(field, value);
     if (before != null && before != 0 && before != value) {
       throw new SqlException(

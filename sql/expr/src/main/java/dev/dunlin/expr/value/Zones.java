@@ -7,11 +7,13 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Time zones by name. Their rules are those of the Java runtime, never the machine's own zone. */
@@ -31,6 +33,8 @@ public final class Zones {
   private static final String REGION_PREFIX = "posix/";
 
   private static final Map<String, String> IDS = ids();
+
+  private static final Map<String, String> FORMAT_4_IDS = Map.of("msk", "+03:00", "sgt", "+08:00");
 
   private Zones() {}
 
@@ -64,7 +68,10 @@ public final class Zones {
 
   public static @Nullable ZoneId find(String name) {
     String lower = Texts.lower(name);
-    String id = IDS.get(lower);
+    String id =
+        FORMAT_4_IDS.containsKey(lower) && Meaning.FORMAT_4.applies()
+            ? FORMAT_4_IDS.get(lower)
+            : IDS.get(lower);
     if (id != null) {
       return ZoneId.of(id);
     }
@@ -125,8 +132,31 @@ public final class Zones {
     return Timestamps.checked(micros - offset.getTotalSeconds() * Timestamps.SECOND);
   }
 
-  /** As {@link #toInstant}, but of a time that the clocks repeat, the earlier reading. */
+  /** The highest time that the zone's clocks have shown by an instant. */
+  public static long highestLocal(ZoneId zone, long micros) {
+    long local = toLocal(zone, micros);
+    ZoneOffsetTransition change = zone.getRules().getTransition(local(local));
+    return change != null && micros >= change.toEpochSecond() * Timestamps.SECOND
+        ? change.getDateTimeBefore().toEpochSecond(ZoneOffset.UTC) * Timestamps.SECOND - 1
+        : local;
+  }
+
+  /** Whether a length divides every change of the zone's clocks in this century. */
+  public static boolean movesInStepsOf(ZoneId zone, long micros) {
+    ZoneRules rules = zone.getRules();
+    return Stream.concat(
+            rules.getTransitions().stream(),
+            rules.getTransitionRules().stream().map(yearly -> yearly.createTransition(2100)))
+        .filter(change -> change.getDateTimeAfter().getYear() >= 2000)
+        .allMatch(change -> change.getDuration().toSeconds() * Timestamps.SECOND % micros == 0);
+  }
+
+  /** When the zone's clocks first reach a time, which they may skip or repeat. */
   public static long firstInstant(ZoneId zone, long micros) {
+    ZoneOffsetTransition change = zone.getRules().getTransition(local(micros));
+    if (change != null && change.isGap()) {
+      return change.toEpochSecond() * Timestamps.SECOND;
+    }
     ZoneOffset offset = zone.getRules().getOffset(local(micros));
     return Timestamps.checked(micros - offset.getTotalSeconds() * Timestamps.SECOND);
   }

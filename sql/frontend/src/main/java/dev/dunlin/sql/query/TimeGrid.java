@@ -12,6 +12,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.Intervals;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.expr.value.Zones;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Limits;
@@ -23,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Windows of one size that start one slide apart on the clocks of a zone. If the slide divides an
- * hour, the size is time that passes, so an hour that the clocks repeat has windows of its own.
- * Otherwise both bounds are readings of the clocks, so a day may have 23 or 25 hours.
+ * hour and the zone's changes of the clocks, the size is time that passes, so an hour that the
+ * clocks repeat has windows of its own. Otherwise both bounds are readings of the clocks, so a day
+ * may have 23 or 25 hours.
  *
  * @param zone null for UTC, or for times that have no zone
  */
@@ -87,12 +89,18 @@ record TimeGrid(Interval slide, Interval size, Interval offset, @Nullable String
   }
 
   private boolean isEven() {
-    return slide.months() == 0 && Timestamps.HOUR % length(slide) == 0;
+    return slide.months() == 0
+        && Timestamps.HOUR % length(slide) == 0
+        && (zone == null || Zones.movesInStepsOf(Zones.named(zone), length(slide)));
   }
 
   /** The last multiple of a stride at or before a time. It is an instant if the grid is even. */
   private Expr floor(Expr time, long stride) {
-    Expr local = zone == null ? time : apply("timezone", zoneName(), time);
+    // While the clocks repeat an hour, a bound within it has passed already.
+    Expr local =
+        zone == null
+            ? time
+            : apply(isEven() ? "timezone" : PlanFunctions.HIGHEST_READING, zoneName(), time);
     if (slide.months() != 0) {
       return floorOfMonths(apply("date_trunc", text("month"), local), stride);
     }

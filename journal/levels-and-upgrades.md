@@ -1,0 +1,16 @@
+# Levels and upgrades
+
+A start runs old commands and definitions through today's code. So every fix to the catalog's rules, to the planner or to a function could change what an old folder holds.
+The log now says which release's rules govern each epoch. [The formats](../docs/formats.md#levels) have the design. These options were weighed by reading, and only the last of each was built.
+
+| question | option | why not |
+|---|---|---|
+| how a replay knows its rules | the folder's version | The first start rewrites it, and a node that joins has none. Two replays of one log would differ |
+| | **a logged notice** | It costs a new cluster one more epoch before its first client |
+| which old views are built again | those whose plan has changed | A split or a move could damage any view with kept rows, and left no mark |
+| | all, while the old state serves reads and gives subscribers a difference | Those reads may be wrong, and misread state stopped nodes |
+| | **all, with no old state** | Reads wait for the build, and subscribers start again |
+| how old writes keep their results | a new name for each changed function | Formats 4 and 5 already share names, and casts have none |
+| | **a `Meaning` for the thread that replays** | It leaves a few old branches in the functions |
+| how the engine binds a text | it imports the binder | The engine knows no SQL, and the architecture's test holds that |
+| | **a service, `Rebinder`** | |

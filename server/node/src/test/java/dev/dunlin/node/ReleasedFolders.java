@@ -1,0 +1,83 @@
+package dev.dunlin.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+
+/** The folders that released builds have written, and what those builds answered. */
+final class ReleasedFolders {
+  private ReleasedFolders() {}
+
+  /** A folder names its node's address, so test runs on one machine take turns at the ports. */
+  static FileChannel lockPorts(String name) throws IOException {
+    FileChannel ports =
+        FileChannel.open(
+            Path.of(System.getProperty("java.io.tmpdir"), "dunlin-" + name + ".lock"),
+            CREATE,
+            WRITE);
+    var _ = ports.lock();
+    return ports;
+  }
+
+  static void unzip(String resource, Path directory) throws IOException {
+    try (ZipInputStream zip = new ZipInputStream(open(resource))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path path = directory.resolve(entry.getName());
+        if (entry.isDirectory()) {
+          Files.createDirectories(path);
+        } else {
+          Files.copy(zip, path);
+        }
+      }
+    }
+  }
+
+  /** The rows of each query. */
+  static Map<String, List<String>> answers(String resource) throws IOException {
+    Map<String, List<String>> answers = new LinkedHashMap<>();
+    try (InputStream in = open(resource)) {
+      String text = new String(in.readAllBytes(), UTF_8);
+      for (String section : text.substring("# ".length()).split("\n# ", -1)) {
+        List<String> lines = section.lines().toList();
+        answers.put(lines.getFirst(), lines.subList(1, lines.size()));
+      }
+    }
+    return answers;
+  }
+
+  /** Each row as {@code psql -At} prints it. */
+  static List<String> rows(Statement sql, String query) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (ResultSet result = sql.executeQuery(query)) {
+      while (result.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(Objects.toString(result.getString(column), ""));
+        }
+        rows.add(row.toString());
+      }
+    }
+    return rows;
+  }
+
+  private static InputStream open(String resource) {
+    return ReleasedFolders.class.getResourceAsStream(resource);
+  }
+}

@@ -1,0 +1,125 @@
+#!/usr/bin/python3
+"""Has the released builds write the folders that UpgradesTest opens. The folders must never change.
+
+usage: make.py LAUNCHER_OF_5bce8da LAUNCHER_OF_89464723 BROKERS
+
+The brokers must have the topics `in` and `out`. It needs psql.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+HERE = Path(__file__).parent
+PORT = 24441
+FOUNDERS = 3
+NODES = 4
+NO_CHECKPOINTS = ("--checkpoint-millis", "3600000")
+STILL_BUILDING = "CREATE MATERIALIZED VIEW building AS SELECT k, sum(id) FROM crowd GROUP BY 1"
+
+
+def psql(*statements, user="admin"):
+    command = ["psql", "-XqAt", "-v", "ON_ERROR_STOP=1", "-h", "127.0.0.1", "-p", str(PORT), "-U", user]
+    return command + [part for statement in statements for part in ("-c", statement)]
+
+
+def sql(*statements, user="admin", check=True):
+    result = subprocess.run(psql(*statements, user=user), capture_output=True, text=True)
+    if check and result.returncode:
+        sys.exit(f"{statements}: {result.stderr}")
+    return None if result.returncode else result.stdout
+
+
+def run_script(name):
+    lines = iter(line for line in (HERE / name).read_text().splitlines() if line and not line.startswith("--"))
+    for line in lines:
+        if line.startswith("SET "):
+            sql(line, next(lines))
+        elif line[0] not in "!?":
+            sql(line)
+        elif sql(line[1:], check=False) is not None and line[0] == "!":
+            sys.exit(f"{line} has succeeded")
+
+
+def wait_for(query):
+    deadline = time.monotonic() + 120
+    while sql(query, check=False) != "t\n":
+        if time.monotonic() > deadline:
+            sys.exit(f"never true: {query}")
+        time.sleep(0.2)
+
+
+class Cluster:
+    def __init__(self, folder):
+        self.folder = folder
+        self.processes = []
+
+    def start(self, launcher, count, *options):
+        founders = ",".join(f"127.0.0.1:{PORT + node}" for node in range(FOUNDERS))
+        environment = dict(os.environ, DUNLIN_JAVA_OPTIONS="-Xmx600m", DUNLIN_CACHE="off")
+        for node in range(len(self.processes), count):
+            command = [launcher, "node", "--dir", self.folder / f"node-{node}", "--cores", "1", "--join", founders]
+            command += ["--listen", f"127.0.0.1:{PORT + node}", "--shards-per-node", "3", *options]
+            self.processes.append(subprocess.Popen(command, env=environment, stderr=subprocess.DEVNULL))
+        wait_for(f"SELECT count(DISTINCT owner) = {count} FROM dunlin.shards")
+        wait_for("SELECT count(*) >= 0 FROM dunlin.queries")
+
+    def kill(self):
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        self.processes = []
+
+
+def make(name, releases, brokers):
+    """Each release is a launcher and its own script. The last one writes the tail of the logs."""
+    with tempfile.TemporaryDirectory() as scratch:
+        cluster = Cluster(Path(scratch))
+        try:
+            for launcher, script in releases:
+                if (cluster.folder / "node-0").exists():
+                    cluster.start(launcher, NODES)
+                else:
+                    fill(cluster, launcher, brokers)
+                run_script(script)
+                time.sleep(10)  # for two checkpoints
+                cluster.kill()
+            cluster.start(releases[-1][0], NODES, "--build-slices", "100000", *NO_CHECKPOINTS)
+            run_script("tail.sql")
+            sql("SET write_id = 'till:2'", "UPDATE accounts SET balance = balance - 1 WHERE id = 2", user="feed")
+            tables = sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename <> 'crowd'")
+            queries = [f"TABLE {table}" for table in sorted(tables.split())]
+            queries += ["SELECT count(*), sum(id) FROM crowd", "TABLE dunlin.grants", "SELECT name FROM dunlin.users"]
+            (HERE / f"{name}.txt").write_text("".join(f"# {query}\n{sql(query)}" for query in queries))
+            build = subprocess.Popen(psql(STILL_BUILDING), stderr=subprocess.DEVNULL)
+            wait_for("SELECT count(*) = 1 FROM dunlin.queries WHERE name = 'building' AND state = 'building'")
+        finally:
+            cluster.kill()
+        build.wait()
+        shutil.make_archive(HERE / name, "zip", scratch)
+
+
+def fill(cluster, launcher, brokers):
+    cluster.start(launcher, FOUNDERS)
+    run_script("checkpointed.sql")
+    sql("SET write_id = 'till:1'", "UPDATE accounts SET balance = balance - 10 WHERE id = 1", user="feed")
+    sql(f"CREATE SOURCE incoming INTO events WITH (brokers = '{brokers}', topic = 'in', format = 'json')")
+    sql(f"CREATE SINK outgoing FROM refunded WITH (brokers = '{brokers}', topic = 'out')")
+    shards = int(sql("SELECT count(*) FROM dunlin.shards"))
+    cluster.start(launcher, NODES)
+    wait_for(f"SELECT count(*) > {shards} FROM dunlin.shards")
+
+
+def main(launcher_4, launcher_5, brokers):
+    four, five = (launcher_4, "format-4.sql"), (launcher_5, "format-5.sql")
+    for name, releases in (("format-4", [four]), ("format-5", [five]), ("format-4-then-5", [four, five])):
+        if not (HERE / f"{name}.zip").exists():
+            make(name, releases, brokers)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
