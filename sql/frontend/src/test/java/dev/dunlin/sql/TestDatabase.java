@@ -76,7 +76,7 @@ final class TestDatabase {
     for (List<Object> row :
         write.rows().map(this::read).orElseGet(() -> rows(write.mutation().rows()))) {
       List<Object> key = write.table().primaryKey().stream().map(row::get).toList();
-      List<Object> after = apply(write.mutation(), write.table().types(), table.get(key), row);
+      List<Object> after = apply(write, table.get(key), row);
       if (after != null) {
         if (write.verb() == Statement.Verb.DELETE) {
           table.remove(key);
@@ -97,17 +97,23 @@ final class TestDatabase {
 
   /** The row that is written or deleted, or null if there is none. */
   private static List<Object> apply(
-      Mutation mutation, List<Type> types, List<Object> stored, List<Object> given) {
+      Statement.Write write, List<Object> stored, List<Object> given) {
+Mutation mutation = write.mutation();
+List<Type> types = write.table().types();
     if (stored == null) {
       return mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert
           ? given
           : null;
     }
+    // An upsert sees the proposed row beside the stored one, and the others their arguments.
+    int from = mutation instanceof Mutation.Upsert ? 0 : types.size();
+    List<Type> givenTypes = write.rows().map(query -> query.rows().types()).orElse(types);
     Batch both =
         batch(
-            Collections.nCopies(2, types).stream().flatMap(List::stream).toList(),
-            List.of(Lists.concat(stored, given)));
-    return switch (mutation) {
+            Lists.concat(types, givenTypes.subList(from, givenTypes.size())),
+            List.of(Lists.concat(stored, given.subList(from, given.size()))));
+
+return switch (mutation) {
       case Mutation.Upsert upsert -> ifTrue(upsert.condition(), upsert.newRow(), both);
       case Mutation.Update update -> ifTrue(update.condition(), update.newRow(), both);
       case Mutation.Delete delete -> ifTrue(delete.condition(), Ops.identity(types), both);
