@@ -13,3 +13,4 @@
 **Cost.** Arguments make such writes larger. A `DELETE` with arguments is a new kind of logged mutation, with tag 24, and there is one new mark of error. Under a name, or if it is taken in pages, a write whose subquery is outdated gets `40001`. Not measured.
 
 **Wrong guess.** At first a conjunct with a subquery beside an `OR` required all its columns to be unchanged, since the subquery might fail for a row that does not need it. A tester of the fix showed that a bulk `UPDATE` then failed beside a few other writes a second. Now only a row whose subquery did fail must be unchanged.
+The same tester starved an `EXISTS` on a busy row, and saw a named write refused for ever. So an `EXISTS` that finds one row by a key is now a test of that row's values, other searches end after 20 tries, and such a named write runs as a transaction, whose conflict does not use up its name.

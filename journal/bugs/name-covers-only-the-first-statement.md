@@ -13,3 +13,4 @@
 **Cost.** A named write in the middle of a pipeline now reads its rows first, and can get `40001`. Not measured.
 
 **Wrong guess.** At first every named write that was not last became a transaction. Then `SET write_id; UPDATE; SHOW last_version` was no repeat of the same `UPDATE` alone, which a test showed. So a text is looked at one statement ahead.
+The first guard also ended at each `COMMIT`, and missed blocks and the repeat of a `CREATE TABLE AS`, as a tester of the fix showed. It now lasts for the request: `RequestsTest.noWriteFollowsTheEndOfItsTextsName`.

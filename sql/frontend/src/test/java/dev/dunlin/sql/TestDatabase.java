@@ -18,7 +18,6 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,8 +97,8 @@ final class TestDatabase {
   /** The row that is written or deleted, or null if there is none. */
   private static List<Object> apply(
       Statement.Write write, List<Object> stored, List<Object> given) {
-Mutation mutation = write.mutation();
-List<Type> types = write.table().types();
+    Mutation mutation = write.mutation();
+    List<Type> types = write.table().types();
     if (stored == null) {
       return mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert
           ? given
@@ -113,7 +112,7 @@ List<Type> types = write.table().types();
             Lists.concat(types, givenTypes.subList(from, givenTypes.size())),
             List.of(Lists.concat(stored, given.subList(from, given.size()))));
 
-return switch (mutation) {
+    return switch (mutation) {
       case Mutation.Upsert upsert -> ifTrue(upsert.condition(), upsert.newRow(), both);
       case Mutation.Update update -> ifTrue(update.condition(), update.newRow(), both);
       case Mutation.Delete delete -> ifTrue(delete.condition(), Ops.identity(types), both);

@@ -36,6 +36,7 @@ class GuardedWritesTest {
         "UPDATE t SET n = t.n - v.amount FROM (VALUES (1, 80)) v (id, amount) WHERE t.id = v.id AND t.n >= v.amount",
         "UPDATE t SET n = n - 80 WHERE id = 1 AND n >= (SELECT fee FROM fees)",
         "UPDATE t SET n = n - 80 WHERE id = 1 AND EXISTS (SELECT FROM fees WHERE fee <= t.n)",
+        "UPDATE t SET n = n - 80 WHERE NOT EXISTS (SELECT FROM (SELECT max(fee) m FROM fees) f WHERE m > n)",
         "UPDATE t SET n = n - 80 WHERE n >= ALL (SELECT fee FROM fees)",
         "UPDATE t SET n = n - 80 WHERE n = 0 OR n >= (SELECT fee FROM fees)",
         "BEGIN; UPDATE t SET n = n - fee FROM fees WHERE n >= fee; COMMIT"
@@ -67,6 +68,22 @@ class GuardedWritesTest {
                   "UPDATE t SET n = n + 1 WHERE n > 0 OR n = (SELECT 1 / (fee - 80) FROM fees)"))
           .isOne();
       assertThat(rows(db, "SELECT n FROM t")).containsExactly("7");
+    }
+  }
+
+  @Test
+  void anExistsOfOneRowIsCheckedAgainByTheOwner() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      createTables(db, "PRIMARY KEY");
+      run(
+          db,
+          "CREATE TABLE limits (id INT PRIMARY KEY, lowest INT); INSERT INTO limits VALUES (1, 50)");
+      String exists = "EXISTS (SELECT FROM limits l WHERE l.id = t.id AND n > lowest)";
+      Database.Write write = searched("UPDATE t SET n = n - 1 WHERE " + exists);
+      run(db, "UPDATE t SET n = 51; INSERT INTO t VALUES (2, 99)");
+      assertThat(CLUSTER.nodes().database(0).write(write).join().rowCount()).isOne();
+      assertThat(CLUSTER.nodes().database(0).write(write).join().rowCount()).isZero();
+      assertThat(run(db, "DELETE FROM t WHERE NOT " + exists)).isEqualTo(2);
     }
   }
 

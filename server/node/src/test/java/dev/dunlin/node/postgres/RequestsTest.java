@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a write_id covers, and that an error of a request is true of all its statements. */
 class RequestsTest {
@@ -75,6 +76,25 @@ class RequestsTest {
                     + "; SHOW last_version; INSERT INTO a VALUES (3, 1)"))
         .isEqualTo("0A000");
     assertThat(balances()).containsExactly("95", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE kept AS TABLE a",
+        "BEGIN; SELECT 1; COMMIT",
+        DEBIT + "; COMMIT; BEGIN"
+      })
+  void noWriteFollowsTheEndOfItsTextsName(String before) throws SQLException {
+    for (Connection client : List.of(db, other)) {
+      assertThat(
+              stateOf(
+                  client,
+                  "SET write_id = 'text:%d'; %s; %s".formatted(before.length(), before, CREDIT)))
+          .isEqualTo("0A000");
+      run(client, "ROLLBACK");
+    }
+    assertThat(balances()).endsWith("0");
   }
 
   @Test

@@ -7,6 +7,8 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.StagedNames;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
@@ -57,8 +59,8 @@ final class DeferredWrites {
   private @Nullable Naming naming;
   private boolean isDeferring;
 
-  /** Whether a statement that was sent along with the running one has used a write_id. */
-  private boolean hasUsedName;
+  /** Whether the statements that were sent along with the running one have had a write_id. */
+  private boolean requestHasName;
 
   /** Whether a definition has made some of the statements that were sent together commit. */
   private boolean hasCommittedEarly;
@@ -89,8 +91,19 @@ final class DeferredWrites {
     return naming != null && naming.name.isPresent();
   }
 
+  /** Whether a write would now run without the name that its request had. */
   boolean hasUsedName() {
-    return hasUsedName;
+    return requestHasName && session.versions().nextWriteId().isEmpty();
+  }
+
+  /** A name that was set in an earlier request's block is for that block alone. */
+  void beginStatement() {
+    requestHasName |=
+        !session.transaction().inBlock() && session.versions().nextWriteId().isPresent();
+  }
+
+  void endRequest() {
+    requestHasName = false;
   }
 
   boolean hasCommittedEarly() {
@@ -103,7 +116,7 @@ final class DeferredWrites {
       commit();
     }
     session.versions().setWriteId(text);
-    hasUsedName = false;
+    requestHasName = session.versions().nextWriteId().isPresent();
   }
 
   /** For the write that is about to run. */
@@ -126,6 +139,11 @@ final class DeferredWrites {
             || statement instanceof Statement.Define(Definition.Drop _)
             || statement instanceof Statement.Define(Definition.Alter _);
     boolean hasName = session.versions().nextWriteId().isPresent();
+    if (writes && hasUsedName()) {
+      throw SqlException.notSupported("a write after the statement that has used up the write_id")
+          .withDetail(
+              "A repeat would count it twice. Set another write_id before it, or RESET write_id.");
+    }
     if (session.transaction().inBlock() || (writes && isNamed())) {
       if (asksForVersion(statement) && (writes || hasChanges())) {
         throw new SqlException(SqlState.NOT_SUPPORTED, "a write has no version before its COMMIT")
@@ -134,11 +152,7 @@ final class DeferredWrites {
       isDeferring = true;
       return;
     }
-    if (writes && !hasName && hasUsedName) {
-      throw SqlException.notSupported("a write after the one that has used up the write_id")
-          .withDetail(
-              "A repeat would count it twice. Ask for the version last, or set another write_id.");
-    }
+
     if (asksForVersion(statement) || subscribes(statement)) {
       commit();
       isDeferring = false;
@@ -146,9 +160,17 @@ final class DeferredWrites {
       if (hasName && !isNamed()) {
         commit();
       }
-      decide(session.isLast(statement));
+      // The shards remember that they refused a lone write, and so would refuse each repeat too.
+      decide(session.isLast(statement) && !(hasName && mayConflict(statement)));
     }
-    hasUsedName |= hasName && (writes || statement instanceof Statement.CreateAs);
+  }
+
+  private static boolean mayConflict(Statement statement) {
+    return statement instanceof Statement.Write write
+        && write.mutation().expressions().stream()
+            .flatMap(expression -> Ops.conjuncts(expression).stream())
+            .anyMatch(
+                part -> part instanceof Expr.Call call && call.function().equals(Ops.UNCHANGED));
   }
 
   private static boolean asksForVersion(Statement statement) {
@@ -295,7 +317,6 @@ final class DeferredWrites {
   /** At the end of a block, or of the statements that were sent together outside one. */
   void endTransaction() {
     discard();
-    hasUsedName = false;
     hasCommittedEarly = false;
   }
 

@@ -133,6 +133,7 @@ public final class Session implements AutoCloseable {
     if (!transaction.inBlock()) {
       endTransaction(true);
     }
+    deferred.endRequest();
     activity.rest(transaction.inBlock());
     Backend backend = backend();
     settings.report(backend);
@@ -282,6 +283,7 @@ public final class Session implements AutoCloseable {
 
   void beginStatement() {
     waiter.beginStatement(settings.timeoutMillis());
+    deferred.beginStatement();
   }
 
   void endTransaction(boolean committed) {

@@ -53,6 +53,7 @@ public final class RowSearch {
                 node.from() == null ? node.table() : node.from().table());
     tree = all.tree();
     scope = Scope.EMPTY.with(all.ranges(), all.columns());
+    symbols.markAsWrite();
     where = new ExpressionBinder(binding, scope, "WHERE").conjuncts(node.where());
   }
 

@@ -12,6 +12,7 @@ import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.ScalarQueryContext;
+import dev.dunlin.sql.relational.Equality;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Nullability;
 import dev.dunlin.sql.relational.Symbols;
@@ -19,6 +20,7 @@ import dev.dunlin.sql.relational.UniqueKeys;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +60,12 @@ final class Subqueries {
   }
 
   static Expr exists(ExpressionBinder binder, QueryContext query) {
+    Runnable forgetFeeds = binder.binding.symbols().feedsSoFar();
     Subqueries subquery = new Subqueries(binder, query);
+    if (subquery.symbols.isAtTopOfWrite() && subquery.testsOneRow()) {
+      forgetFeeds.run();
+      return subquery.testOfThatRow();
+    }
     return subquery.isTotal()
         ? Ops.TRUE
         : subquery.symbols.defer(Type.BOOLEAN, subquery.new Exists());
@@ -120,6 +127,36 @@ final class Subqueries {
     Expr value = Outputs.typed(subquery.block.outputs(), binder.binding).getFirst();
     return subquery.symbols.defer(
         value.type(), (outer, symbol) -> subquery.withScalar(outer, symbol, value));
+  }
+
+  /** Whether its equalities find at most one row, of which its other conditions ask more. */
+  private boolean testsOneRow() {
+    Correlation correlation = block.correlation();
+    List<Expr> key = correlation.keys().stream().map(Equality::left).toList();
+    return !isTotal()
+        && !correlation.others().isEmpty()
+        && correlation.conditions().stream().noneMatch(symbols::hasSubquery)
+        && !symbols.readsStandIn(block.flow().rel())
+        && UniqueKeys.exists(block.flow().project(key), binding.catalog());
+  }
+
+  /** EXISTS as a test of that row's values, which a key's owner can make again on a newer row. */
+  private Expr testOfThatRow() {
+    Flow inner = block.flow();
+    List<Expr> on = block.correlation().keys().stream().map(Equality::condition).toList();
+    on.forEach(symbols::feedsSubquery);
+    Function<Expr, Expr> lookedUp =
+        value ->
+            symbols.defer(value.type(), (outer, symbol) -> outer.lookUp(inner, on, symbol, value));
+    Map<Expr, Expr> values = new HashMap<>();
+    Expr test =
+        Ops.and(block.correlation().others())
+            .mapLeaves(leaf ->
+                leaf instanceof Expr.Input && inner.covers(leaf)
+                    ? values.computeIfAbsent(leaf, lookedUp)
+                    : leaf);
+    Expr found = symbols.defer(Type.BOOLEAN, (outer, symbol) -> mark(outer, inner, on, symbol));
+    return apply(Ops.COALESCE, apply(Ops.CASE, found, test), Ops.FALSE);
   }
 
   /** A correlated aggregate without GROUP BY has just one row for each outer row. */

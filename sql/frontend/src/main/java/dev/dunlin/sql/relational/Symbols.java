@@ -45,6 +45,7 @@ public final class Symbols {
   private int count;
   private final Set<Expr> readBySubqueries = new HashSet<>();
   private int subqueryDepth;
+  private boolean isWrite;
 
   public Complexity complexity() {
     return complexity;
@@ -73,6 +74,21 @@ public final class Symbols {
     } finally {
       subqueryDepth--;
     }
+  }
+
+  /** The statement's conditions will be checked again, on rows that may have changed. */
+  public void markAsWrite() {
+    isWrite = true;
+  }
+
+  public boolean isAtTopOfWrite() {
+    return isWrite && subqueryDepth == 0;
+  }
+
+  /** Gives what undoes every note of {@link #feedsSubquery} from now on. */
+  public Runnable feedsSoFar() {
+    Set<Expr> before = new HashSet<>(readBySubqueries);
+    return () -> readBySubqueries.retainAll(before);
   }
 
   /** Notes that the symbol of some subquery is computed from this. */
