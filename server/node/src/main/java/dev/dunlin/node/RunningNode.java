@@ -43,7 +43,11 @@ public final class RunningNode implements AutoCloseable {
   /** Service managers kill a process that takes much longer to stop. */
   private static final long HANDOVER_SECONDS_MAX = 60;
 
-  /** Lets a fault test with few rows spill. */
+  /**
+   * Caps the caches, so that a fault test with few rows evicts and reads from disk. It gains no
+   * speed, and what it costs was not measured. It is off because the heap's size gives a better
+   * bound. Set it only in tests. See journal/operators-as-caches.md.
+   */
   private static final String HOT_BYTES_PROPERTY = "dunlin.hotBytes";
 
   private static final int FAILURE_EXIT_CODE = 70;
