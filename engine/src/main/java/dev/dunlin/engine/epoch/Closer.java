@@ -56,7 +56,7 @@ public final class Closer {
   }
 
   public void appendIn(Message.AppendIn append) {
-    reservations.moveTo(append.reservation(), append.epoch());
+    reservations.moveTo(append.reservation(), append.epoch(), pace.nowMillis());
     appendIn(append.reservation().shard(), append.epoch(), append.command().array());
   }
 

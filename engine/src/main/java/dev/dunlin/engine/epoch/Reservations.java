@@ -60,11 +60,14 @@ final class Reservations {
     }
   }
 
-  /** The write has chosen its epoch, which cannot begin until the earlier ones have closed. */
-  void moveTo(Message.Reserve request, long epoch) {
+  /**
+ * The write has chosen its epoch, which cannot begin until the earlier ones have closed. Each piece
+ * gets the whole time anew, or a large write on slow disks would never get through.
+ */
+void moveTo(Message.Reserve request, long epoch, long nowMillis) {
     promises.computeIfPresent(
         new Key(request.shard(), request.ticket()),
-        (_, promise) -> new Promise(epoch, promise.endsAtMillis()));
+        (_, _) -> new Promise(epoch, nowMillis + KEPT_MILLIS_MAX));
   }
 
   /** A release may pass its request on the way, which then counts as a late copy. */

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -54,23 +57,31 @@ final class Attempt {
   /** What a piece comes to if the attempt wins. The strand is the write's own. */
   record Answer(Strand strand, Outcome.Applied applied) {}
 
-  /** {@code ahead} is a copy of the strand, which has got to this piece. */
-  private record Sent(Strand strand, Strand ahead) {}
+  /** {@code ahead} is a copy of the strand, which has got to the next piece to send. */
+private record Cursor(Strand strand, Strand ahead) {}
 
-  private final long id;
+/** A piece, or with none the receipt. */
+private record Sent(ShardId shard, Optional<Cursor> cursor, int bytes) {}
+
+  /** So much of the heap may be on its way at once. Links hold an eighth. */
+private static final int WINDOW_PART = 64;
+
+private final long id;
   private final PendingWrite write;
   private final Desk desk;
   private final Budget budget;
   private final Listener listener;
   private final Map<Long, Attempt> byTicket;
   private final long startMillis;
-  private final SequencedSet<ShardId> held = new LinkedHashSet<>();
+  private final Set<ShardId> held = new LinkedHashSet<>();
   private final Set<ShardId> unreserved = new HashSet<>();
-  private final Map<Long, Optional<Sent>> unanswered = new HashMap<>();
+  private final Deque<Cursor> ready = new ArrayDeque<>();
+private final Map<Long, Sent> unanswered = new HashMap<>();
   private final List<Strand.Piece> pieces = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private final Set<Long> rivals = new TreeSet<>();
-  private long epoch;
+  private long unansweredBytes;
+private long epoch;
   private boolean isDeciding;
 
   /** It keeps itself in {@code byTicket} under each ticket that it awaits an answer to. */
@@ -111,21 +122,28 @@ final class Attempt {
     epoch = Math.max(epoch, reserved.epoch());
     if (unreserved.isEmpty()) {
       write.firstEpoch = Math.min(write.firstEpoch, epoch);
-      write.open.keySet().forEach(strand -> prepare(new Sent(strand, strand.copy())));
+      // Every shard must hear of the epoch, however large the pieces are.
+write.open.keySet().forEach(strand -> prepare(new Cursor(strand, strand.copy())));
+fillWindow();
       write.naming.ifPresent(this::prepare);
     }
   }
 
   void answered(Message.Written written) {
     byTicket.remove(written.ticket());
-    Optional<Sent> sent = requireNonNull(unanswered.remove(written.ticket()));
+    Sent sent = requireNonNull(unanswered.remove(written.ticket()));
+unansweredBytes -= sent.bytes();
     switch (written.outcome()) {
       case Outcome.Prepared prepared -> {
         rivals.addAll(prepared.rivals());
-        sent.ifPresent(piece -> passed(piece, (Outcome.Applied) prepared.outcome()));
-        if (unanswered.isEmpty()) {
-          decide();
-        }
+        if (write.firstEpoch == epoch) {
+write.movedAtMillis = desk.nowMillis();
+}
+sent.cursor().ifPresent(cursor -> passed(cursor, (Outcome.Applied) prepared.outcome()));
+fillWindow();
+if (unanswered.isEmpty()) {
+ decide(sent.shard());
+}
       }
       case Outcome.Rejected rejected -> listener.rejected(write, rejected.error());
       default -> listener.lost(write);
@@ -143,7 +161,9 @@ final class Attempt {
     } else if (winners.get().contains(id)) {
       pieces.forEach(piece -> budget.saved(piece, epoch, startMillis));
       pieces.clear();
-      listener.won(write, epoch, answers);
+      // Links may reorder them.
+answers.sort(Comparator.comparingInt(answer -> answer.applied().to()));
+listener.won(write, epoch, answers);
     } else {
       isDeciding = false;
       listener.lost(write);
@@ -158,33 +178,50 @@ final class Attempt {
     releaseAll();
   }
 
-  private void passed(Sent sent, Outcome.Applied applied) {
-    answers.add(new Answer(sent.strand(), applied));
-    var _ = sent.ahead().advance(applied.to());
-    if (!sent.ahead().isDone()) {
-      prepare(sent);
-    }
-  }
+  private void passed(Cursor cursor, Outcome.Applied applied) {
+ answers.add(new Answer(cursor.strand(), applied));
+ if (!write.isCommit()) {
+  // An earlier try of a statement may have cut it otherwise, so only the answer says where to go on.
+  advance(cursor, applied.to());
+ }
+}
 
-  private void prepare(Sent sent) {
-    Strand.Piece piece = sent.ahead().next(desk);
-    pieces.add(piece);
-    budget.take(piece);
-    budget.noteRows(sent.strand().write.request().table().id(), piece.rowCount());
-    prepare(
-        sent.strand().shard.id(), Optional.of(sent), OptionalLong.empty(), piece.command().array());
-  }
+private void advance(Cursor cursor, int to) {
+ var _ = cursor.ahead().advance(to);
+ if (!cursor.ahead().isDone()) {
+  ready.add(cursor);
+ }
+}
 
-  private void prepare(Database.Naming naming) {
+/** The epoch stays open for all tables meanwhile, so pieces share their syncs. */
+private void fillWindow() {
+ while (!ready.isEmpty() && unansweredBytes < desk.memory.heapBytes() / WINDOW_PART) {
+  prepare(ready.removeFirst());
+ }
+}
+
+private void prepare(Cursor cursor) {
+ Strand.Piece piece = cursor.ahead().next(desk);
+ pieces.add(piece);
+ budget.take(piece);
+ budget.noteRows(cursor.strand().write.request().table().id(), piece.rowCount());
+ prepare(cursor.strand().shard.id(), Optional.of(cursor), OptionalLong.empty(), piece.command().array());
+ if (write.isCommit()) {
+  advance(cursor, piece.to());
+ }
+}
+
+private void prepare(Database.Naming naming) {
     ShardId home = home(naming);
     Command receipt =
         new Command.Register(desk.place().self(), id, naming.name(), home, naming.description());
     prepare(home, Optional.empty(), naming.token(), receipt.encode());
   }
 
-  private void prepare(ShardId shard, Optional<Sent> sent, OptionalLong token, byte[] piece) {
+  private void prepare(ShardId shard, Optional<Cursor> cursor, OptionalLong token, byte[] piece) {
     long ticket = desk.newTicket();
-    unanswered.put(ticket, sent);
+    unanswered.put(ticket, new Sent(shard, cursor, piece.length));
+unansweredBytes += piece.length;
     byTicket.put(ticket, this);
     send(
         shard,
@@ -192,13 +229,14 @@ final class Attempt {
             reservation(shard), epoch, Command.Prepare.encode(ticket, id, epoch, token, piece)));
   }
 
-  private void decide() {
+  /** The shard that has answered last is the surest to have the epoch open still. */
+private void decide(ShardId shard) {
     if (write.isOrphan(false)) {
       listener.orphaned(write);
       return;
     }
     isDeciding = true;
-    ShardId shard = held.removeFirst();
+    held.remove(shard);
     Command decision = new Command.Decide(id, write.firstEpoch, List.copyOf(rivals));
     send(shard, new Message.Conclude(release(shard), new Bytes(decision.encode())));
     releaseAll();
