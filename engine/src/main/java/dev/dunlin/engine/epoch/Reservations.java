@@ -61,10 +61,10 @@ final class Reservations {
   }
 
   /**
- * The write has chosen its epoch, which cannot begin until the earlier ones have closed. Each piece
- * gets the whole time anew, or a large write on slow disks would never get through.
- */
-void moveTo(Message.Reserve request, long epoch, long nowMillis) {
+   * The write has chosen its epoch, which cannot begin until the earlier ones have closed. Each
+   * piece gets the whole time anew, or a large write on slow disks would never get through.
+   */
+  void moveTo(Message.Reserve request, long epoch, long nowMillis) {
     promises.computeIfPresent(
         new Key(request.shard(), request.ticket()),
         (_, _) -> new Promise(epoch, nowMillis + KEPT_MILLIS_MAX));

@@ -1,8 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -13,7 +10,10 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.Ledger;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -58,15 +57,15 @@ final class Attempt {
   record Answer(Strand strand, Outcome.Applied applied) {}
 
   /** {@code ahead} is a copy of the strand, which has got to the next piece to send. */
-private record Cursor(Strand strand, Strand ahead) {}
+  private record Cursor(Strand strand, Strand ahead) {}
 
-/** A piece, or with none the receipt. */
-private record Sent(ShardId shard, Optional<Cursor> cursor, int bytes) {}
+  /** A piece, or with none the receipt. */
+  private record Sent(ShardId shard, Optional<Cursor> cursor, int bytes) {}
 
   /** So much of the heap may be on its way at once. Links hold an eighth. */
-private static final int WINDOW_PART = 64;
+  private static final int WINDOW_PART = 64;
 
-private final long id;
+  private final long id;
   private final PendingWrite write;
   private final Desk desk;
   private final Budget budget;
@@ -76,12 +75,12 @@ private final long id;
   private final Set<ShardId> held = new LinkedHashSet<>();
   private final Set<ShardId> unreserved = new HashSet<>();
   private final Deque<Cursor> ready = new ArrayDeque<>();
-private final Map<Long, Sent> unanswered = new HashMap<>();
+  private final Map<Long, Sent> unanswered = new HashMap<>();
   private final List<Strand.Piece> pieces = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private final Set<Long> rivals = new TreeSet<>();
   private long unansweredBytes;
-private long epoch;
+  private long epoch;
   private boolean isDeciding;
 
   /** It keeps itself in {@code byTicket} under each ticket that it awaits an answer to. */
@@ -123,8 +122,8 @@ private long epoch;
     if (unreserved.isEmpty()) {
       write.firstEpoch = Math.min(write.firstEpoch, epoch);
       // Every shard must hear of the epoch, however large the pieces are.
-write.open.keySet().forEach(strand -> prepare(new Cursor(strand, strand.copy())));
-fillWindow();
+      write.open.keySet().forEach(strand -> prepare(new Cursor(strand, strand.copy())));
+      fillWindow();
       write.naming.ifPresent(this::prepare);
     }
   }
@@ -132,18 +131,18 @@ fillWindow();
   void answered(Message.Written written) {
     byTicket.remove(written.ticket());
     Sent sent = requireNonNull(unanswered.remove(written.ticket()));
-unansweredBytes -= sent.bytes();
+    unansweredBytes -= sent.bytes();
     switch (written.outcome()) {
       case Outcome.Prepared prepared -> {
         rivals.addAll(prepared.rivals());
         if (write.firstEpoch == epoch) {
-write.movedAtMillis = desk.nowMillis();
-}
-sent.cursor().ifPresent(cursor -> passed(cursor, (Outcome.Applied) prepared.outcome()));
-fillWindow();
-if (unanswered.isEmpty()) {
- decide(sent.shard());
-}
+          write.movedAtMillis = desk.nowMillis();
+        }
+        sent.cursor().ifPresent(cursor -> passed(cursor, (Outcome.Applied) prepared.outcome()));
+        fillWindow();
+        if (unanswered.isEmpty()) {
+          decide(sent.shard());
+        }
       }
       case Outcome.Rejected rejected -> listener.rejected(write, rejected.error());
       default -> listener.lost(write);
@@ -162,8 +161,8 @@ if (unanswered.isEmpty()) {
       pieces.forEach(piece -> budget.saved(piece, epoch, startMillis));
       pieces.clear();
       // Links may reorder them.
-answers.sort(Comparator.comparingInt(answer -> answer.applied().to()));
-listener.won(write, epoch, answers);
+      answers.sort(Comparator.comparingInt(answer -> answer.applied().to()));
+      listener.won(write, epoch, answers);
     } else {
       isDeciding = false;
       listener.lost(write);
@@ -179,39 +178,44 @@ listener.won(write, epoch, answers);
   }
 
   private void passed(Cursor cursor, Outcome.Applied applied) {
- answers.add(new Answer(cursor.strand(), applied));
- if (!write.isCommit()) {
-  // An earlier try of a statement may have cut it otherwise, so only the answer says where to go on.
-  advance(cursor, applied.to());
- }
-}
+    answers.add(new Answer(cursor.strand(), applied));
+    if (!write.isCommit()) {
+      // An earlier try of a statement may have cut it otherwise, so only the answer says where to
+      // go on.
+      advance(cursor, applied.to());
+    }
+  }
 
-private void advance(Cursor cursor, int to) {
- var _ = cursor.ahead().advance(to);
- if (!cursor.ahead().isDone()) {
-  ready.add(cursor);
- }
-}
+  private void advance(Cursor cursor, int to) {
+    var _ = cursor.ahead().advance(to);
+    if (!cursor.ahead().isDone()) {
+      ready.add(cursor);
+    }
+  }
 
-/** The epoch stays open for all tables meanwhile, so pieces share their syncs. */
-private void fillWindow() {
- while (!ready.isEmpty() && unansweredBytes < desk.memory.heapBytes() / WINDOW_PART) {
-  prepare(ready.removeFirst());
- }
-}
+  /** The epoch stays open for all tables meanwhile, so pieces share their syncs. */
+  private void fillWindow() {
+    while (!ready.isEmpty() && unansweredBytes < desk.memory.heapBytes() / WINDOW_PART) {
+      prepare(ready.removeFirst());
+    }
+  }
 
-private void prepare(Cursor cursor) {
- Strand.Piece piece = cursor.ahead().next(desk);
- pieces.add(piece);
- budget.take(piece);
- budget.noteRows(cursor.strand().write.request().table().id(), piece.rowCount());
- prepare(cursor.strand().shard.id(), Optional.of(cursor), OptionalLong.empty(), piece.command().array());
- if (write.isCommit()) {
-  advance(cursor, piece.to());
- }
-}
+  private void prepare(Cursor cursor) {
+    Strand.Piece piece = cursor.ahead().next(desk);
+    pieces.add(piece);
+    budget.take(piece);
+    budget.noteRows(cursor.strand().write.request().table().id(), piece.rowCount());
+    prepare(
+        cursor.strand().shard.id(),
+        Optional.of(cursor),
+        OptionalLong.empty(),
+        piece.command().array());
+    if (write.isCommit()) {
+      advance(cursor, piece.to());
+    }
+  }
 
-private void prepare(Database.Naming naming) {
+  private void prepare(Database.Naming naming) {
     ShardId home = home(naming);
     Command receipt =
         new Command.Register(desk.place().self(), id, naming.name(), home, naming.description());
@@ -221,7 +225,7 @@ private void prepare(Database.Naming naming) {
   private void prepare(ShardId shard, Optional<Cursor> cursor, OptionalLong token, byte[] piece) {
     long ticket = desk.newTicket();
     unanswered.put(ticket, new Sent(shard, cursor, piece.length));
-unansweredBytes += piece.length;
+    unansweredBytes += piece.length;
     byTicket.put(ticket, this);
     send(
         shard,
@@ -230,7 +234,7 @@ unansweredBytes += piece.length;
   }
 
   /** The shard that has answered last is the surest to have the epoch open still. */
-private void decide(ShardId shard) {
+  private void decide(ShardId shard) {
     if (write.isOrphan(false)) {
       listener.orphaned(write);
       return;

@@ -27,14 +27,14 @@ class ReservationsTest {
   }
 
   @Test
-void eachPieceOfASlowWriteKeepsItsEpochOpenForLonger() {
- reservations.promise(REQUEST, EPOCH - 1, 0);
- reservations.moveTo(REQUEST, EPOCH, 9_000);
- assertThat(reservations.closableAtMillis(EPOCH - 1, 9_000)).isEqualTo(9_000);
- assertThat(reservations.closableAtMillis(EPOCH, 15_000)).isGreaterThan(15_000);
-}
+  void eachPieceOfASlowWriteKeepsItsEpochOpenForLonger() {
+    reservations.promise(REQUEST, EPOCH - 1, 0);
+    reservations.moveTo(REQUEST, EPOCH, 9_000);
+    assertThat(reservations.closableAtMillis(EPOCH - 1, 9_000)).isEqualTo(9_000);
+    assertThat(reservations.closableAtMillis(EPOCH, 15_000)).isGreaterThan(15_000);
+  }
 
-@Test
+  @Test
   void aReleaseThatPassesItsRequestLeavesNoEpochOpen() {
     reservations.release(RELEASE);
     reservations.promise(REQUEST, EPOCH, 0);

@@ -47,10 +47,25 @@ class CommitTest {
   void transfersThatRaceInTheirSecondTableAreWholeOrRefused() throws Exception {
     int committed =
         race(
+            "40001",
             "BEGIN; UPDATE a SET n = n - 1 WHERE id = %d; UPDATE b SET n = n + 1 WHERE id = 0; COMMIT");
     assertThat(committed).isPositive();
     assertThat(rows(db, "SELECT 300 - sum(n), (SELECT n FROM b) FROM a"))
         .containsExactly(committed + "|" + committed);
+  }
+
+  @Test
+  void statementsThatRaceForTheLastOfABalanceAreWholeOrRefused() throws Exception {
+    run(
+        db,
+        "INSERT INTO a SELECT i, 1000 FROM generate_series(3, 40) i; UPDATE a SET n = 1 WHERE id = 0");
+    int paid =
+        race(
+            "23514",
+            "UPDATE a SET n = n - 1 WHERE id = 0 OR id > 2",
+            "UPDATE a SET n = 1 WHERE id = 0");
+    assertThat(rows(db, "SELECT DISTINCT n FROM a WHERE id > 2"))
+        .containsExactly(Integer.toString(1000 - paid));
   }
 
   @Test
@@ -174,7 +189,7 @@ class CommitTest {
   }
 
   /** Three clients send it again and again. Gives how often it has succeeded. */
-  private static int race(String sql) throws Exception {
+  private static int race(String refusal, String sql, String... afterRefusal) throws Exception {
     List<Callable<Integer>> clients = new ArrayList<>();
     for (int node = 0; node < 3; node++) {
       Connection client = CLUSTER.connect(node);
@@ -187,7 +202,10 @@ class CommitTest {
               run(client, own);
               committed++;
             } catch (SQLException refused) {
-              assertThat(refused.getSQLState()).isEqualTo("40001");
+              assertThat(refused.getSQLState()).isEqualTo(refusal);
+              for (String next : afterRefusal) {
+                run(client, next);
+              }
             }
           }
         }

@@ -21,7 +21,7 @@ import java.util.Optional;
  * lands in one epoch, so no version holds a statement without those before it.
  */
 final class InsertRun {
-  /** Within these, each shard's rows make one piece, whatever their keys. */
+  /** Within these, the rows are saved whole on any heap, unless they replace far wider ones. */
   private static final int ROWS_MAX = 4096;
 
   private static final long BYTES_MAX = 512 << 10;
@@ -112,12 +112,12 @@ final class InsertRun {
     // The keys are settled here, so that the rows which were inserted can be told by them.
     Mutation all = first.mutation().withRows(NewUuids.fill(rows, first.table(), Optional.empty()));
     boolean maySkip = all instanceof Mutation.Insert insert && insert.skipConflicts();
-    Database.Saved saved = writes.saveTogether(first.table(), all, maySkip);
+    Database.Saved saved = writes.save(first.table(), all, maySkip);
     long[] positions = saved.positions().values();
     if (Arrays.stream(positions).anyMatch(position -> position != positions[0])) {
       throw new SqlException(
           SqlState.OUTCOME_UNKNOWN,
-          "a fault came while the rows were saved, and they may not have kept their order");
+          "the rows were too large to be saved at once, and may not have kept their order");
     }
     if (maySkip && saved.rowCount() < run.size()) {
       answerSkipped(run, all.rows(), saved.returned());

@@ -65,12 +65,7 @@ public final class TableFeed {
     try {
       return new Outcome(
           loaded,
-          writes.save(
-              given.map(id -> nameOfRest(id, refusals)),
-              table,
-              loaded.mutation(),
-              false,
-              Optional.empty()));
+          writes.saveRows(given.map(id -> nameOfRest(id, refusals)), table, loaded.mutation()));
     } catch (SqlException error) {
       throw session.principal().told(error, table, loaded.mutation());
     }

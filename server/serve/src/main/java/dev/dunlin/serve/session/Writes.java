@@ -281,10 +281,9 @@ record Writes(Session session, Reads reads) {
         : save(id, table, mutation, returning, searched);
   }
 
-  /** Saves the rows of several statements, which have no name, in one epoch if it can. */
-  Database.Saved saveTogether(Relation.Table table, Mutation mutation, boolean returning) {
-    session.waiter().checkCanceled();
-    return save(Optional.empty(), table, mutation, returning, Optional.empty(), true);
+  /** Rows that each stand for themselves need not wait for an epoch, as those of a statement do. */
+  Database.Saved saveRows(Optional<WriteId> given, Relation.Table table, Mutation mutation) {
+    return save(given, table, mutation, false, Optional.empty(), false);
   }
 
   Database.Saved save(
@@ -293,7 +292,7 @@ record Writes(Session session, Reads reads) {
       Mutation mutation,
       boolean returning,
       Optional<Database.Stretch> searched) {
-    return save(given, table, mutation, returning, searched, false);
+    return save(given, table, mutation, returning, searched, true);
   }
 
   private Database.Saved save(
