@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Membership {
   /**
-   * How long a request to remove a member stands, in real time. An operator judges by how things
+   * How long a request to drain or remove a member stands, in real time. An operator judges by how things
    * are when they ask, so nothing may come of it much later.
    */
   public static final long REMOVAL_MILLIS = 5_000;
@@ -264,9 +264,9 @@ public final class Membership {
     return tempo.toRealMillis(Contact.IN_TOUCH_MILLIS);
   }
 
-  /** Keeps asking until a roster shows it. */
+  /** Asks for {@link #REMOVAL_MILLIS}, or until a roster shows it. */
   public void drain(NodeId node) {
-    petitioner.drain(node);
+    petitioner.drain(node, requestEndMillis());
   }
 
   /**
@@ -276,8 +276,8 @@ public final class Membership {
    */
   public void remove(NodeId node, boolean force) {
     if (sitting != null) {
-      long untilMillis = self.now() + REMOVAL_MILLIS / tempo.toRealMillis(1);
-      sitting.view.member(node).ifPresent(member -> petitioner.remove(member, force, untilMillis));
+      
+      sitting.view.member(node).ifPresent(member -> petitioner.remove(member, force, requestEndMillis()));
     }
   }
 
@@ -503,7 +503,11 @@ public final class Membership {
     }
   }
 
-  private long newestNumber() {
+  private long requestEndMillis() {
+ return self.now() + REMOVAL_MILLIS / tempo.toRealMillis(1);
+ }
+
+ private long newestNumber() {
     return sitting == null ? 0 : sitting.view.roster.number();
   }
 

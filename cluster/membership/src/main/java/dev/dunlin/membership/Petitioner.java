@@ -32,7 +32,10 @@ final class Petitioner {
   private final Self self;
   private final Watch watch;
   private final Comeback comeback = new Comeback();
-  private final Set<NodeId> drain = new TreeSet<>();
+  
+/** Whom to drain, and until when to ask. */
+ private final Map<NodeId, Long> drain = new TreeMap<>();
+
 
   private final Map<NodeId, Removal> remove = new TreeMap<>();
 
@@ -80,8 +83,8 @@ final class Petitioner {
     stopping = true;
   }
 
-  void drain(NodeId node) {
-    drain.add(node);
+  void drain(NodeId node, long untilMillis) {
+ drain.put(node, untilMillis);
   }
 
   void remove(Member member, boolean force, long untilMillis) {
@@ -132,7 +135,8 @@ final class Petitioner {
   }
 
   private Petition current(View view, boolean needsSuccessor) {
-    drain.removeIf(node -> view.member(node).map(Member::draining).orElse(true));
+    drain.keySet().removeIf(node -> view.member(node).map(Member::draining).orElse(true));
+ drain.values().removeIf(untilMillis -> self.now() >= untilMillis);
     remove
         .entrySet()
         .removeIf(asked ->
@@ -162,7 +166,7 @@ final class Petitioner {
         complete,
         warm,
         commonEpoch,
-        List.copyOf(drain),
+        List.copyOf(drain.keySet()),
         remove.entrySet().stream()
             .map(asked -> new Petition.Removal(asked.getKey(), asked.getValue().force()))
             .toList());

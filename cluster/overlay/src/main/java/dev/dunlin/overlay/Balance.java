@@ -176,7 +176,8 @@ final class Balance {
     }
     group.followers().stream()
         .filter(leaving -> keepsMachinesApart(group, leaving, heir))
-        .max(Comparator.comparing(draft::isDraining).thenComparingInt(draft::kept))
+        // If the owner is in the heir's zone, it is moved out once it is a follower.
+        .max(Comparator.comparing(draft::isDraining).thenComparingInt(leaving -> -draft.crowding(group, leaving, heir)).thenComparingInt(draft::kept))
         .ifPresent(leaving -> {
           draft.replace(group, leaving, heir);
           plan(group, heir);
@@ -210,7 +211,7 @@ final class Balance {
 
   private boolean mayMove(Draft.Group group, NodeId leaving) {
     return draft.isDraining(leaving)
-        || draft.machineClash(group, leaving, leaving) > 0
+        || draft.crowding(group, leaving, leaving) > 0
         || evensOutKept(group, leaving, keepingLeast());
   }
 
@@ -239,7 +240,7 @@ final class Balance {
 
   private boolean isWorthMoving(Draft.Group group, NodeId leaving, NodeId newcomer) {
     int change =
-        draft.machineClash(group, leaving, newcomer) - draft.machineClash(group, leaving, leaving);
+        draft.crowding(group, leaving, newcomer) - draft.crowding(group, leaving, leaving);
     return draft.isDraining(leaving)
         || change < 0
         || (change == 0 && evensOutKept(group, leaving, newcomer));

@@ -102,8 +102,9 @@ final class Draft {
   final Map<NodeId, Member> members = new TreeMap<>();
   List<Group> groups;
   private final Map<NodeId, Integer> kept = new HashMap<>();
-  int nextNodeNumber;
-  Histories histories;
+  private final Map<String, Integer> zoneLimits = new HashMap<>();
+ int nextNodeNumber;
+ Histories histories;
 
   Draft(Roster roster) {
     before = roster;
@@ -180,9 +181,24 @@ final class Draft {
     return clash(mates(group, leaving), member(node));
   }
 
-  /** Three machines are a promise, and three zones only a wish. */
   int machineClash(Group group, @Nullable NodeId leaving, NodeId node) {
     return clash(group, leaving, node) / SAME_MACHINE;
+  }
+
+  /** What is worth a copy to mend: a shared machine, and then a zone with more than its part. */
+  int crowding(Group group, @Nullable NodeId leaving, NodeId node) {
+    return crowding(mates(group, leaving), member(node));
+  }
+
+  /**
+   * Gives each zone as few of a shard's replicas as even loads allow. Members that are down count, so
+   * that a failure moves no other replica.
+   */
+  void limitZones() {
+    List<Member> staying = members.values().stream().filter(member -> !member.draining()).toList();
+    zoneLimits.clear();
+    staying.forEach(member -> zoneLimits.merge(member.zone(), Founding.GROUP_SIZE, Integer::sum));
+    zoneLimits.replaceAll((_, places) -> Math.ceilDiv(places, staying.size()));
   }
 
   /** The best of some nodes to take a place in a group. A former has most of the data already. */
@@ -192,9 +208,9 @@ final class Draft {
     long bestCost = Long.MAX_VALUE;
     for (NodeId node : candidates) {
       long clash = clash(mates, member(node));
-      // By machines, then formers, then load, then zones. This runs for every member.
+      // By crowding, then formers, then load, then zones. This runs for every member.
       long cost =
-          ((clash / SAME_MACHINE) << 56)
+          ((long) crowding(mates, member(node)) << 56)
               | (group.formers.contains(node) ? 0 : 1L << 48)
               | ((long) kept(node) << 8)
               | clash;
@@ -241,6 +257,13 @@ final class Draft {
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {
     return group.nodes.stream().filter(mate -> !mate.equals(leaving)).map(this::member).toList();
+  }
+
+  private int crowding(List<Member> mates, Member member) {
+    int clash = clash(mates, member);
+    int inZone = clash % SAME_MACHINE + 1;
+    int limit = zoneLimits.getOrDefault(member.zone(), Founding.GROUP_SIZE);
+    return clash / SAME_MACHINE * Founding.GROUP_SIZE + Math.max(0, inZone - limit);
   }
 
   private static int clash(List<Member> mates, Member member) {

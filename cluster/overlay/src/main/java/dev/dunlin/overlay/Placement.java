@@ -34,7 +34,8 @@ public final class Placement {
       facts.commonEpoch().ifPresent(epoch -> draft.histories = draft.histories.forkAfter(epoch));
     }
     Set<NodeId> interrupted = updateMembers(draft, facts);
-    draft.weigh(Splits.shardCountWanted(draft));
+    draft.limitZones();
+ draft.weigh(Splits.shardCountWanted(draft));
     new Repair(draft, facts, interrupted).run();
     if (draft.isActive()) {
       Splits.finish(draft, facts.warm(), interrupted);
@@ -94,6 +95,7 @@ public final class Placement {
   private static Set<NodeId> updateMembers(Draft draft, Facts facts) {
     Set<NodeId> interrupted = new HashSet<>(facts.down());
     Set<NodeId> slow = slowMembers(draft, facts);
+ Set<NodeId> drained = newlyDrained(draft, facts);
     draft.members.replaceAll((id, member) ->
         new Member(
             id,
@@ -101,7 +103,7 @@ public final class Placement {
             member.machine(),
             member.zone(),
             facts.down().contains(id) ? Member.DOWN : member.process(),
-            member.draining() || facts.drain().contains(id),
+            member.draining() || drained.contains(id),
             !facts.down().contains(id) && (member.stopping() || facts.stop().contains(id)),
             slow.contains(id)));
     for (Facts.Started started : facts.started()) {
@@ -148,6 +150,23 @@ public final class Placement {
       }
     }
     return interrupted;
+  }
+
+  /** Requests race, and each was checked alone. A drain that leaves too few would never end. */
+  private static Set<NodeId> newlyDrained(Draft draft, Facts facts) {
+    Set<NodeId> staying =
+        draft.members.values().stream()
+            .filter(member -> member.isUp() && !member.draining())
+            .map(Member::id)
+            .collect(Collectors.toCollection(HashSet::new));
+    Set<NodeId> drained = new HashSet<>();
+    for (NodeId id : new TreeSet<>(facts.drain())) {
+      if (staying.size() - (staying.contains(id) ? 1 : 0) >= Founding.GROUP_SIZE) {
+        staying.remove(id);
+        drained.add(id);
+      }
+    }
+    return drained;
   }
 
   /** Those that are marked already come first. While a node stops, the others are all needed. */

@@ -101,6 +101,38 @@ class PlacementTest {
   }
 
   @Test
+  void replicasGoBackToThreeZonesAfterRestartsAndGrowth() {
+    List<Member> founders =
+        IntStream.range(0, 3)
+            .mapToObj(node -> new Member(new NodeId(node), "host:" + node, "m" + node, "z" + node))
+            .toList();
+    Roster roster = Founding.roster(founders, 8, 32, false);
+    for (int step = 0; step < 27; step++) {
+      int node = step % 9;
+      if (step >= 9) {
+        roster = settle(next(roster, Set.of(new NodeId(node)), List.of()));
+      }
+      Facts.Started started =
+          new Facts.Started("host:" + node, "m" + node, "z" + node % 3, ++processes);
+      roster = settle(next(roster, Set.of(), List.of(started)));
+      if (step >= 8) {
+        Roster whole = roster;
+        for (Shard shard : whole.shards()) {
+          assertThat(shard.group().stream().map(id -> whole.member(id).orElseThrow().zone()))
+              .doesNotHaveDuplicates();
+        }
+        assertEven(whole);
+      }
+    }
+  }
+
+  @Test
+  void ofDrainsThatRaceOnlyThoseAreTakenThatCanEnd() {
+    Roster roster = drained(founded(4, 2, 4, false), Set.of(new NodeId(1), new NodeId(2)));
+    assertThat(roster.members()).hasSize(3).noneMatch(Member::draining);
+  }
+
+  @Test
   void threeNodesWaitForTheThirdAndASalvagedOneForTwoNewOnes() {
     Roster roster = next(founded(3, 2, 3, false), Set.of(new NodeId(0)), List.of());
     assertThat(roster.shards()).noneMatch(Shard::active);

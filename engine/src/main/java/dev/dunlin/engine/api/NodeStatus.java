@@ -12,11 +12,36 @@ import java.util.List;
  * @param ready whether it has recovered, and takes writes
  * @param version the newest position that all its shards have finished
  * @param silent the members that must answer before a roster can follow this one
+ * @param isInTouch whether it hears from a majority. If not, its roster may be out of date
+ * @param isShortOfRoom whether the cluster refuses writes for want of disk or memory
  */
 public record NodeStatus(
-    NodeId node, Roster roster, boolean ready, long version, List<Member> silent) {
+    NodeId node, Roster roster, boolean ready, long version, List<Member> silent, boolean isInTouch, boolean isShortOfRoom) {
   public NodeStatus(NodeId node, Roster roster, boolean ready, long version) {
-    this(node, roster, ready, version, List.of());
+    this(node, roster, ready, version, List.of(), ready, false);
+  }
+
+  public boolean takesWrites() {
+    return ready && !isShortOfRoom;
+  }
+
+  /** Whether a member is known to be up now. */
+  public boolean isUp(Member member) {
+    return member.isUp() && (isInTouch || member.id().equals(node));
+  }
+
+  /** Whether a shard is known to run. It does not while this node's own shards wait. */
+  public boolean isActive(Shard shard) {
+    return shard.active() && isInTouch && (ready || !ownsShards());
+  }
+
+  /** How many of a shard's replicas are known to be complete now. */
+  public int completeCount(Shard shard) {
+    return isInTouch ? shard.complete().size() : 0;
+  }
+
+  private boolean ownsShards() {
+    return roster.shards().stream().anyMatch(shard -> shard.owner().equals(node));
   }
 
   /** The holders without which a shard cannot go on. */

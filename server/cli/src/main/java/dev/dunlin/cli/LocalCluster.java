@@ -181,13 +181,20 @@ public final class LocalCluster {
         launched.put(node, node.launch(join));
       }
     } catch (IOException e) {
-      launched.values().forEach(Process::destroyForcibly);
+ abandon(launched);
       throw e;
     }
     return launched;
   }
 
-  /** If a launched node ends meanwhile, this ends the other launched ones, and says why. */
+  /** Nodes that were started beside running ones stay, since the majority may now need them. */
+  private void abandon(Map<NodeProcess, Process> launched) {
+    if (launched.keySet().containsAll(members())) {
+      launched.values().forEach(Process::destroyForcibly);
+    }
+  }
+
+  /** If a launched node ends meanwhile, this gives up, and says why. */
   private void awaitReady(Map<NodeProcess, Process> launched, Consumer<String> notices)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
@@ -201,7 +208,7 @@ public final class LocalCluster {
             launched.putAll(launchMissing());
           }
         } else if (child != null && !child.isAlive() && !node.hasLeft()) {
-          launched.values().forEach(Process::destroyForcibly);
+          abandon(launched);
           throw new CommandFailure(
               "node %d stopped. The end of %s:%n%s"
                   .formatted(node.index(), node.logFile(), node.logTail()));

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import dev.dunlin.serve.room.OpenFiles;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.membership.Tenure;
@@ -43,7 +44,7 @@ final class Doorway implements AutoCloseable {
   private static final long REFUSAL_LOG_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop loop = Transport.newLoop("clients");
-  private final Lobby lobby = new Lobby(LOBBY_PLACES, LOGIN_TIME_MAX);
+  private final Lobby lobby = new Lobby(OpenFiles.allow(LOBBY_PLACES), LOGIN_TIME_MAX);
   private final AcceptQueue acceptQueue = new AcceptQueue();
   private final Optional<Tls> tls;
   private volatile Supplier<Answer> introduction;

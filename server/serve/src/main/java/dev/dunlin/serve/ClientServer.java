@@ -1,5 +1,6 @@
 package dev.dunlin.serve;
 
+import dev.dunlin.serve.room.OpenFiles;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.disk.MemoryScratch;
@@ -54,9 +55,10 @@ public final class ClientServer {
     database = monitor.database();
     logins = new Logins(database, admin);
     clientMemory = new ClientMemory(memory.clientBytesMax(), scratch);
-    directSeats = new Seats(memory.clientsMax());
-    postgres = new PostgresServer(logins, clientMemory, new Seats(memory.clientsMax()));
-    http = new HttpServer(monitor, logins, clientMemory, new Seats(memory.clientsMax()), hosts);
+    int seatCount = OpenFiles.allow(memory.clientsMax());
+ directSeats = new Seats(seatCount);
+    postgres = new PostgresServer(logins, clientMemory, new Seats(seatCount));
+    http = new HttpServer(monitor, logins, clientMemory, new Seats(seatCount), hosts);
   }
 
   /** Blocks until the connection ends, and closes it. */

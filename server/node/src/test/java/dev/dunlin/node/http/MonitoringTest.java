@@ -76,6 +76,20 @@ class MonitoringTest {
   }
 
   @Test
+  void aNodeWithNoMajorityDoesNotSayThatAllIsWell() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3)) {
+      Caller node = Caller.plain(cluster.port(0));
+      String whole = "SELECT shard_id FROM dunlin.shards WHERE active OR complete = 3";
+      assertThat(node.sql(whole)).isNotEqualTo("[]");
+      cluster.stop(1);
+      cluster.stop(2);
+      await(() -> node.sql(whole).equals("[]"));
+      assertThat(node.sql("SELECT node_id FROM dunlin.nodes WHERE up AND NOT is_self")).isEqualTo("[]");
+      assertThat(node.get("/metrics").body()).contains("dunlin_members{state=\"down\"} 2.0");
+    }
+  }
+
+  @Test
   void aRefusalSaysWhenToRetryAndIsCounted() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3)) {
       Caller node = Caller.plain(cluster.port(0));
@@ -92,6 +106,8 @@ class MonitoringTest {
       assertThat(refused.headers().firstValue("retry-after")).contains("1");
       assertThat(node.sql("SELECT * FROM t WHERE id = 2")).isEqualTo("[]");
       assertThat(node.get("/metrics").body()).contains("dunlin_writes_total{outcome=\"disk\"} 2.0");
+      await(() -> node.get("/readyz").statusCode() == 503);
+      assertThat(node.get("/metrics").body()).contains("dunlin_ready 0.0");
     }
   }
 

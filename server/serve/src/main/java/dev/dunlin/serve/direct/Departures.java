@@ -29,6 +29,13 @@ final class Departures {
           "without node %d, only %d live nodes would remain, and an input is saved on %d: add a node first"
               .formatted(node.number(), staying, Founding.GROUP_SIZE));
     }
+    long others =
+        roster.members().stream().filter(other -> !other.draining() && !other.id().equals(node)).count();
+    if (member(roster, node).filter(member -> !member.draining()).isPresent() && 2 * staying <= others) {
+      throw refusal(
+          "without node %d, only %d of %d members would be up, which is no majority: start or remove those that are down first"
+              .formatted(node.number(), staying, others));
+    }
     database.drain(node);
   }
 

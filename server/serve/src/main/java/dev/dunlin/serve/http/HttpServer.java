@@ -1,5 +1,6 @@
 package dev.dunlin.serve.http;
 
+import dev.dunlin.engine.api.NodeStatus;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -147,14 +148,26 @@ public final class HttpServer {
       Origins.checkOrigin(exchange);
       if (exchange.path().equals("/healthz") || exchange.path().equals("/readyz")) {
         endIfStranger(exchange);
-        boolean isWell = exchange.path().equals("/healthz") || database.status().wantsClients();
+        NodeStatus status = database.status();
+ boolean isWell = exchange.path().equals("/healthz") || (status.wantsClients() && status.takesWrites());
         exchange.respond(
             isWell ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
             TEXT,
             isWell ? "ok\n" : "not ready\n");
         return;
       }
-      Principal principal = hasTls ? logIn(exchange) : trust(exchange);
+      Principal principal;
+      try {
+        principal = hasTls ? logIn(exchange) : trust(exchange);
+      } catch (SqlException error) {
+        if (!error.state().equals(SqlState.UNAVAILABLE) || !exchange.path().equals("/metrics")) {
+          throw error;
+        }
+        // No login can be checked in an outage. This tells no more than /readyz tells anybody.
+        endIfStranger(exchange);
+        exchange.respond(HttpResponseStatus.OK, METRICS_TYPE, "dunlin_ready 0.0\n");
+        return;
+      }
       if (seat == null) {
         seat = seats.take(principal, connection);
         connection.admit();

@@ -107,7 +107,7 @@ public final class Monitor {
   }
 
   private void addClusterGauges() {
-    gauge("dunlin.ready", "1 if this node takes writes", () -> database.status().ready() ? 1 : 0);
+    gauge("dunlin.ready", "1 if this node takes writes", () -> database.status().takesWrites() ? 1 : 0);
     gauge(
         "dunlin.version",
         "The newest version that this node has finished",
@@ -117,13 +117,19 @@ public final class Monitor {
       gauge(
           "dunlin.members",
           "The cluster's members",
-          () -> roster().members().stream().filter(member -> member.isUp() == isWell).count(),
+          () -> {
+ NodeStatus status = database.status();
+ return status.roster().members().stream().filter(member -> status.isUp(member) == isWell).count();
+ },
           "state",
           isWell ? "up" : "down");
       gauge(
           "dunlin.shards",
           "The cluster's shards",
-          () -> roster().shards().stream().filter(shard -> shard.active() == isWell).count(),
+          () -> {
+ NodeStatus status = database.status();
+ return status.roster().shards().stream().filter(shard -> status.isActive(shard) == isWell).count();
+ },
           "state",
           isWell ? "active" : "inactive");
     }

@@ -78,7 +78,7 @@ public record SystemTables(
           member.address(),
           member.machine(),
           member.zone(),
-          member.isUp(),
+          status.isUp(member),
           member.draining(),
           held.owned(),
           held.kept(),
@@ -105,8 +105,8 @@ public record SystemTables(
           shard.owner().number(),
           replica(shard, 1),
           replica(shard, 2),
-          shard.complete().size(),
-          shard.active(),
+          status.completeCount(shard),
+status.isActive(shard),
           shard.successor().map(NodeId::number).orElse(null),
           Awaited.addresses(status.awaitedBy(shard)).orElse(null));
     }

@@ -1,0 +1,101 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.sim.world.Cluster;
+import java.util.HexFormat;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The disks have a size, and a write past it fails the test. */
+class FullDiskTest {
+  private static final long SECOND = 1_000_000;
+  private static final int ROWS_AT_ONCE = 40;
+  private static final int ROW_BYTES = 5_000;
+
+  private final Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long sequence;
+  private int rowCount;
+
+  @Test
+  void deletesOfAllRowsBringWritesBack() {
+    fill();
+    for (int from = 0; from < rowCount; from += ROWS_AT_ONCE) {
+      String keys =
+          IntStream.range(from, from + ROWS_AT_ONCE)
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining(", "));
+      String outcome = SqlState.OVERLOADED;
+      for (int tries = 0; tries < 100 && outcome.equals(SqlState.OVERLOADED); tries++) {
+        outcome = write("DELETE FROM t WHERE k IN (" + keys + ")");
+      }
+      assertThat(outcome).isEqualTo(Console.DONE);
+    }
+    console.scheduler.runFor(30 * SECOND);
+    assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();
+    assertThat(insert()).isEqualTo(Console.DONE);
+  }
+
+  @Test
+  void aFullClusterStartsAgainAndADropBringsWritesBack() {
+    fill();
+    restart();
+    assertThat(console.countRows(database(), "SELECT k FROM t")).isEqualTo(rowCount);
+    console.define(database(), "DROP TABLE t");
+    console.scheduler.runFor(30 * SECOND);
+    console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
+    assertThat(insert()).isEqualTo(Console.DONE);
+    assertThat(console.cluster.machines()).allMatch(machine -> machine.usedBytes() < 32 << 20);
+  }
+
+  /** Inserts until the refusals last. */
+  private void fill() {
+    console.cluster.machines().forEach(machine -> machine.setDiskBytes(48 << 20, 8 << 20));
+    restart();
+    console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
+    for (int refusals = 0; refusals < 15; ) {
+      String outcome = insert();
+      assertThat(outcome).isIn(Console.DONE, SqlState.DISK_FULL, SqlState.OVERLOADED);
+      refusals = outcome.equals(Console.DONE) ? 0 : refusals + 1;
+      console.scheduler.runFor(refusals * SECOND / 10);
+    }
+    assertThat((long) rowCount * ROW_BYTES).isGreaterThan(24 << 20);
+  }
+
+  private String insert() {
+    String rows =
+        IntStream.range(rowCount, rowCount + ROWS_AT_ONCE)
+            .mapToObj(key -> "(%d, '%s')".formatted(key, text()))
+            .collect(Collectors.joining(", "));
+    String outcome = write("INSERT INTO t VALUES " + rows);
+    rowCount += outcome.equals(Console.DONE) ? ROWS_AT_ONCE : 0;
+    return outcome;
+  }
+
+  private String text() {
+    byte[] bytes = new byte[ROW_BYTES / 2];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private String write(String sql) {
+    return console.outcome(console.startWrite(database(), ++sequence, sql));
+  }
+
+  private void restart() {
+    Cluster cluster = console.cluster;
+    cluster.machines().forEach(machine -> cluster.stop(machine, Cluster.Ending.KILL));
+    cluster.machines().forEach(cluster::start);
+    console.awaitUntil(cluster::isHealthy);
+  }
+
+  private Database database() {
+    return console.cluster.processes().getFirst().database();
+  }
+}
