@@ -27,7 +27,7 @@ final class Compaction {
     /** Whether it is to go on. */
     boolean isWanted();
 
-    /** It has added so many bytes to its file. */
+    /** Its file has so many bytes by now. */
     default void wrote(long bytes) {}
 
     /** How long a step of this length is followed by rest. */
@@ -92,9 +92,8 @@ final class Compaction {
       abandon();
       return;
     }
-    long before = output.length();
     bytes.forEach(output::append);
-    schedule.wrote(output.length() - before);
+ schedule.wrote(output.writtenBytes());
     long restMillis = schedule.restMillis(workMillis);
     if (output.length() - syncedBytes > (long) UNSYNCED_PIECES_MAX * host.settings.pieceBytes()) {
       syncedBytes = output.length();

@@ -32,7 +32,12 @@ final class DeltaWriter {
     return length;
   }
 
-  /** Ends a delta whose runs have been appended. */
+  /** Without what it still gathers in memory. */
+ long writtenBytes() {
+ return length - gatheredBytes;
+ }
+
+ /** Ends a delta whose runs have been appended. */
   Label end(int history, Span span, List<RunInfo> runs) {
     byte[] directory = Directory.encode(runs);
     append(directory);

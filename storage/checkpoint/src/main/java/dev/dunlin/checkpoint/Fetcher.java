@@ -150,13 +150,14 @@ final class Fetcher {
         next != null;
         next = current.early.remove(writer.length())) {
       writer.append(next);
-      current.claim.wrote(next.length);
+      current.claim.wrote(writer.writtenBytes());
     }
     long length = writer.length();
     if (length == current.label.length()) {
       request = NO_REQUEST;
       copy = null;
-      finish(current.label, writer, peers);
+ finish(current.label, writer, peers);
+ current.claim.release();
     } else {
       writer.whenDrained(() -> {
         current.drained = length;

@@ -35,18 +35,21 @@ public final class Room {
   /** Room that is kept for a file while it is written. */
   final class Claim {
     private final long floorBytes;
-    private long bytes;
+    private final long bytes;
+ private long leftBytes;
 
-    private Claim(long bytes, long floorBytes) {
-      this.bytes = bytes;
+ private Claim(long bytes, long floorBytes) {
+ this.bytes = bytes;
+ leftBytes = bytes;
       this.floorBytes = floorBytes;
       book(bytes);
     }
 
-    void wrote(long written) {
-      long used = Math.min(bytes, written);
-      bytes -= used;
-      book(-used);
+    /** The file has so many bytes by now, which the free bytes show. */
+ void wrote(long fileBytes) {
+ long left = Math.clamp(bytes - fileBytes, 0, leftBytes);
+ book(left - leftBytes);
+ leftBytes = left;
     }
 
     /** Whether the work must be given up, as when another program has taken its room. */
