@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Membership {
   /**
-   * How long a request to drain or remove a member stands, in real time. An operator judges by how things
-   * are when they ask, so nothing may come of it much later.
+   * How long a request to drain or remove a member stands, in real time. An operator judges by how
+   * things are when they ask, so nothing may come of it much later.
    */
   public static final long REMOVAL_MILLIS = 5_000;
 
@@ -276,8 +276,11 @@ public final class Membership {
    */
   public void remove(NodeId node, boolean force) {
     if (sitting != null) {
-      
-      sitting.view.member(node).ifPresent(member -> petitioner.remove(member, force, requestEndMillis()));
+
+      sitting
+          .view
+          .member(node)
+          .ifPresent(member -> petitioner.remove(member, force, requestEndMillis()));
     }
   }
 
@@ -504,10 +507,10 @@ public final class Membership {
   }
 
   private long requestEndMillis() {
- return self.now() + REMOVAL_MILLIS / tempo.toRealMillis(1);
- }
+    return self.now() + REMOVAL_MILLIS / tempo.toRealMillis(1);
+  }
 
- private long newestNumber() {
+  private long newestNumber() {
     return sitting == null ? 0 : sitting.view.roster.number();
   }
 

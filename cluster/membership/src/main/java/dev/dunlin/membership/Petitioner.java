@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +31,9 @@ final class Petitioner {
   private final Self self;
   private final Watch watch;
   private final Comeback comeback = new Comeback();
-  
-/** Whom to drain, and until when to ask. */
- private final Map<NodeId, Long> drain = new TreeMap<>();
 
+  /** Whom to drain, and until when to ask. */
+  private final Map<NodeId, Long> drain = new TreeMap<>();
 
   private final Map<NodeId, Removal> remove = new TreeMap<>();
 
@@ -84,7 +82,7 @@ final class Petitioner {
   }
 
   void drain(NodeId node, long untilMillis) {
- drain.put(node, untilMillis);
+    drain.put(node, untilMillis);
   }
 
   void remove(Member member, boolean force, long untilMillis) {
@@ -136,7 +134,7 @@ final class Petitioner {
 
   private Petition current(View view, boolean needsSuccessor) {
     drain.keySet().removeIf(node -> view.member(node).map(Member::draining).orElse(true));
- drain.values().removeIf(untilMillis -> self.now() >= untilMillis);
+    drain.values().removeIf(untilMillis -> self.now() >= untilMillis);
     remove
         .entrySet()
         .removeIf(asked ->

@@ -177,7 +177,10 @@ final class Balance {
     group.followers().stream()
         .filter(leaving -> keepsMachinesApart(group, leaving, heir))
         // If the owner is in the heir's zone, it is moved out once it is a follower.
-        .max(Comparator.comparing(draft::isDraining).thenComparingInt(leaving -> -draft.crowding(group, leaving, heir)).thenComparingInt(draft::kept))
+        .max(
+            Comparator.comparing(draft::isDraining)
+                .thenComparingInt(leaving -> -draft.crowding(group, leaving, heir))
+                .thenComparingInt(draft::kept))
         .ifPresent(leaving -> {
           draft.replace(group, leaving, heir);
           plan(group, heir);
@@ -239,8 +242,7 @@ final class Balance {
   }
 
   private boolean isWorthMoving(Draft.Group group, NodeId leaving, NodeId newcomer) {
-    int change =
-        draft.crowding(group, leaving, newcomer) - draft.crowding(group, leaving, leaving);
+    int change = draft.crowding(group, leaving, newcomer) - draft.crowding(group, leaving, leaving);
     return draft.isDraining(leaving)
         || change < 0
         || (change == 0 && evensOutKept(group, leaving, newcomer));

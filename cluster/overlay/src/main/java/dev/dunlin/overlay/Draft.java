@@ -103,8 +103,8 @@ final class Draft {
   List<Group> groups;
   private final Map<NodeId, Integer> kept = new HashMap<>();
   private final Map<String, Integer> zoneLimits = new HashMap<>();
- int nextNodeNumber;
- Histories histories;
+  int nextNodeNumber;
+  Histories histories;
 
   Draft(Roster roster) {
     before = roster;
@@ -191,8 +191,8 @@ final class Draft {
   }
 
   /**
-   * Gives each zone as few of a shard's replicas as even loads allow. Members that are down count, so
-   * that a failure moves no other replica.
+   * Gives each zone as few of a shard's replicas as even loads allow. Members that are down count,
+   * so that a failure moves no other replica.
    */
   void limitZones() {
     List<Member> staying = members.values().stream().filter(member -> !member.draining()).toList();

@@ -35,7 +35,7 @@ public final class Placement {
     }
     Set<NodeId> interrupted = updateMembers(draft, facts);
     draft.limitZones();
- draft.weigh(Splits.shardCountWanted(draft));
+    draft.weigh(Splits.shardCountWanted(draft));
     new Repair(draft, facts, interrupted).run();
     if (draft.isActive()) {
       Splits.finish(draft, facts.warm(), interrupted);
@@ -95,7 +95,7 @@ public final class Placement {
   private static Set<NodeId> updateMembers(Draft draft, Facts facts) {
     Set<NodeId> interrupted = new HashSet<>(facts.down());
     Set<NodeId> slow = slowMembers(draft, facts);
- Set<NodeId> drained = newlyDrained(draft, facts);
+    Set<NodeId> drained = newlyDrained(draft, facts);
     draft.members.replaceAll((id, member) ->
         new Member(
             id,

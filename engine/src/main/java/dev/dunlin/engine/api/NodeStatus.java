@@ -16,7 +16,13 @@ import java.util.List;
  * @param isShortOfRoom whether the cluster refuses writes for want of disk or memory
  */
 public record NodeStatus(
-    NodeId node, Roster roster, boolean ready, long version, List<Member> silent, boolean isInTouch, boolean isShortOfRoom) {
+    NodeId node,
+    Roster roster,
+    boolean ready,
+    long version,
+    List<Member> silent,
+    boolean isInTouch,
+    boolean isShortOfRoom) {
   public NodeStatus(NodeId node, Roster roster, boolean ready, long version) {
     this(node, roster, ready, version, List.of(), ready, false);
   }

@@ -350,8 +350,10 @@ public final class Epochs {
         pace.tookInput();
       }
       headroom.review();
-      pace.setHurried(headroom.isTight());
-      if (headroom.wantsEpochs()) {
+      // Deletes wait for merges, which give room back only some cuts later.
+      boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
+      pace.setHurried(headroom.isTight() || awaitsMerges);
+      if (headroom.wantsEpochs() || awaitsMerges) {
         pace.want(ledger.current());
       }
       safeCut = Math.max(safeCut, barrier.storedCut());

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
@@ -25,6 +24,7 @@ import dev.dunlin.engine.api.Workings;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Ledger;
@@ -88,7 +88,7 @@ public final class Gateway implements Database {
   private volatile NodeStatus standing = NO_MEMBER;
   private volatile LongColumn note = new LongColumn(new long[0]);
   private volatile boolean live;
- private volatile boolean isShortOfRoom;
+  private volatile boolean isShortOfRoom;
   private volatile long finished;
 
   /** The tenure in which the pending writes and definitions were taken. For the hub. */
@@ -310,7 +310,14 @@ public final class Gateway implements Database {
   @Override
   public NodeStatus status() {
     NodeStatus known = standing;
-    return new NodeStatus(known.node(), known.roster(), live, finished, known.silent(), membership.isInTouch(), isShortOfRoom);
+    return new NodeStatus(
+        known.node(),
+        known.roster(),
+        live,
+        finished,
+        known.silent(),
+        membership.isInTouch(),
+        isShortOfRoom);
   }
 
   @Override
@@ -525,7 +532,8 @@ public final class Gateway implements Database {
       // This stays until the next roster is adopted here, so that the two always fit together.
       List<Member> silent = membership.awaited();
       if (!silent.isEmpty()) {
-        standing = new NodeStatus(standing.node(), standing.roster(), false, 0, silent, false, false);
+        standing =
+            new NodeStatus(standing.node(), standing.roster(), false, 0, silent, false, false);
       }
       desk.obstacle =
           Awaited.explain(silent)
@@ -533,7 +541,8 @@ public final class Gateway implements Database {
                   isInTouch ? rosterObstacle : "This node cannot reach a majority of the members.");
       Cluster cluster = desk.cluster();
       isShortOfRoom =
-          cluster != null && (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE));
+          cluster != null
+              && (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE));
       var _ = reviewTenure();
       writes.tick();
       reads.advance();

@@ -181,7 +181,7 @@ public final class LocalCluster {
         launched.put(node, node.launch(join));
       }
     } catch (IOException e) {
- abandon(launched);
+      abandon(launched);
       throw e;
     }
     return launched;

@@ -51,11 +51,12 @@ class OpenFilesTest {
         Thread.sleep(50);
       }
       String url = "jdbc:postgresql://" + address + "/dunlin?user=admin&loginTimeout=30";
-      assertThatThrownBy(() -> {
-            while (sessions.size() < FILES_MAX) {
-              sessions.add(DriverManager.getConnection(url));
-            }
-          })
+      assertThatThrownBy(
+              () -> {
+                while (sessions.size() < FILES_MAX) {
+                  sessions.add(DriverManager.getConnection(url));
+                }
+              })
           .hasFieldOrPropertyWithValue("SQLState", "53300");
       assertThat(sessions).hasSizeBetween(50, FILES_MAX / 2);
     } finally {

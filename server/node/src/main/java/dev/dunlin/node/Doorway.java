@@ -1,11 +1,11 @@
 package dev.dunlin.node;
 
-import dev.dunlin.serve.room.OpenFiles;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.postgres.PostgresServer;
+import dev.dunlin.serve.room.OpenFiles;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -1,6 +1,5 @@
 package dev.dunlin.serve;
 
-import dev.dunlin.serve.room.OpenFiles;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.disk.MemoryScratch;
@@ -16,6 +15,7 @@ import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Monitor;
 import dev.dunlin.serve.postgres.PostgresServer;
 import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.room.OpenFiles;
 import dev.dunlin.serve.room.Seats;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -56,7 +56,7 @@ public final class ClientServer {
     logins = new Logins(database, admin);
     clientMemory = new ClientMemory(memory.clientBytesMax(), scratch);
     int seatCount = OpenFiles.allow(memory.clientsMax());
- directSeats = new Seats(seatCount);
+    directSeats = new Seats(seatCount);
     postgres = new PostgresServer(logins, clientMemory, new Seats(seatCount));
     http = new HttpServer(monitor, logins, clientMemory, new Seats(seatCount), hosts);
   }

@@ -93,7 +93,7 @@ final class Compaction {
       return;
     }
     bytes.forEach(output::append);
- schedule.wrote(output.writtenBytes());
+    schedule.wrote(output.writtenBytes());
     long restMillis = schedule.restMillis(workMillis);
     if (output.length() - syncedBytes > (long) UNSYNCED_PIECES_MAX * host.settings.pieceBytes()) {
       syncedBytes = output.length();

@@ -33,11 +33,11 @@ final class DeltaWriter {
   }
 
   /** Without what it still gathers in memory. */
- long writtenBytes() {
- return length - gatheredBytes;
- }
+  long writtenBytes() {
+    return length - gatheredBytes;
+  }
 
- /** Ends a delta whose runs have been appended. */
+  /** Ends a delta whose runs have been appended. */
   Label end(int history, Span span, List<RunInfo> runs) {
     byte[] directory = Directory.encode(runs);
     append(directory);

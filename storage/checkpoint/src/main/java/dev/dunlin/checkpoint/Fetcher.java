@@ -156,8 +156,8 @@ final class Fetcher {
     if (length == current.label.length()) {
       request = NO_REQUEST;
       copy = null;
- finish(current.label, writer, peers);
- current.claim.release();
+      finish(current.label, writer, peers);
+      current.claim.release();
     } else {
       writer.whenDrained(() -> {
         current.drained = length;

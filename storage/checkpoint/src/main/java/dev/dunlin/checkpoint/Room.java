@@ -36,20 +36,20 @@ public final class Room {
   final class Claim {
     private final long floorBytes;
     private final long bytes;
- private long leftBytes;
+    private long leftBytes;
 
- private Claim(long bytes, long floorBytes) {
- this.bytes = bytes;
- leftBytes = bytes;
+    private Claim(long bytes, long floorBytes) {
+      this.bytes = bytes;
+      leftBytes = bytes;
       this.floorBytes = floorBytes;
       book(bytes);
     }
 
     /** The file has so many bytes by now, which the free bytes show. */
- void wrote(long fileBytes) {
- long left = Math.clamp(bytes - fileBytes, 0, leftBytes);
- book(left - leftBytes);
- leftBytes = left;
+    void wrote(long fileBytes) {
+      long left = Math.clamp(bytes - fileBytes, 0, leftBytes);
+      book(left - leftBytes);
+      leftBytes = left;
     }
 
     /** Whether the work must be given up, as when another program has taken its room. */

@@ -1,14 +1,14 @@
 package dev.dunlin.sim;
 
-import dev.dunlin.engine.api.Lifetimes;
-import dev.dunlin.engine.build.BuildSettings;
-import dev.dunlin.checkpoint.CheckpointSettings;
-import dev.dunlin.log.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Lifetimes;
+import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.log.Limits;
 import dev.dunlin.sim.world.Cluster;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
@@ -24,7 +24,14 @@ class FullDiskTest {
 
   /** The log is deleted in whole segments, which by default are larger than these disks. */
   private static final Settings SETTINGS =
-      new Settings(20, 2_000, new Limits(1 << 20, 1 << 18), CheckpointSettings.DEFAULT, BuildSettings.DEFAULT, 2_000, Lifetimes.DEFAULT);
+      new Settings(
+          20,
+          2_000,
+          new Limits(1 << 20, 1 << 18),
+          CheckpointSettings.DEFAULT,
+          BuildSettings.DEFAULT,
+          2_000,
+          Lifetimes.DEFAULT);
 
   private final Console console = Console.quick(3, SETTINGS, 1L << 30);
   private final SplittableRandom random = new SplittableRandom(1);
@@ -43,8 +50,9 @@ class FullDiskTest {
       for (int tries = 0; tries < 100 && outcome.equals(SqlState.OVERLOADED); tries++) {
         outcome = write("DELETE FROM t WHERE k IN (" + keys + ")");
       }
-      System.out.println("DBG "+from+" t="+console.scheduler.nowMicros()/1000+" "+console.cluster.machines().stream().map(m->(m.log().totalBytes()>>10)+"/"+(m.checkpoints().totalBytes()>>10)+" free "+((48<<10)-(m.usedBytes()>>10))).toList());
-assertThat(outcome).isEqualTo(Console.DONE); } console.scheduler.runFor(30 * SECOND);
+      assertThat(outcome).isEqualTo(Console.DONE);
+    }
+    console.scheduler.runFor(30 * SECOND);
     assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();
     assertThat(insert()).isEqualTo(Console.DONE);
   }
@@ -58,7 +66,6 @@ assertThat(outcome).isEqualTo(Console.DONE); } console.scheduler.runFor(30 * SEC
     console.scheduler.runFor(30 * SECOND);
     console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
     assertThat(insert()).isEqualTo(Console.DONE);
-    
   }
 
   /** Inserts until the refusals last. */

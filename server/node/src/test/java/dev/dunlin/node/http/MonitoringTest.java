@@ -84,7 +84,8 @@ class MonitoringTest {
       cluster.stop(1);
       cluster.stop(2);
       await(() -> node.sql(whole).equals("[]"));
-      assertThat(node.sql("SELECT node_id FROM dunlin.nodes WHERE up AND NOT is_self")).isEqualTo("[]");
+      assertThat(node.sql("SELECT node_id FROM dunlin.nodes WHERE up AND NOT is_self"))
+          .isEqualTo("[]");
       assertThat(node.get("/metrics").body()).contains("dunlin_members{state=\"down\"} 2.0");
     }
   }

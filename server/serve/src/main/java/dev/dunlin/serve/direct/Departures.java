@@ -30,8 +30,11 @@ final class Departures {
               .formatted(node.number(), staying, Founding.GROUP_SIZE));
     }
     long others =
-        roster.members().stream().filter(other -> !other.draining() && !other.id().equals(node)).count();
-    if (member(roster, node).filter(member -> !member.draining()).isPresent() && 2 * staying <= others) {
+        roster.members().stream()
+            .filter(other -> !other.draining() && !other.id().equals(node))
+            .count();
+    if (member(roster, node).filter(member -> !member.draining()).isPresent()
+        && 2 * staying <= others) {
       throw refusal(
           "without node %d, only %d of %d members would be up, which is no majority: start or remove those that are down first"
               .formatted(node.number(), staying, others));

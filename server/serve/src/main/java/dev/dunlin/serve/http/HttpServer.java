@@ -1,12 +1,12 @@
 package dev.dunlin.serve.http;
 
-import dev.dunlin.engine.api.NodeStatus;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
@@ -149,7 +149,8 @@ public final class HttpServer {
       if (exchange.path().equals("/healthz") || exchange.path().equals("/readyz")) {
         endIfStranger(exchange);
         NodeStatus status = database.status();
- boolean isWell = exchange.path().equals("/healthz") || (status.wantsClients() && status.takesWrites());
+        boolean isWell =
+            exchange.path().equals("/healthz") || (status.wantsClients() && status.takesWrites());
         exchange.respond(
             isWell ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
             TEXT,

@@ -107,7 +107,10 @@ public final class Monitor {
   }
 
   private void addClusterGauges() {
-    gauge("dunlin.ready", "1 if this node takes writes", () -> database.status().takesWrites() ? 1 : 0);
+    gauge(
+        "dunlin.ready",
+        "1 if this node takes writes",
+        () -> database.status().takesWrites() ? 1 : 0);
     gauge(
         "dunlin.version",
         "The newest version that this node has finished",
@@ -118,18 +121,22 @@ public final class Monitor {
           "dunlin.members",
           "The cluster's members",
           () -> {
- NodeStatus status = database.status();
- return status.roster().members().stream().filter(member -> status.isUp(member) == isWell).count();
- },
+            NodeStatus status = database.status();
+            return status.roster().members().stream()
+                .filter(member -> status.isUp(member) == isWell)
+                .count();
+          },
           "state",
           isWell ? "up" : "down");
       gauge(
           "dunlin.shards",
           "The cluster's shards",
           () -> {
- NodeStatus status = database.status();
- return status.roster().shards().stream().filter(shard -> status.isActive(shard) == isWell).count();
- },
+            NodeStatus status = database.status();
+            return status.roster().shards().stream()
+                .filter(shard -> status.isActive(shard) == isWell)
+                .count();
+          },
           "state",
           isWell ? "active" : "inactive");
     }

@@ -106,7 +106,7 @@ public record SystemTables(
           replica(shard, 1),
           replica(shard, 2),
           status.completeCount(shard),
-status.isActive(shard),
+          status.isActive(shard),
           shard.successor().map(NodeId::number).orElse(null),
           Awaited.addresses(status.awaitedBy(shard)).orElse(null));
     }
