@@ -47,6 +47,7 @@ final class SessionContext implements BindContext, Catalog {
   /** What {@link #catalog} was made from. */
   private @Nullable Catalog whole;
 
+  private @Nullable Catalog confirmed;
   private @Nullable Instant statementStart;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
@@ -147,8 +148,12 @@ final class SessionContext implements BindContext, Catalog {
     return Verifier.ofGiven(password).text();
   }
 
+  /** One for the whole statement, so that all its listings fit together. */
   private Catalog confirmed() {
-    return session.deferred().visible(Catalogs.confirmed(session.database()));
+    if (confirmed == null) {
+      confirmed = session.deferred().visible(Catalogs.confirmed(session.database()));
+    }
+    return confirmed;
   }
 
   private Catalog fetched() {
