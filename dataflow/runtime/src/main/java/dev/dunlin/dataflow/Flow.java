@@ -32,6 +32,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import dev.dunlin.operators.state.Steps;
+import dev.dunlin.plan.Violations;
 
 /**
  * Schedules one shard's stages. A plan with other operators or readers is a barrier: the shard
@@ -162,13 +164,16 @@ final class Flow implements ShardFlow {
       return;
     }
     for (long marked : Halts.numbers(rows)) {
+      // It has taken later epochs here, so it no longer is as it was before the flood.
+      Overrun.Kind saved = Halts.kindIn(marked);
+      Overrun.Kind kind = saved == Overrun.Kind.FLOOD ? Overrun.Kind.ABANDONED : saved;
       // The stage's next pass tells the operator's readers, unless one is under way.
       cursors.stream()
           .filter(cursor -> cursor.stage.number() == operator.node.operator().stage())
           .map(cursor -> cursor.pass)
           .filter(Objects::nonNull)
-          .forEach(pass -> pass.haltNow(operator, Halts.kindIn(marked)));
-      halts.add(operator.number, Halts.numberIn(marked), Halts.kindIn(marked));
+          .forEach(pass -> pass.haltNow(operator, kind));
+      halts.add(operator.number, Halts.numberIn(marked), kind);
     }
     overruns.publish(plan);
   }
@@ -287,7 +292,14 @@ final class Flow implements ShardFlow {
     ViewPlan viewPlan = plan.views().get(view.number());
     // Otherwise rows that the scan takes for waiting could be stored under its version meanwhile.
     backlog.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
-    return new SlicedScan(read(viewPlan, version, (all, _) -> all).inSteps());
+    Steps steps = read(viewPlan, version, (all, _) -> all).inSteps();
+    return new SlicedScan(rows -> {
+      // A suspended view is read at no version, so nothing keeps its rows once its operator is gone.
+      if (viewPlan.suspension().isPresent() && !operators.containsKey(viewPlan.tail().source())) {
+        throw Violations.notKept(version);
+      }
+      return steps.advance(rows);
+    });
   }
 
   @Override
@@ -415,7 +427,11 @@ final class Flow implements ShardFlow {
     Suspension suspension = view.suspension().orElse(null);
     if (suspension != null) {
       lacking = Math.min(lacking, suspension.since());
-      lacking = suspension.keepsRows() && lacking == suspension.lastVersion() + 1 ? lacking : 0;
+      boolean isWhole =
+          suspension.keepsRows()
+              && lacking == suspension.lastVersion() + 1
+              && (!suspension.isPassing() || halts.isFlooded(view.tail().source()));
+      lacking = isWhole ? lacking : 0;
     }
     if (version >= lacking) {
       throw Marks.exception(Marks.halted());

@@ -38,6 +38,9 @@ final class Graph implements Normaliser.Operators {
   /** Stands where format 4 has the number of the next operator, which is never negative. */
   private static final int HAS_UNCOPYABLE = -1;
 
+  /** The first plan version in which two equal joins may both take readers. */
+  private static final int TWIN_JOINS_FROM = 6;
+
   private final Map<Step, Integer> numbers = new HashMap<>();
   private final Map<List<Arm>, List<Integer>> aggregatesByInput = new HashMap<>();
   private final Map<RelationId, Step.Table> tables = new HashMap<>();
@@ -349,6 +352,17 @@ final class Graph implements Normaliser.Operators {
     return join;
   }
 
+  /** Whether an operator has all its input by plain feeds, and so can be frozen with its rows. */
+  boolean isAtRest(int number) {
+    Node node = nodes.get(number);
+    Operator operator = node.operator();
+    return !isTapped(operator)
+        && !operator.isSplit()
+        && !operator.isThreshold()
+        && !node.isHelper()
+        && ThresholdMove.thresholdOf(operator, nodes).isEmpty();
+  }
+
   /** Cuts an operator off from its sources and from sharing. It feeds no other. */
   void freeze(int number) {
     Node node = nodes.get(number);
@@ -522,7 +536,8 @@ final class Graph implements Normaliser.Operators {
             return others.isEmpty() ? null : others;
           });
     } else if (numbers.remove(operator.step(), operator.number())
-        && operator.step() instanceof Step.Join) {
+        && operator.step() instanceof Step.Join
+        && operator.planVersion() >= TWIN_JOINS_FROM) {
       // A graph that is read from a recap offers the newest of the equal joins, and so must this.
       nodes.values().stream()
           .map(Node::operator)

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.HashSet;
 
 /**
  * One shard's halted operators. A join halts when its {@link Fuse} blows, and any operator when a
@@ -37,6 +38,9 @@ final class Halts {
 
   private final SortedMap<Integer, Long> firstEpochs = new TreeMap<>();
   private final Map<Integer, Overrun.Kind> kinds = new HashMap<>();
+
+  /** Those with a halt of any kind but a flood, which may have come in the middle of an epoch. */
+  private final Set<Integer> otherwiseHalted = new HashSet<>();
 
   /** A row of one column, with the number of an operator or of an epoch. */
   static Batch row(long number) {
@@ -65,11 +69,15 @@ final class Halts {
 
   void add(int operator, long epoch, Overrun.Kind kind) {
     kinds.putIfAbsent(operator, kind);
+    if (kind != Overrun.Kind.FLOOD) {
+      otherwiseHalted.add(operator);
+    }
     firstEpochs.merge(operator, epoch, Math::min);
   }
 
   void remove(int operator) {
     kinds.remove(operator);
+    otherwiseHalted.remove(operator);
     firstEpochs.remove(operator);
   }
 
@@ -80,6 +88,11 @@ final class Halts {
   /** The first epoch that an operator lacks, or {@link #NEVER}. */
   long firstEpochOf(int operator) {
     return firstEpochs.getOrDefault(operator, NEVER);
+  }
+
+  /** Whether only a flood has halted an operator, which then has all epochs before, and no other. */
+  boolean isFlooded(int operator) {
+    return has(operator) && !otherwiseHalted.contains(operator);
   }
 
   Overrun.Kind kindOf(int operator) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a large result or snapshot, which wait on this node's disk for their client. So the
  * shards hand them over at their own speed, and a slow client holds no version open there. Batches
- * are read once, in the order in which they were added. Any thread may call.
+ * are read once, in the order in which they were added, or else by their places. Any thread may call.
  */
 public final class Spool implements AutoCloseable {
   /** A batch's length, and its checksum. */
@@ -48,6 +48,16 @@ public final class Spool implements AutoCloseable {
           "the result is too large for memory, and this node's disk is nearly full");
     }
     writtenBytes += HEADER_BYTES + rows.length;
+  }
+
+  /** The place of the batch that is added next. */
+  public synchronized long end() {
+    return writtenBytes;
+  }
+
+  /** Makes the batch at a place the next to be read. */
+  public synchronized void seek(long place) {
+    readBytes = place;
   }
 
   public synchronized boolean hasNext() {

@@ -182,7 +182,10 @@ final class Feeds {
         subscriber.detach();
       }
     }
-    feed.subscribers.removeIf(subscriber -> subscriber.outlet.isEnded());
+    feed.subscribers.removeIf(subscriber ->
+        subscriber.outlet.isEnded()
+            && !(subscriber.wantsLastRows
+                && ViewStates.floodedWithRows(relation, desk.rules()).isPresent()));
     if (!feed.subscribers.isEmpty()) {
       return false;
     }

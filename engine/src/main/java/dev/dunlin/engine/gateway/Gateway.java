@@ -292,10 +292,19 @@ public final class Gateway implements Database {
   @Override
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
+    Subscriber first = follow(relation, after, snapshot, versionMin);
+    return relation instanceof Relation.View
+        ? new ViewSubscription(
+            relation, after, first, () -> follow(relation, OptionalLong.empty(), true, 0), desk, gathers)
+        : first.outlet;
+  }
+
+  private Subscriber follow(
+      Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     Subscriber subscriber =
         new Subscriber(relation, after, snapshot, versionMin, desk, gathers, history);
     desk.hub.execute(() -> feeds.subscribe(relation.origin(), subscriber));
-    return subscriber.outlet;
+    return subscriber;
   }
 
   @Override

@@ -60,7 +60,10 @@ final class Outlet implements Subscription {
 
   private @Nullable CompletableFuture<Changes> reader;
   private @Nullable SqlException end;
-  private boolean isHalted;
+
+  /** The version that had the sign of a halt in place of its changes, or 0. */
+  private long haltedAt;
+
   private long bytes;
   private long progressGapMillis;
   private long wokenAtMillis = Long.MIN_VALUE / 2;
@@ -101,6 +104,11 @@ final class Outlet implements Subscription {
 
   synchronized boolean isEnded() {
     return end != null;
+  }
+
+  /** Whether a halt's sign came right after this version, with all before it read. */
+  synchronized boolean hasHaltedAfter(long version) {
+    return haltedAt == version + 1;
   }
 
   synchronized long waitingBytes() {
@@ -147,7 +155,7 @@ final class Outlet implements Subscription {
       @Nullable List<Tagged> rows,
       long rowBytes,
       boolean isWhole) {
-    if (end != null || isHalted) {
+    if (end != null || haltedAt != 0) {
       return;
     }
     // Any later version says all that mere progress would have said.
@@ -262,7 +270,7 @@ final class Outlet implements Subscription {
    * The view may have run away, be built again or be dropped. Its feed then ends and says which.
    */
   private synchronized void awaitReason(CompletableFuture<Changes> waiting, Version version) {
-    isHalted = true;
+    haltedAt = version.number();
     versions.clear();
     bytes = 0;
     reader = waiting;

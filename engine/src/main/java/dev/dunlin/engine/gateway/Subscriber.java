@@ -45,6 +45,13 @@ final class Subscriber {
   private record Held(long version, List<Tagged> changes) {}
 
   final Outlet outlet;
+
+  /**
+   * Whether its {@link ViewSubscription} may still read the last rows of a flooded view. It stays
+   * in the feed meanwhile, which tells the cluster to put the rebuild off.
+   */
+  volatile boolean wantsLastRows;
+
   private final Relation relation;
   private final boolean snapshot;
   private final Claim claim;

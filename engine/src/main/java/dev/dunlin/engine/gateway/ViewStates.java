@@ -41,16 +41,23 @@ final class ViewStates {
 
   /** Whether a query reads a view that is being built again, or is about to be. */
   static boolean awaitsRebuild(Query query, Rules rules) {
-    return Rels.relations(query.rows()).stream()
-        .anyMatch(view ->
-            rules
-                .plan()
-                .suspension(view)
-                .filter(why ->
-                    why.isPassing()
-                        || (why.isDeferred()
-                            && rules.building().stream().anyMatch(change -> change.replaces(view))))
-                .isPresent());
+    return Rels.relations(query.rows()).stream().anyMatch(view -> awaitsRebuild(view, rules));
+  }
+
+  static boolean awaitsRebuild(RelationId view, Rules rules) {
+    return rules.plan().suspension(view).filter(why ->
+        why.isPassing()
+            || (why.isDeferred()
+                && rules.building().stream().anyMatch(change -> change.replaces(view)))).isPresent();
+  }
+
+  /** How the view of an origin is suspended, if it keeps its last rows until it is built again. */
+  static Optional<Suspension> floodedWithRows(RelationId origin, Rules rules) {
+    return rules
+        .catalog()
+        .findByOrigin(origin)
+        .flatMap(view -> rules.plan().suspension(view.id()))
+        .filter(why -> why.isPassing() && why.keepsRows());
   }
 
   static boolean readsSuspended(Query query, Rules rules) {
@@ -74,6 +81,7 @@ final class ViewStates {
       if (suspension != null) {
         SqlException error = suspension.error(rules.catalog().require(relation).name());
         if (!suspension.keepsRows()
+            || suspension.isPassing()
             || relations.stream()
                 .anyMatch(other ->
                     !rules.plan().suspension(other).equals(Optional.of(suspension))

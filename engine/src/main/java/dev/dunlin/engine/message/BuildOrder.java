@@ -107,7 +107,7 @@ public sealed interface BuildOrder {
         "the nodes now have other time zone rules than those that it was built under", false),
     /** Only logs of format 5 have it. */
     LARGE_CORRECTION(Suspension.LARGE_CORRECTION, false),
-    FLOOD(Suspension.FLOOD, false),
+    FLOOD(Suspension.FLOOD, true),
     ABANDONED(Suspension.ABANDONED, false),
     RECOVERY(Suspension.RECOVERY, false),
     UPGRADE(Suspension.UPGRADE, false),

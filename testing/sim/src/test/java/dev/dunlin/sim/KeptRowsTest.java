@@ -19,6 +19,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Relation;
+import java.util.OptionalLong;
 
 /** No count or limit of one process decides what a view holds, whoever has run its epochs. */
 class KeptRowsTest {
@@ -77,22 +80,33 @@ class KeptRowsTest {
     shop.write("INSERT INTO fx VALUES (1, 1, 'one')");
     List.of("kept", "keyless", "converted", "above", "grouped", "totals")
         .forEach(view -> shop.view(view, VIEWS.get(view)));
+    Map<String, Replica> replicas = new TreeMap<>();
     int rows = 0;
     for (int round = 0; round < 8; round++) {
+      for (String view : VIEWS.keySet()) {
+        if (!replicas.containsKey(view) || replicas.get(view).hasEnded) {
+          Relation relation = shop.find(view);
+          replicas.put(view, new Replica(relation, shop.database().subscribe(relation, OptionalLong.empty(), true, 0)));
+        }
+      }
       cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
       shop.load(rows, rows + 400, id -> "(%d, %d, %d, '')".formatted(id, id % 7 / 6, id % 9));
       rows += 400;
       shop.write("UPDATE fx SET rate = %d WHERE cur = %d".formatted(round + 2, random.nextInt(2)));
       shop.console.scheduler.runFor(random.nextLong(random.nextBoolean() ? 50_000 : SECOND));
+      Database before = shop.database();
       disturb(shop, random);
+      if (!shop.database().equals(before)) {
+        replicas.clear();
+      }
       cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
       shop.console.awaitUntil(cluster::isServing);
       if (random.nextBoolean()) {
-        compare(shop);
+        compare(shop, replicas);
       }
     }
     shop.console.awaitUntil(cluster::isHealthy);
-    compare(shop);
+    compare(shop, replicas);
     assertThat(shop.find("converted").queryVersion()).isGreaterThan(1);
   }
 
@@ -110,13 +124,20 @@ class KeptRowsTest {
     }
   }
 
-  private static void compare(Payments shop) {
+  private static void compare(Payments shop, Map<String, Replica> replicas) {
     shop.console.awaitUntil(() -> shop.database().viewStates().isEmpty());
     VIEWS.forEach((view, query) -> {
       String differences =
           "(SELECT * FROM %1$s EXCEPT ALL %2$s) UNION ALL (%2$s EXCEPT ALL SELECT * FROM %1$s)"
               .formatted(view, query);
       assertThat(shop.count(differences)).as(view).isZero();
+    });
+    replicas.forEach((view, replica) -> {
+      Database.Answer answer = shop.console.read(shop.database(), VIEWS.get(view), false);
+      shop.console.awaitUntil(() -> replica.hasEnded || replica.version >= answer.version());
+      if (!replica.hasEnded) {
+        assertThat(replica.counts()).as(view).isEqualTo(Replica.countsOf(answer.rows()));
+      }
     });
   }
 }

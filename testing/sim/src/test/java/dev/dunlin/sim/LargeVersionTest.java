@@ -55,15 +55,20 @@ class LargeVersionTest {
   }
 
   @Test
-  void oneWhoResumesFromBeforeARebuildIsToldToStartFromASnapshot() {
+  void aSubscriberGetsTheDifferenceAcrossARebuildAndOneWhoResumesFromBeforeNeedsASnapshot() {
     shop.view("v", "SELECT id, amount * rate AS usd" + JOINED);
     shop.load(0, 10_000);
     shop.limitPasses(50_000);
     Subscription live = subscribe(shop.find("v"), OptionalLong.empty());
     long before = console.await(live.next()).version();
+    console.scheduler.runFor(3 * SECOND);
     shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    shop.write("DELETE FROM pay WHERE id = 7");
 
-    assertThat(endOf(live)).isEqualTo(SqlState.SUSPENDED);
+    assertThat(nextChanges(live)).hasSize(10_000).containsOnly(ChangeOp.REPLACE, ChangeOp.DELETE).containsOnlyOnce(ChangeOp.DELETE);
+    assertThat(shop.find("v").queryVersion()).isEqualTo(2);
+    shop.write("INSERT INTO pay VALUES (7, 0, 2, '')");
+    assertThat(nextChanges(live)).containsExactly(ChangeOp.INSERT);
     assertThat(shop.count("SELECT id FROM v WHERE usd = 6")).isEqualTo(10_000);
     assertThat(endOf(subscribe(shop.find("v"), OptionalLong.of(before))))
         .isEqualTo(SqlState.VERSION_TOO_OLD);
