@@ -10,4 +10,4 @@
 
 **Tests.** `FloodTest.manyViewsThatEachHoldLittleAreBuiltAgain`.
 
-**Cost.** The halted views are built again, and their subscribers start from a snapshot. Each text that is sent is weighed, which is not measured.
+**Cost.** The halted views are built again. Each text that is sent is weighed, which is not measured.

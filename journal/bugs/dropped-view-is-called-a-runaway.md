@@ -8,6 +8,6 @@
 
 **Fix.** At the sign, a subscriber waits for the logged reason. If the view has been built again since, or no reason comes in 5 s, it gets `72000`.
 
-**Tests.** `LargeVersionTest.theSubscriberOfAViewWhoseWorkIsGivenUpHearsThatItWasDropped` and `oneWhoResumesFromBeforeARebuildIsToldToStartFromASnapshot`.
+**Tests.** `LargeVersionTest.theSubscriberOfAViewWhoseWorkIsGivenUpHearsThatItWasDropped` and `aSubscriberGetsTheDifferenceAcrossARebuildAndOneWhoResumesFromBeforeNeedsASnapshot`.
 
 **Cost.** The error comes a few epochs later.

@@ -13,7 +13,9 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
@@ -32,8 +34,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import dev.dunlin.operators.state.Steps;
-import dev.dunlin.plan.Violations;
 
 /**
  * Schedules one shard's stages. A plan with other operators or readers is a barrier: the shard
@@ -294,7 +294,8 @@ final class Flow implements ShardFlow {
     backlog.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
     Steps steps = read(viewPlan, version, (all, _) -> all).inSteps();
     return new SlicedScan(rows -> {
-      // A suspended view is read at no version, so nothing keeps its rows once its operator is gone.
+      // A suspended view is read at no version, so nothing keeps its rows once its operator is
+      // gone.
       if (viewPlan.suspension().isPresent() && !operators.containsKey(viewPlan.tail().source())) {
         throw Violations.notKept(version);
       }

@@ -8,6 +8,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +16,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.HashSet;
 
 /**
  * One shard's halted operators. A join halts when its {@link Fuse} blows, and any operator when a
@@ -90,7 +90,9 @@ final class Halts {
     return firstEpochs.getOrDefault(operator, NEVER);
   }
 
-  /** Whether only a flood has halted an operator, which then has all epochs before, and no other. */
+  /**
+   * Whether only a flood has halted an operator, which then has all epochs before, and no other.
+   */
   boolean isFlooded(int operator) {
     return has(operator) && !otherwiseHalted.contains(operator);
   }

@@ -217,7 +217,9 @@ public final class SharedPlanner implements Planner {
     NavigableSet<Integer> reached = Node.downstream(graph.nodes(), List.of(operator));
     suspendAll(
         view -> reached.contains(view.tail().source()),
-        suspension.isPassing() && !reached.stream().allMatch(graph::isAtRest) ? suspension.withoutRows() : suspension);
+        suspension.isPassing() && !reached.stream().allMatch(graph::isAtRest)
+            ? suspension.withoutRows()
+            : suspension);
     // What is left of them is what the views keep. Readers go before their sources.
     for (int number : reached.reversed()) {
       if (graph.nodes().find(number) != null) {

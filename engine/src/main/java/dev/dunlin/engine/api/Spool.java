@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a large result or snapshot, which wait on this node's disk for their client. So the
  * shards hand them over at their own speed, and a slow client holds no version open there. Batches
- * are read once, in the order in which they were added, or else by their places. Any thread may call.
+ * are read once, in the order in which they were added, or else by their places. Any thread may
+ * call.
  */
 public final class Spool implements AutoCloseable {
   /** A batch's length, and its checksum. */

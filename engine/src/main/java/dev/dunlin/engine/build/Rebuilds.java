@@ -6,6 +6,7 @@ import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.ViewChange;
+import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +19,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import dev.dunlin.engine.rules.Watches;
 
 /**
  * Brings back the views that are suspended through no fault of their queries. All that it goes by

@@ -295,7 +295,12 @@ public final class Gateway implements Database {
     Subscriber first = follow(relation, after, snapshot, versionMin);
     return relation instanceof Relation.View
         ? new ViewSubscription(
-            relation, after, first, () -> follow(relation, OptionalLong.empty(), true, 0), desk, gathers)
+            relation,
+            after,
+            first,
+            () -> follow(relation, OptionalLong.empty(), true, 0),
+            desk,
+            gathers)
         : first.outlet;
   }
 

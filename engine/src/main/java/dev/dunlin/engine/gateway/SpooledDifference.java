@@ -68,7 +68,8 @@ final class SpooledDifference implements AutoCloseable {
       if (bytes > bucketBytesMax) {
         throw new SqlException(
                 SqlState.VERSION_TOO_OLD,
-                "\"%s\" was built again, and the difference is too large to send".formatted(view.name()))
+                "\"%s\" was built again, and the difference is too large to send"
+                    .formatted(view.name()))
             .withDetail("Subscribe again, and start from the new snapshot.");
       }
     }

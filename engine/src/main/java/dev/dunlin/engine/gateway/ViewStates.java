@@ -45,10 +45,14 @@ final class ViewStates {
   }
 
   static boolean awaitsRebuild(RelationId view, Rules rules) {
-    return rules.plan().suspension(view).filter(why ->
-        why.isPassing()
-            || (why.isDeferred()
-                && rules.building().stream().anyMatch(change -> change.replaces(view)))).isPresent();
+    return rules
+        .plan()
+        .suspension(view)
+        .filter(why ->
+            why.isPassing()
+                || (why.isDeferred()
+                    && rules.building().stream().anyMatch(change -> change.replaces(view))))
+        .isPresent();
   }
 
   /** How the view of an origin is suspended, if it keeps its last rows until it is built again. */

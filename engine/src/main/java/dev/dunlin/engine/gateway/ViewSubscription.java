@@ -87,16 +87,19 @@ final class ViewSubscription implements Subscription {
       return next;
     }
     var _ =
-        subscriber.outlet.next().whenComplete((changes, failure) -> {
-          if (failure == null) {
-            given = changes.complete() ? changes.version() : NO_VERSION;
-            next.complete(changes);
-          } else if (isHalt(failure)) {
-            desk.hub.execute(() -> readOldRows(next, failure));
-          } else {
-            fail(next, failure);
-          }
-        });
+        subscriber
+            .outlet
+            .next()
+            .whenComplete((changes, failure) -> {
+              if (failure == null) {
+                given = changes.complete() ? changes.version() : NO_VERSION;
+                next.complete(changes);
+              } else if (isHalt(failure)) {
+                desk.hub.execute(() -> readOldRows(next, failure));
+              } else {
+                fail(next, failure);
+              }
+            });
     return next;
   }
 
@@ -185,33 +188,40 @@ final class ViewSubscription implements Subscription {
 
   private void readNewRows(CompletableFuture<Changes> next, SpooledDifference rows) {
     var _ =
-        subscriber.outlet.next().whenComplete((part, failure) -> {
-          if (failure != null) {
-            desk.hub.execute(() -> snapshotFailed(next, rows, failure));
-            return;
-          }
-          then(
-              offHub(() -> rows.add(Batch.inserts(part.rows().columns(), part.rows().size()), false)),
-              next,
-              () -> {
-                if (part.complete()) {
-                  snapshotEnd = part;
-                  desk.compute(next, this::nextOfDifference);
-                } else {
-                  readNewRows(next, rows);
-                }
-              });
-        });
+        subscriber
+            .outlet
+            .next()
+            .whenComplete((part, failure) -> {
+              if (failure != null) {
+                desk.hub.execute(() -> snapshotFailed(next, rows, failure));
+                return;
+              }
+              then(
+                  offHub(() ->
+                      rows.add(Batch.inserts(part.rows().columns(), part.rows().size()), false)),
+                  next,
+                  () -> {
+                    if (part.complete()) {
+                      snapshotEnd = part;
+                      desk.compute(next, this::nextOfDifference);
+                    } else {
+                      readNewRows(next, rows);
+                    }
+                  });
+            });
   }
 
   /** The view may have been flooded again already. The subscriber's rows are still the old ones. */
-  private void snapshotFailed(CompletableFuture<Changes> next, SpooledDifference rows, Throwable failure) {
+  private void snapshotFailed(
+      CompletableFuture<Changes> next, SpooledDifference rows, Throwable failure) {
     Rules rules = desk.rules();
     boolean mayBeBack =
         rules
             .catalog()
             .findByOrigin(view.origin())
-            .filter(live -> rules.plan().suspension(live.id()).isEmpty() || ViewStates.awaitsRebuild(live.id(), rules))
+            .filter(live ->
+                rules.plan().suspension(live.id()).isEmpty()
+                    || ViewStates.awaitsRebuild(live.id(), rules))
             .isPresent();
     if (isHalt(failure) && mayBeBack && !isClosed) {
       subscriber.wantsLastRows = false;
@@ -233,7 +243,8 @@ final class ViewSubscription implements Subscription {
       Batch changes = rows.read(nextBucket++);
       boolean isLast = nextBucket == SpooledDifference.BUCKETS;
       pairing =
-          new ChangePairing(view, end.version(), end.queryVersion(), List.of(changes), ChangeOp.DELETE, isLast);
+          new ChangePairing(
+              view, end.version(), end.queryVersion(), List.of(changes), ChangeOp.DELETE, isLast);
       if (isLast) {
         break;
       }

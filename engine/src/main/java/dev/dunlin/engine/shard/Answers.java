@@ -164,7 +164,9 @@ final class Answers {
   private boolean canBeSliced(Rel fragment, Rules rules) {
     RelationId relation = scanOf(fragment).relation();
     return Lookup.of(fragment, rules).isEmpty()
-        && (rules.catalog().isTable(relation) || flow.isLive(relation) || flow.isSuspended(relation));
+        && (rules.catalog().isTable(relation)
+            || flow.isLive(relation)
+            || flow.isSuspended(relation));
   }
 
   private LongRead.Slices slices(Rel.Scan scan, long version, CatalogVersion catalog) {

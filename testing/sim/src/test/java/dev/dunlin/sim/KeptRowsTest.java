@@ -5,13 +5,16 @@ import static dev.dunlin.sim.Payments.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.TinyLimits;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -19,9 +22,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import dev.dunlin.engine.api.Database;
-import dev.dunlin.plan.Relation;
-import java.util.OptionalLong;
 
 /** No count or limit of one process decides what a view holds, whoever has run its epochs. */
 class KeptRowsTest {
@@ -86,7 +86,10 @@ class KeptRowsTest {
       for (String view : VIEWS.keySet()) {
         if (!replicas.containsKey(view) || replicas.get(view).hasEnded) {
           Relation relation = shop.find(view);
-          replicas.put(view, new Replica(relation, shop.database().subscribe(relation, OptionalLong.empty(), true, 0)));
+          replicas.put(
+              view,
+              new Replica(
+                  relation, shop.database().subscribe(relation, OptionalLong.empty(), true, 0)));
         }
       }
       cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));

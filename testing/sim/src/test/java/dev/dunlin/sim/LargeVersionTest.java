@@ -65,7 +65,10 @@ class LargeVersionTest {
     shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
     shop.write("DELETE FROM pay WHERE id = 7");
 
-    assertThat(nextChanges(live)).hasSize(10_000).containsOnly(ChangeOp.REPLACE, ChangeOp.DELETE).containsOnlyOnce(ChangeOp.DELETE);
+    assertThat(nextChanges(live))
+        .hasSize(10_000)
+        .containsOnly(ChangeOp.REPLACE, ChangeOp.DELETE)
+        .containsOnlyOnce(ChangeOp.DELETE);
     assertThat(shop.find("v").queryVersion()).isEqualTo(2);
     shop.write("INSERT INTO pay VALUES (7, 0, 2, '')");
     assertThat(nextChanges(live)).containsExactly(ChangeOp.INSERT);

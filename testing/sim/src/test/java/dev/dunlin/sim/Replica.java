@@ -46,13 +46,15 @@ final class Replica {
 
   private void follow() {
     var _ =
-        subscription.next().whenComplete((changes, failure) -> {
-          hasEnded = failure != null;
-          if (!hasEnded) {
-            take(changes);
-            follow();
-          }
-        });
+        subscription
+            .next()
+            .whenComplete((changes, failure) -> {
+              hasEnded = failure != null;
+              if (!hasEnded) {
+                take(changes);
+                follow();
+              }
+            });
   }
 
   private void take(Changes changes) {
