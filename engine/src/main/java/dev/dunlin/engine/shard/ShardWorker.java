@@ -388,6 +388,7 @@ public final class ShardWorker {
   public void limitDifferences(long bytes, int shardsOnNode) {
     double share = ((double) shard.last() - (double) shard.first()) / 0x1p64;
     switches.limitTo(bytes / shardsOnNode, (long) (share * (double) bytes));
+outputs.limitTo((long) (share * (double) bytes) / 6);
   }
 
   /** Takes its part of what the node may hold of recent changes. It queues nothing. */

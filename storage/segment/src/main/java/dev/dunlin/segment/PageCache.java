@@ -24,7 +24,10 @@ final class PageCache {
   /** Within this part of its limit, it counts as full. */
   private static final int SLACK_PART = 32;
 
-  private static final class Queue {
+  /** What closed runs may keep alive of their own bytes while they wait in a queue. */
+private static final long CLOSED_BYTES_MAX = 1 << 20;
+
+private static final class Queue {
     /** A run that has been closed stays here until its turn, or until such are most of them. */
     final Deque<Run> runs = new ArrayDeque<>(0);
 
@@ -49,6 +52,7 @@ final class PageCache {
   private volatile long bytesMax;
   private long filterBytes;
   private long missCount;
+private long closedBytes;
 
   PageCache(long bytesMax) {
     this.bytesMax = bytesMax;
@@ -115,7 +119,17 @@ final class PageCache {
     queue.bytes += bytes;
   }
 
-  void evicted(Run run, long bytes) {
+  /** A run that has all its bytes on the heap has been closed. */
+void closedInMemory(long bytes) {
+ closedBytes += bytes;
+ if (closedBytes > CLOSED_BYTES_MAX) {
+  closedBytes = 0;
+  ofShortRuns.removeClosed();
+  ofLongRuns.removeClosed();
+ }
+}
+
+void evicted(Run run, long bytes) {
     Queue queue = queueOf(run);
     queue.cachedCount--;
     queue.bytes -= bytes;
