@@ -90,6 +90,7 @@ final class Requests {
       }
       case Message.Offer offer -> vetted(offer.append());
       case Message.Try trial -> requireOwned(trial.shard());
+      case Message.LetGo letGo -> requireOwned(letGo.shard());
       case Message.Reserve reserve -> requireOwned(reserve.shard());
       case Message.AppendIn append -> {
         requireOwned(append.reservation().shard());
@@ -128,9 +129,11 @@ final class Requests {
         closer.append(append.shard(), append.command().array());
         run.queueTurn();
       }
+      case Message.LetGo letGo -> residents.worker(letGo.shard()).letGo(letGo.holder());
       case Message.Offer offer -> {
-        if (residents.worker(offer.append().shard()).widestRowBytes(offer.table())
-            <= offer.rowBytesMax()) {
+        if (residents
+            .worker(offer.append().shard())
+            .takesUntried(offer.table(), offer.rowBytesMax())) {
           handle(offer.append());
         } else {
           run.reply(offer.gateway(), new Message.Written(offer.ticket(), new Outcome.Postponed()));
@@ -200,6 +203,7 @@ final class Requests {
         .tryOut(
             trial,
             epochs.clockMicros() + TRIAL_LEAD_MICROS,
+            hub.nowMillis(),
             ledger.rulesAt(Math.min(resident.closed() + 1, ledger.current())).orElseThrow());
   }
 

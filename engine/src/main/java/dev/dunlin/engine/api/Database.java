@@ -91,6 +91,9 @@ public interface Database {
    */
   CompletableFuture<Optional<Receipt>> claim(WriteId name, long token);
 
+  /** Ends the holds of a large commit. */
+  default void letGo(long holder) {}
+
   /** The heap that this node has, which sets the size of a {@link Commit}. */
   Memory memory();
 
@@ -210,8 +213,22 @@ public interface Database {
    * Writes to be saved together. They have no ids, and no two of them share a key.
    *
    * @param isTrial whether they are only to be tried
+   * @param holder if they are a part of a larger commit, a random number for that. Their trial then
+   *     holds their keys against other writes, until {@link #letGo}
    */
-  record Commit(List<Write> writes, Optional<Naming> naming, boolean isTrial) {}
+  record Commit(
+      List<Write> writes,
+      Optional<Naming> naming,
+      Optional<TableChanges> tables,
+      boolean isTrial,
+      OptionalLong holder) {
+    public Commit(List<Write> writes, Optional<Naming> naming, boolean isTrial) {
+      this(writes, naming, Optional.empty(), isTrial, OptionalLong.empty());
+    }
+  }
+
+  /** A definition that is made if a commit's rows are saved, and without which none is. */
+  record TableChanges(Definition.ChangeTables change, long author) {}
 
   /**
    * What a commit registers as it is saved. It fails with {@code 40003} if the name has a

@@ -95,6 +95,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public void letGo(long holder) {
+    inner.letGo(holder);
+  }
+
+  @Override
   public Memory memory() {
     return inner.memory();
   }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One attempt to save all of a write in one epoch.
@@ -102,7 +103,7 @@ final class Attempt {
   void start() {
     byTicket.put(id, this);
     write.open.keySet().forEach(strand -> held.add(strand.shard.id()));
-    write.naming.ifPresent(naming -> held.add(home(naming)));
+    write.terms.naming().ifPresent(naming -> held.add(home(naming)));
     unreserved.addAll(held);
     for (ShardId shard : List.copyOf(held)) {
       send(shard, reservation(shard));
@@ -124,7 +125,7 @@ final class Attempt {
       // Every shard must hear of the epoch, however large the pieces are.
       write.open.keySet().forEach(strand -> prepare(new Cursor(strand, strand.copy())));
       fillWindow();
-      write.naming.ifPresent(this::prepare);
+      write.terms.naming().ifPresent(this::prepare);
     }
   }
 
@@ -165,7 +166,14 @@ final class Attempt {
       listener.won(write, epoch, answers);
     } else {
       isDeciding = false;
-      listener.lost(write);
+      write
+          .terms
+          .definition()
+          .map(PendingWrite.Defining::result)
+          .filter(CompletableFuture::isCompletedExceptionally)
+          .ifPresentOrElse(
+              refused -> listener.rejected(write, (SqlException) refused.exceptionNow()),
+              () -> listener.lost(write));
     }
   }
 
@@ -241,7 +249,13 @@ final class Attempt {
     }
     isDeciding = true;
     held.remove(shard);
-    Command decision = new Command.Decide(id, write.firstEpoch, List.copyOf(rivals));
+    Command decision =
+        new Command.Decide(
+            id,
+            epoch,
+            write.firstEpoch,
+            List.copyOf(rivals),
+            write.terms.definition().map(PendingWrite.Defining::command));
     send(shard, new Message.Conclude(release(shard), new Bytes(decision.encode())));
     releaseAll();
   }

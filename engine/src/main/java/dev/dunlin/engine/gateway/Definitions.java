@@ -40,6 +40,8 @@ import java.util.concurrent.CompletableFuture;
  * Logs definitions in the shards of their names, and reports each once it governs on every shard.
  */
 final class Definitions {
+  private static final Bytes NOT_SENT = new Bytes(new byte[0]);
+
   private record Pending(
       long hash,
       Bytes command,
@@ -142,6 +144,11 @@ final class Definitions {
     send(entry);
   }
 
+  /** Hears of a definition that a commit brings into the log, or does not. */
+  void expect(long ticket, CompletableFuture<Database.Defined> result) {
+    pending.put(ticket, new Pending(0, NOT_SENT, 0, desk.nowMillis(), result));
+  }
+
   /** The definition then ends one way or the other. Its cancel follows it into the same log. */
   @SuppressWarnings("ReferenceEquality") // The future is the caller's handle.
   void cancel(CompletableFuture<Database.Defined> result) {
@@ -205,7 +212,7 @@ final class Definitions {
 
   private void send(Pending entry) {
     Cluster cluster = desk.cluster();
-    if (cluster != null) {
+    if (cluster != null && !entry.command().equals(NOT_SENT)) {
       Ring ring = desk.place().ring();
       ShardId shard = ring.roster().shards().get(ring.indexOf(entry.hash())).id();
       cluster.sendToOwner(shard, new Message.Append(shard, entry.command()));

@@ -225,17 +225,67 @@ public final class Gateway implements Database {
       boolean onlyDeletes =
           !splits.isEmpty()
               && commit.writes().stream().allMatch(write -> write.mutation().onlyDeletes());
-      PendingWrite pending =
-          new PendingWrite(
-              splits, commit.naming(), commit.isTrial(), onlyDeletes, caller, desk, result);
-      startIn(caller.tenure(), result, () -> writes.start(pending));
+      Optional<PendingWrite.Defining> defining = commit.tables().map(this::defining);
+      PendingWrite.Terms terms =
+          new PendingWrite.Terms(commit.naming(), defining, commit.isTrial(), commit.holder());
+      CompletableFuture<Saved> rows =
+          defining.map(definition -> followedBy(definition, result)).orElse(result);
+      PendingWrite pending = new PendingWrite(splits, terms, onlyDeletes, caller, desk, rows);
+      startIn(
+          caller.tenure(),
+          rows,
+          () -> {
+            defining.ifPresent(definition ->
+                definitions.expect(definition.command().ticket(), definition.result()));
+            writes.start(pending);
+          });
     });
+  }
+
+  private PendingWrite.Defining defining(TableChanges tables) {
+    Authorship.check(tables.change(), tables.author(), rules().catalog());
+    return new PendingWrite.Defining(
+        new Command.Define(desk.newTicket(), tables.author(), tables.change()),
+        new CompletableFuture<>());
+  }
+
+  /** A future for a commit's rows, which ends {@code result} once its definition governs too. */
+  private CompletableFuture<Saved> followedBy(
+      PendingWrite.Defining definition, CompletableFuture<Saved> result) {
+    CompletableFuture<Saved> rows = new CompletableFuture<>();
+    var _ =
+        rows.thenCombine(
+                definition.result(),
+                (saved, defined) ->
+                    new Saved(
+                        defined.version(), saved.rowCount(), saved.positions(), saved.returned()))
+            .whenComplete((saved, failure) -> {
+              if (failure == null) {
+                result.complete(saved);
+              } else {
+                result.completeExceptionally(
+                    (rows.isCompletedExceptionally() ? rows : definition.result()).exceptionNow());
+              }
+            });
+    var _ =
+        rows.whenComplete((_, failure) -> {
+          if (failure instanceof SqlException error) {
+            desk.hub.execute(() -> definitions.rejected(definition.command().ticket(), error));
+            definition.result().completeExceptionally(error);
+          }
+        });
+    return rows;
   }
 
   @Override
   public CompletableFuture<Optional<Receipt>> claim(WriteId name, long token) {
     return request(
         result -> desk.hub.execute(() -> writes.registrations.claim(name, token, result)));
+  }
+
+  @Override
+  public void letGo(long holder) {
+    desk.hub.execute(() -> writes.letGo(holder));
   }
 
   @Override

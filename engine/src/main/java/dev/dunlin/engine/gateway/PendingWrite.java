@@ -13,6 +13,7 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Mutation;
@@ -42,6 +43,19 @@ final class PendingWrite {
     COMMITTING
   }
 
+  /** A definition that counts together with a commit, and how it has ended. */
+  record Defining(Command.Define command, CompletableFuture<Database.Defined> result) {}
+
+  /** What a {@link Database.Commit} has beside its writes. */
+  record Terms(
+      Optional<Database.Naming> naming,
+      Optional<Defining> definition,
+      boolean isTrial,
+      OptionalLong holder) {
+    static final Terms NONE =
+        new Terms(Optional.empty(), Optional.empty(), false, OptionalLong.empty());
+  }
+
   /** The errors that leave open whether rows were saved, the vaguest last. */
   private static final List<String> DOUBTS =
       List.of(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN);
@@ -49,10 +63,7 @@ final class PendingWrite {
   /** One for each of a commit's writes. */
   final List<SplitWrite> splits;
 
-  final Optional<Database.Naming> naming;
-
-  /** Whether it ends with its trial. */
-  final boolean isTrial;
+  final Terms terms;
 
   /** Whether it is to be saved by an {@link Attempt}, if it is not too large. */
   private final boolean wantsWhole;
@@ -107,21 +118,19 @@ final class PendingWrite {
       Caller caller,
       Desk desk,
       CompletableFuture<Database.Saved> result) {
-    this(List.of(split), Optional.empty(), false, onlyDeletes, caller, desk, result);
+    this(List.of(split), Terms.NONE, onlyDeletes, caller, desk, result);
   }
 
   PendingWrite(
       List<SplitWrite> splits,
-      Optional<Database.Naming> naming,
-      boolean isTrial,
+      Terms terms,
       boolean onlyDeletes,
       Caller caller,
       Desk desk,
       CompletableFuture<Database.Saved> result) {
     this.caller = caller;
     this.splits = splits;
-    this.naming = naming;
-    this.isTrial = isTrial;
+    this.terms = terms;
     this.onlyDeletes = onlyDeletes;
     this.result = result;
     Ring ring = desk.place().ring();
@@ -132,15 +141,16 @@ final class PendingWrite {
     }
     // One row is whole by itself.
     wantsWhole =
-        naming.isPresent()
+        terms.naming().isPresent()
+            || terms.definition().isPresent()
             || (rowCount() > 1 && splits.stream().allMatch(split -> split.request().inOneEpoch()));
     needsTrial =
-        isTrial
+        terms.isTrial()
             || wantsWhole
             || splits.stream().anyMatch(split -> split.needsTrial(desk.clockMicros));
     bytes =
         unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum()
-            + naming.map(given -> given.description().array().length).orElse(0);
+            + terms.naming().map(given -> given.description().array().length).orElse(0);
   }
 
   /** What its rows weigh on their shards, as far as trials have told. */
@@ -154,6 +164,15 @@ final class PendingWrite {
         && (isCommit()
             || (rowCount() <= memory.wholeWriteRowsMax()
                 && 2 * weight() <= memory.wholeWriteBytesMax()));
+  }
+
+  Message.Try.Aim aim() {
+    if (phase != Phase.TRYING) {
+      return Message.Try.Aim.WEIGH;
+    }
+    return terms.isTrial() && terms.holder().isPresent()
+        ? Message.Try.Aim.HOLD
+        : Message.Try.Aim.JUDGE;
   }
 
   boolean isCommit() {

@@ -168,12 +168,13 @@ record SplitWrite(
   /** Whether it must be tried before any piece of it is logged. */
   boolean needsTrial(long clockMicros) {
     // Nothing can stop an expression or a CHECK once its write is logged.
-    boolean computes =
+    boolean judges =
         !request.mutation().expressions().isEmpty()
+            || request.mutation() instanceof Mutation.CompareAndSet
             || (request.mutation() instanceof Mutation.Put put && put.isPartial());
     // Only some shards may have a trace of a forgotten sequence. Dated producers count theirs up.
     boolean mayBeForgotten = request.id().isPresent() && id.date().isEmpty();
-    return (hashes.size() > 0 && computes)
+    return (hashes.size() > 0 && judges)
         || (hashes.size() > 1
             && (mayBeRejected()
                 || mayBeForgotten

@@ -11,8 +11,10 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -56,6 +58,11 @@ final class Writes {
   private final Set<PendingWrite> pending = new LinkedHashSet<>();
   private final Deque<PendingWrite> queued = new ArrayDeque<>();
   private final Deque<Paused> paused = new ArrayDeque<>();
+
+  /** Those whose keys a large commit holds. They ask again at each version. */
+  private final List<Paused> blocked = new ArrayList<>();
+
+  private final List<Long> holdersToEnd = new ArrayList<>();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Attempt.Listener endings = new Endings();
@@ -91,7 +98,8 @@ final class Writes {
       return;
     }
     boolean isExcused = cluster == null || stalls.excuse(desk.nowMillis());
-    if (heldBytes > desk.memory.heldWriteBytesMax()
+    // Those that fill the queue may be waiting for this very commit.
+    if ((heldBytes > desk.memory.heldWriteBytesMax() && write.terms.holder().isEmpty())
         || (cluster != null && cluster.isBehindWithCheckpoints())) {
       if (!isExcused) {
         shedding.refusedOne(desk.nowMillis());
@@ -140,6 +148,7 @@ final class Writes {
     budget.allowBacklog(desk.nowMillis());
     registrations.resend();
     paused.clear();
+    endHolds();
     for (PendingWrite write : List.copyOf(pending)) {
       write.queuedAtMillis = desk.nowMillis();
       write.mayBeUnheard = write.mayBeLogged;
@@ -180,7 +189,26 @@ final class Writes {
     if (!stalls.isRecovering()) {
       budget.reviewBacklog(now);
     }
+    List<Paused> waited = List.copyOf(blocked);
+    blocked.clear();
+    waited.forEach(entry -> entry.step().run());
     admit();
+  }
+
+  void letGo(long holder) {
+    holdersToEnd.add(holder);
+    endHolds();
+  }
+
+  private void endHolds() {
+    Cluster cluster = desk.cluster();
+    if (cluster != null) {
+      for (Shard shard : desk.place().ring().roster().shards()) {
+        holdersToEnd.forEach(
+            holder -> cluster.sendToOwner(shard.id(), new Message.LetGo(shard.id(), holder)));
+      }
+      holdersToEnd.clear();
+    }
   }
 
   void reserved(Message.Reserved reserved) {
@@ -222,6 +250,10 @@ final class Writes {
       case Outcome.Passed passed -> {
         strand.weighed(passed);
         pause(write, () -> send(write, strand));
+      }
+      case Outcome.Postponed _ when answered.toSave().isEmpty() -> {
+        budget.release(write);
+        blocked.add(new Paused(write, () -> send(write, strand)));
       }
       case Outcome.Postponed _ -> {
         answered.toSave().ifPresent(budget::abandon);
@@ -397,7 +429,7 @@ final class Writes {
   }
 
   private void endPhase(PendingWrite write) {
-    if (write.phase != PendingWrite.Phase.TRYING || write.isTrial) {
+    if (write.phase != PendingWrite.Phase.TRYING || write.terms.isTrial()) {
       finish(write);
     } else if (write.isOrphan(false)) {
       dropOrphan(write);
@@ -470,7 +502,7 @@ final class Writes {
           strand,
           ticket,
           Optional.empty(),
-          new Message.Try(shard, ticket, piece.command(), isOnTrial));
+          new Message.Try(shard, ticket, piece.command(), write.aim(), write.terms.holder()));
       return;
     }
     Message.Append append = new Message.Append(shard, piece.command());
@@ -513,6 +545,7 @@ final class Writes {
   }
 
   private void withdraw(PendingWrite write) {
+    blocked.removeIf(entry -> entry.write().equals(write));
     budget.release(write);
     if (write.attempt != null) {
       write.attempt.close();

@@ -17,12 +17,9 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.MutationCodec;
 import dev.dunlin.plan.access.User;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /**
  * What a shard's log holds. Commands are logged first and judged afterwards, the same way on every
@@ -191,27 +188,11 @@ public sealed interface Command {
    *
    * @param since the epoch of the write's first attempt. The oldest goes first, so none starves
    * @param rivals the attempts that had prepared one of its keys before it
+   * @param definition made if the attempt wins, which it does only if this can be made
    */
-  record Decide(long attempt, long since, List<Long> rivals) implements Command {
-    /** The attempts that one barrier's notices commit. No two of them share a key. */
-    public static List<Long> winners(List<Bytes> notices) {
-      List<Decide> byAge =
-          notices.stream()
-              .filter(notice -> notice.array()[0] == DECIDE)
-              .map(notice -> (Decide) decode(notice.array()))
-              .sorted(Comparator.comparingLong(Decide::since))
-              .toList();
-      Set<Long> winners = new LinkedHashSet<>();
-      Set<Long> beaten = new HashSet<>();
-      for (Decide next : byAge) {
-        if (!beaten.contains(next.attempt) && next.rivals.stream().noneMatch(winners::contains)) {
-          winners.add(next.attempt);
-          beaten.addAll(next.rivals);
-        }
-      }
-      return List.copyOf(winners);
-    }
-  }
+  record Decide(
+      long attempt, long epoch, long since, List<Long> rivals, Optional<Define> definition)
+      implements Command {}
 
   /** A write has failed its trial. Once this is logged, no copy of it can start on this shard. */
   record Refusal(NodeId gateway, long ticket, WriteId id, ShardId shard, SqlException error)
@@ -287,6 +268,10 @@ public sealed interface Command {
     };
   }
 
+  static boolean isDecide(byte[] encoded) {
+    return encoded[0] == DECIDE;
+  }
+
   static boolean isPrepare(byte[] encoded) {
     return encoded[0] == PREPARE;
   }
@@ -358,12 +343,12 @@ public sealed interface Command {
       case Decide decide ->
           out.writeByte(DECIDE)
               .writeLong(decide.attempt())
+              .writeLong(decide.epoch())
               .writeLong(decide.since())
-              .writeList(decide.rivals(), (rival, to) -> to.writeLong(rival));
-      case Define define ->
-          DefinitionCodec.write(
-              define.definition(),
-              out.writeByte(DEFINE).writeLong(define.ticket()).writeLong(define.author()));
+              .writeList(decide.rivals(), (rival, to) -> to.writeLong(rival))
+              .writeList(
+                  decide.definition().stream().toList(), (define, to) -> writeDefine(define, to));
+      case Define define -> writeDefine(define, out.writeByte(DEFINE));
       case Forget forget ->
           out.writeByte(forget.spills() ? FORGET : FORMAT_5_FORGET)
               .writeLong(forget.through())
@@ -391,6 +376,15 @@ public sealed interface Command {
 
   static Command decode(byte[] encoded) {
     return read(new WireReader(encoded));
+  }
+
+  private static void writeDefine(Define define, WireWriter out) {
+    DefinitionCodec.write(
+        define.definition(), out.writeLong(define.ticket()).writeLong(define.author()));
+  }
+
+  private static Define readDefine(WireReader in) {
+    return new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
   }
 
   private static OfPiece readPrepared(WireReader in) {
@@ -443,8 +437,14 @@ public sealed interface Command {
               in.readLong(),
               in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(),
               readPrepared(in));
-      case DECIDE -> new Decide(in.readLong(), in.readLong(), in.readList(WireReader::readLong));
-      case DEFINE -> new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
+      case DECIDE ->
+          new Decide(
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readList(WireReader::readLong),
+              in.readList(Command::readDefine).stream().findFirst());
+      case DEFINE -> readDefine(in);
       case FORGET, FORMAT_5_FORGET ->
           new Forget(
               in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()), tag == FORGET);

@@ -9,6 +9,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * What passes between a gateway and the shards' owners, over the overlay's links. Any may be
@@ -22,17 +23,29 @@ public sealed interface Message {
   record Append(ShardId shard, Bytes command) implements Message {}
 
   /**
-   * Log this {@link Command.Write}, which has not been weighed, unless its table may have rows
-   * wider than {@code rowBytesMax}. Then answer that it is postponed.
+   * Log this {@link Command.Write}, which has not been weighed, unless its table has held keys, or
+   * may have rows wider than {@code rowBytesMax}. Then answer that it is postponed.
    */
   record Offer(Append append, NodeId gateway, long ticket, RelationId table, long rowBytesMax)
       implements Message {}
 
   /**
-   * Weigh the first rows of this {@link Command.Write}, and change nothing. If it {@code judges},
-   * also say whether they would be rejected.
+   * Weigh the first rows of this {@link Command.Write}, and change none.
+   *
+   * @param holder the large commit that it is a part of, if any
    */
-  record Try(ShardId shard, long ticket, Bytes command, boolean judges) implements Message {}
+  record Try(ShardId shard, long ticket, Bytes command, Aim aim, OptionalLong holder)
+      implements Message {
+    public enum Aim {
+      WEIGH,
+      /** Also say whether they would be rejected. */
+      JUDGE,
+      /** Also hold their keys if they pass, until a {@link LetGo}. */
+      HOLD
+    }
+  }
+
+  record LetGo(ShardId shard, long holder) implements Message {}
 
   /** Keep an epoch open for a write, until a Conclude or a Release of this ticket. */
   record Reserve(ShardId shard, NodeId gateway, long ticket) implements Message {}
@@ -80,7 +93,11 @@ public sealed interface Message {
               .writeInt(trial.shard().number())
               .writeLong(trial.ticket())
               .writeBytes(trial.command().array())
-              .writeBoolean(trial.judges());
+              .writeEnum(trial.aim())
+              .writeList(
+                  trial.holder().stream().boxed().toList(), (holder, to) -> to.writeLong(holder));
+      case LetGo letGo ->
+          out.writeByte(14).writeInt(letGo.shard().number()).writeLong(letGo.holder());
       case Offer offer ->
           out.writeByte(13)
               .writeInt(offer.append().shard().number())
@@ -132,7 +149,9 @@ public sealed interface Message {
               new ShardId(in.readInt()),
               in.readLong(),
               new Bytes(in.readBytes()),
-              in.readBoolean());
+              in.readEnum(Try.Aim.class),
+              in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst());
+      case 14 -> new LetGo(new ShardId(in.readInt()), in.readLong());
       case 3 -> readAsk(in);
       case 4 -> new Written(in.readLong(), Outcome.read(in));
       case 5 ->

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -108,7 +109,7 @@ public final class Ledger {
     check(epoch < current, "the barrier of epoch %d is not known in epoch %d", epoch, current);
     return epoch < noticesFrom
         ? Optional.empty()
-        : Optional.of(Command.Decide.winners(noticesOf(epoch)));
+        : Optional.of(Decisions.winnersIn(noticesOf(epoch)));
   }
 
   public boolean isCut(long epoch) {
@@ -125,12 +126,12 @@ public final class Ledger {
     if (notices.isEmpty()) {
       return;
     }
-    noticesByEpoch.put(epoch, notices);
+    Decisions decisions = new Decisions(notices, epoch);
     List<Command.Notice> changes = new ArrayList<>();
-    for (Bytes encoded : notices) {
+    for (Bytes encoded : decisions.toApply()) {
       switch (Command.decode(encoded.array())) {
         case Command.Cut _ -> cuts.add(current);
-        case Command.Decide _ -> {}
+
         case Command.Notice notice -> {
           changes.add(notice);
           if (Rulebook.isLasting(notice)) {
@@ -138,12 +139,13 @@ public final class Ledger {
             lastLastingEpoch = epoch;
           }
         }
-        case Command.OfPiece _, Command.Tick _, Command.Forget _ ->
+        case Command.OfPiece _, Command.Tick _, Command.Decide _, Command.Forget _ ->
             throw new IllegalStateException("a write came as a notice");
       }
     }
+    Set<Long> made = changes.isEmpty() ? Set.of() : rulebook.apply(changes, current);
+    noticesByEpoch.put(epoch, decisions.settled(made));
     if (!changes.isEmpty()) {
-      rulebook.apply(changes, current);
       noteRules();
       if (rules().recapped() == current) {
         noteRecap(epoch, rulebook.recap());

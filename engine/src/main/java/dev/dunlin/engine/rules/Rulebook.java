@@ -23,10 +23,12 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Connectors;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Applies each epoch's notices. Every node has one and gives it the same notices in the same order,
@@ -61,6 +63,7 @@ public final class Rulebook {
   private final Listener listener;
 
   private final Interests interests = new Interests();
+  private final Set<Long> tableChanges = new HashSet<>();
 
   /** With the version at which each came, the oldest first. */
   private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
@@ -80,11 +83,16 @@ public final class Rulebook {
     return rules;
   }
 
-  /** Applies the notices that govern from {@code version}. */
-  void apply(List<Command.Notice> notices, long version) {
+  /**
+   * Applies the notices that govern from {@code version}. Gives the tickets of those that have
+   * changed tables, on which commits may depend.
+   */
+  Set<Long> apply(List<Command.Notice> notices, long version) {
+    tableChanges.clear();
     notices.forEach(notice -> take(notice, version));
     catalog = viewChanges.endEpoch(catalog, version);
     publish(notices, version);
+    return Set.copyOf(tableChanges);
   }
 
   /**
@@ -225,6 +233,7 @@ public final class Rulebook {
         case Definition.Alter alter -> listener.defined(ticket, version, alter(alter, version));
         case Definition.ChangeTables change -> {
           changeTables(TableChange.of(change, catalog, version));
+          tableChanges.add(ticket);
           listener.defined(ticket, version, true);
         }
         case Definition.ReplacePlain replace -> {

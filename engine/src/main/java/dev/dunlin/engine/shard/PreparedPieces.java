@@ -7,6 +7,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +58,12 @@ final class PreparedPieces {
     }
     rivals.remove(prepare.attempt());
     return List.copyOf(rivals);
+  }
+
+  boolean wantsAny(RelationId table, long[] keyHashes) {
+    return tables.contains(table)
+        && Arrays.stream(keyHashes)
+            .anyMatch(hash -> attemptsByKey.containsKey(Hashing.combine(hash, table.number())));
   }
 
   private void want(long key, List<Long> alone, Set<Long> rivals) {

@@ -229,6 +229,7 @@ public final class ShardWorker {
     sender.announce(next);
     turns.submit(() -> {
       questions.dropAll();
+      tables.holds.clear();
       // A shadow feeds nobody, and saves nothing.
       firstOwnEpoch = Math.max(firstLive, firstFeedEpoch);
       sender.connect(next);
@@ -272,19 +273,24 @@ public final class ShardWorker {
     return tables.expiryPlan();
   }
 
-  /** As far as the shard knows, if that is over a kilobyte. It queues nothing. */
-  public long widestRowBytes(RelationId table) {
-    return tables.widestRowBytes(table);
+  /** Whether a piece for this table may be logged with no trial. It queues nothing. */
+  public boolean takesUntried(RelationId table, long rowBytesMax) {
+    return tables.widestRowBytes(table) <= rowBytesMax && !tables.holds.isAnyOn(table);
   }
 
-  public void tryOut(Message.Try trial, long clockMicros, Rules rules) {
+  public void letGo(long holder) {
+    turns.submit(() -> tables.holds.release(holder));
+  }
+
+  public void tryOut(Message.Try trial, long clockMicros, long nowMillis, Rules rules) {
     turns.submit(() -> {
       if (readable(trial.command().array()) instanceof Command.Write write) {
         reply(
             write.gateway(),
             new Message.Written(
                 trial.ticket(),
-                tables.tryOut(write, trial.judges(), clockMicros, rules.catalog())));
+                tables.tryOut(
+                    write, trial.aim(), trial.holder(), clockMicros, nowMillis, rules.catalog())));
       }
     });
   }
@@ -388,7 +394,7 @@ public final class ShardWorker {
   public void limitDifferences(long bytes, int shardsOnNode) {
     double share = ((double) shard.last() - (double) shard.first()) / 0x1p64;
     switches.limitTo(bytes / shardsOnNode, (long) (share * (double) bytes));
-outputs.limitTo((long) (share * (double) bytes) / 6);
+    outputs.limitTo((long) (share * (double) bytes) / 6);
   }
 
   /** Takes its part of what the node may hold of recent changes. It queues nothing. */

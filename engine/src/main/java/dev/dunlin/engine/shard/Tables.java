@@ -6,6 +6,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -13,6 +14,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -41,6 +43,8 @@ import java.util.function.Supplier;
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
   private static final long WIDE_ROW_BYTES = 1024;
+  final Holds holds = new Holds();
+
   private final Map<RelationId, Table> tables = new TreeMap<>();
 
   /** Only the tables whose rows may be over {@link #WIDE_ROW_BYTES}. Any thread may read it. */
@@ -244,10 +248,17 @@ final class Tables {
     }
   }
 
-  /** Weighs a write's first rows, and if it {@code judges}, says whether they would be rejected. */
-  Outcome tryOut(Command.Write write, boolean judges, long atMicros, CatalogVersion catalog) {
+  /** Answers a {@link Message.Try}. */
+  Outcome tryOut(
+      Command.Write write,
+      Message.Try.Aim aim,
+      OptionalLong holder,
+      long atMicros,
+      long nowMillis,
+      CatalogVersion catalog) {
     // Once its first piece is settled, a trial could only find the write's own rows in the way.
     Outcome earlier = producers.earlier(write.id(), 0);
+    boolean judges = aim != Message.Try.Aim.WEIGH;
     if (judges && earlier instanceof Outcome.Rejected) {
       return earlier;
     }
@@ -255,8 +266,29 @@ final class Tables {
         judges && earlier == null
             ? OptionalLong.of(Math.max(atMicros, clockMicros))
             : OptionalLong.empty();
-    return orRejected(
-        () -> new Trial(table(write.table(), catalog), write.mutation(), judgedAtMicros).run());
+    return orRejected(() -> {
+      Table table = table(write.table(), catalog);
+      Trial trial = new Trial(table, write.mutation(), judgedAtMicros);
+      Outcome.Passed passed = trial.run();
+      if (aim != Message.Try.Aim.HOLD && !holds.isAnyOn(write.table())) {
+        return passed;
+      }
+      Batch rows = write.mutation().rows().slice(0, passed.rowCount());
+      long[] keys = Hashing.hash(rows.columns(table.definition().primaryKey()), rows.size());
+      if (holds.standInWayOf(holder, write.table(), keys, trial.hasFoundRows, nowMillis)) {
+        // A commit that waited would only find its rows changed, or wait for one that waits for it.
+        return judges && write.mutation() instanceof Mutation.CompareAndSet
+            ? new Outcome.Rejected(Conflicts.in(table.definition()))
+            : new Outcome.Postponed();
+      }
+      if (aim == Message.Try.Aim.HOLD) {
+        if (prepared.wantsAny(write.table(), keys)) {
+          return new Outcome.Postponed();
+        }
+        holds.take(holder.orElseThrow(), write.table(), keys, trial.hasFoundRows, nowMillis);
+      }
+      return passed;
+    });
   }
 
   long widestRowBytes(RelationId table) {

@@ -11,6 +11,9 @@ import java.util.OptionalLong;
  * on every replay, and a few bytes of keys may stand for gigabytes of stored rows.
  */
 final class Trial {
+  /** Whether any key of the rows that have passed has a stored row. */
+  boolean hasFoundRows;
+
   private final Table table;
   private final Mutation mutation;
   private final OptionalLong judgedAtMicros;
@@ -41,6 +44,7 @@ final class Trial {
   private Outcome.Passed weigh(int count, long bytesMax) {
     Batch rows = mutation.rows().slice(0, count);
     TableRows.Read read = table.read(rows, bytesMax);
+    hasFoundRows = read.rowCount() > 0;
     if (read.bytes() > bytesMax) {
       return new Outcome.Passed(read.rowCount(), read.bytes());
     }

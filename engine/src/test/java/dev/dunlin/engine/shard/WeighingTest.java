@@ -9,6 +9,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
@@ -17,6 +18,7 @@ import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -64,14 +66,23 @@ class WeighingTest {
     long[] expectations = new long[ROWS];
     Arrays.fill(expectations, Mutation.CompareAndSet.THE_ROW_READ);
     Mutation change = Mutation.CompareAndSet.of(absent, new LongColumn(expectations), absent);
-    assertThat(tables.tryOut(piece(change), true, 0, catalog)).isInstanceOf(Outcome.Rejected.class);
+    assertThat(
+            tables.tryOut(
+                piece(change), Message.Try.Aim.JUDGE, OptionalLong.empty(), 0, 0, catalog))
+        .isInstanceOf(Outcome.Rejected.class);
   }
 
   private void assertStopsInTime() {
-    for (boolean judges : List.of(true, false)) {
+    for (Message.Try.Aim aim : List.of(Message.Try.Aim.JUDGE, Message.Try.Aim.WEIGH)) {
       Outcome.Passed passed =
           (Outcome.Passed)
-              tables.tryOut(piece(new Mutation.Put(rows(_ -> "").negate())), judges, 0, catalog);
+              tables.tryOut(
+                  piece(new Mutation.Put(rows(_ -> "").negate())),
+                  aim,
+                  OptionalLong.empty(),
+                  0,
+                  0,
+                  catalog);
       assertThat(passed.bytes())
           .isBetween((long) passed.rowCount() * ROW_BYTES, Outcome.Passed.BYTES_MAX);
       assertThat(passed.rowCount()).isGreaterThan(5);

@@ -25,9 +25,9 @@ final class PageCache {
   private static final int SLACK_PART = 32;
 
   /** What closed runs may keep alive of their own bytes while they wait in a queue. */
-private static final long CLOSED_BYTES_MAX = 1 << 20;
+  private static final long CLOSED_BYTES_MAX = 1 << 20;
 
-private static final class Queue {
+  private static final class Queue {
     /** A run that has been closed stays here until its turn, or until such are most of them. */
     final Deque<Run> runs = new ArrayDeque<>(0);
 
@@ -52,7 +52,7 @@ private static final class Queue {
   private volatile long bytesMax;
   private long filterBytes;
   private long missCount;
-private long closedBytes;
+  private long closedBytes;
 
   PageCache(long bytesMax) {
     this.bytesMax = bytesMax;
@@ -120,16 +120,16 @@ private long closedBytes;
   }
 
   /** A run that has all its bytes on the heap has been closed. */
-void closedInMemory(long bytes) {
- closedBytes += bytes;
- if (closedBytes > CLOSED_BYTES_MAX) {
-  closedBytes = 0;
-  ofShortRuns.removeClosed();
-  ofLongRuns.removeClosed();
- }
-}
+  void closedInMemory(long bytes) {
+    closedBytes += bytes;
+    if (closedBytes > CLOSED_BYTES_MAX) {
+      closedBytes = 0;
+      ofShortRuns.removeClosed();
+      ofLongRuns.removeClosed();
+    }
+  }
 
-void evicted(Run run, long bytes) {
+  void evicted(Run run, long bytes) {
     Queue queue = queueOf(run);
     queue.cachedCount--;
     queue.bytes -= bytes;

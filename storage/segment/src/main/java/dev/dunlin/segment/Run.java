@@ -291,9 +291,9 @@ final class Run {
     for (int number = 0; number < Math.max(1, pages.length); number++) {
       evict(number);
     }
-if (directory == null) {
-cache.closedInMemory(info.length());
-}
+    if (directory == null) {
+      cache.closedInMemory(info.length());
+    }
   }
 
   private void noteVisit(long costRows) {

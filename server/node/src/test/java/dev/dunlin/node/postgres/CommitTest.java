@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,22 @@ class CommitTest {
             "UPDATE a SET n = 1 WHERE id = 0");
     assertThat(rows(db, "SELECT DISTINCT n FROM a WHERE id > 2"))
         .containsExactly(Integer.toString(1000 - paid));
+  }
+
+  @Test
+  void rowsAreDeletedOnlyIfTheTableThatTheyMoveToGetsItsName() throws Exception {
+    String move =
+        "BEGIN; CREATE TABLE tickets AS SELECT * FROM a WHERE id = %d; DELETE FROM a WHERE id = %<d";
+    for (int round = 0; round < 5; round++) {
+      run(db, "DROP TABLE IF EXISTS tickets");
+      run(db, "INSERT INTO a VALUES (1, 100), (2, 100)");
+      run(db, move.formatted(1));
+      run(other, move.formatted(2));
+      assertThat(Stream.of(startCommit(db), startCommit(other)).map(CompletableFuture::join))
+          .containsExactlyInAnyOrder("saved", "42P07");
+      assertThat(rows(db, "SELECT id FROM a UNION ALL SELECT id FROM tickets ORDER BY 1"))
+          .containsExactly("0", "1", "2");
+    }
   }
 
   @Test
@@ -172,20 +189,25 @@ class CommitTest {
         "INSERT INTO tickets SELECT i, 0, repeat(md5(i::text), 128) FROM generate_series(1, 2000) i");
     run(db, "BEGIN; UPDATE tickets SET paid = 1; UPDATE b SET n = 2000");
     run(other, "SET read_mode = 'latest'");
-    CompletableFuture<String> commit =
-        CompletableFuture.supplyAsync(() -> {
-          try {
-            run(db, "COMMIT");
-            return "saved";
-          } catch (SQLException error) {
-            return error.getSQLState();
-          }
-        });
+    CompletableFuture<String> commit = startCommit(db);
     while (!commit.isDone()) {
       assertThat(rows(other, "SELECT coalesce(sum(paid), 0) - (SELECT n FROM b) FROM tickets"))
           .containsExactly("0");
     }
     assertThat(commit.join()).isEqualTo("saved");
+  }
+
+  private static CompletableFuture<String> startCommit(Connection client) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            run(client, "COMMIT");
+            return "saved";
+          } catch (SQLException error) {
+            return error.getSQLState();
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   /** Three clients send it again and again. Gives how often it has succeeded. */

@@ -38,6 +38,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -213,6 +217,49 @@ class LargeWritesTest {
               .containsExactly("2000|2000|0");
         }
       }
+    }
+  }
+
+  @Test
+  void noOtherWriteSplitsALargeCommit() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0)) {
+      run(
+          plain,
+          "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t SELECT i, 0 FROM generate_series(1, 2000) i");
+      CountDownLatch isHalfSaved = new CountDownLatch(2);
+      CompletableFuture<Void> goesOn = new CompletableFuture<>();
+      Database pausing =
+          new ForwardingDatabase(
+              withMemory(cluster.database(1), new Memory(8 << 20, () -> false))) {
+            @Override
+            public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+              if (!commit.isTrial()) {
+                isHalfSaved.countDown();
+              }
+              return isHalfSaved.getCount() > 0
+                  ? super.commit(commit, caller)
+                  : goesOn.thenComposeAsync(_ -> super.commit(commit, caller));
+            }
+          };
+      try (Connection small =
+              connect(new ClientServer(pausing, new Memory(2L << 30, () -> false)));
+          ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        Future<?> large = threads.submit(() -> run(small, "BEGIN; UPDATE t SET n = n + 1; COMMIT"));
+        isHalfSaved.await();
+        String left = rows(plain, "SELECT min(id) FROM t WHERE n = 0").getFirst();
+        String raise = "UPDATE t SET n = n + 10 WHERE id = " + left;
+        Future<?> alone;
+        try {
+          assertThat(stateOf(plain, "BEGIN;" + raise + "; COMMIT")).isEqualTo("40001");
+          alone = threads.submit(() -> run(plain, raise));
+        } finally {
+          goesOn.complete(null);
+        }
+        large.get();
+        alone.get();
+      }
+      assertThat(rows(plain, "SELECT sum(n) FROM t")).containsExactly("2010");
     }
   }
 

@@ -3,7 +3,7 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -154,13 +154,10 @@ final class DeferredDefinitions {
     return tables.all().stream().filter(table -> which.test(table.id())).toList();
   }
 
-  /**
-   * Throws if the definitions cannot be made. Otherwise it gives what makes them, to be run once
-   * the transaction's writes are saved.
-   */
-  Runnable prepareCommit(boolean hasWrites) {
+  /** Throws if the definitions cannot be made. Otherwise it gives them, for the commit to make. */
+  Optional<Database.TableChanges> prepareCommit() {
     if (isEmpty()) {
-      return () -> {};
+      return Optional.empty();
     }
     List<Pending> kept = tablesWith(this::isKept);
     Definition.ChangeTables change =
@@ -171,20 +168,10 @@ final class DeferredDefinitions {
                 kept.stream().map(Pending::renaming).toList()));
     check(kept);
     discardWrites.accept(drops::covers);
-    return () -> {
-      try {
-        define(change);
-      } catch (SqlException error) {
-        throw !hasWrites || error.state().equals(SqlState.OUTCOME_UNKNOWN)
-            ? error
-            : Violations.unknownOutcome(
-                "any writes are saved, but no table was dropped, created or altered: "
-                    + error.getMessage());
-      }
-    };
+    return Optional.of(new Database.TableChanges(change, session.principal().id()));
   }
 
-  /** The cluster checks the same again, but by then the writes are saved. */
+  /** The cluster checks the same again, but by then a large commit may have saved some parts. */
   private void check(List<Pending> kept) {
     Catalog whole = Catalogs.confirmed(session.database());
     session.principal().checkAdministers("to change a table");

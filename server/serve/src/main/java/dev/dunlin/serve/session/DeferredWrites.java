@@ -273,10 +273,12 @@ final class DeferredWrites {
   void commit() {
     Naming names = naming;
     try {
-      Runnable define = definitions.prepareCommit(names != null);
+      Optional<Database.TableChanges> tables = definitions.prepareCommit();
       if (names != null) {
         checkName(names);
         session.waiter().checkCanceled();
+      }
+      if (names != null || tables.isPresent()) {
         Commit commit =
             new Commit(
                 session.database(),
@@ -285,13 +287,13 @@ final class DeferredWrites {
                   session.versions().wrote(version);
                   session.transaction().noteWrite();
                 });
-        if (names.named.isPresent()) {
-          names.named.get().commit(commit, workspace());
+        if (named().isPresent()) {
+          named().get().commit(commit, workspace());
         } else {
-          commit.run(workspace(), session.memory(), Optional.empty());
+          commit.run(workspace(), session.memory(), Optional.empty(), tables);
         }
       }
-      define.run();
+
     } catch (SqlException error) {
       throw error.state().equals(SqlState.OUTCOME_UNKNOWN) && !isNamed()
           ? error.withDetail(Writes.NOT_REPEATABLE)

@@ -122,7 +122,8 @@ final class NamedTransaction implements AutoCloseable {
             workspace,
             session.memory(),
             Optional.of(
-                new Commit.Name(scoped, token, request, answers.finish(), transcript.encode())));
+                new Commit.Name(scoped, token, request, answers.finish(), transcript.encode())),
+            Optional.empty());
       } catch (SqlException error) {
         throw unlessOvertaken(error);
       }

@@ -14,6 +14,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,9 +29,9 @@ import java.util.function.ObjIntConsumer;
  * Saves a workspace, as one compare-and-set for each table. If they fit in an epoch, the cluster
  * saves all of them or none.
  *
- * <p>A larger one is saved in {@link CommitParts parts}, once all have been tried. Under a name,
- * the later parts are first copied to the cluster. So a repeat finishes it from those copies, and
- * never computes rows from tables that the first try has changed.
+ * <p>A larger one is saved in {@link CommitParts parts}, once all have been tried, which holds
+ * their keys. Under a name, the later parts are first copied to the cluster. So a repeat finishes
+ * it from those copies, and never computes rows from tables that the first try has changed.
  */
 public final class Commit {
   /** Once some parts are saved, giving up on an overloaded cluster is worse than waiting for it. */
@@ -56,6 +57,11 @@ public final class Commit {
   private final LongConsumer saved;
   private int partCount;
 
+  /** New tables must show before a row is removed, and old ones go only after all is copied. */
+  private int definingPart = -1;
+
+  private OptionalLong holder = OptionalLong.empty();
+
   /** {@code saved} hears the version of each part. */
   public Commit(Database database, Waiting waiting, LongConsumer saved) {
     this.database = database;
@@ -63,10 +69,19 @@ public final class Commit {
     this.saved = saved;
   }
 
-  /** Throws 40003 if some of it may be saved. After any other error none is. */
-  public void run(Workspace workspace, ClientMemory memory, Optional<Name> name) {
+  /**
+   * A named one has no {@code tables}. Throws 40003 if some of it may be saved. After any other
+   * error none is.
+   */
+  public void run(
+      Workspace workspace,
+      ClientMemory memory,
+      Optional<Name> name,
+      Optional<Database.TableChanges> tables) {
     List<Draft> drafts = workspace.drafts().stream().filter(draft -> !draft.isEmpty()).toList();
     if (drafts.isEmpty() && name.isEmpty()) {
+      tables.ifPresent(alone ->
+          saved.accept(waiting.outcome(database.define(alone.change(), alone.author())).version()));
       return;
     }
     drafts.forEach(draft -> draft.follow(table(draft.table().id())));
@@ -74,33 +89,56 @@ public final class Commit {
     try (ClientMemory.Share share = memory.open("the COMMIT of this transaction")) {
       Optional<List<Database.Write>> whole = parts.whole(share);
       if (whole.isPresent()) {
-        saveFirst(whole.get(), name.map(given -> given.with(Optional.empty())));
+        saveFirst(whole.get(), name.map(given -> given.with(Optional.empty())), tables);
       } else {
-        saveInParts(parts, name);
+        String producer = WriteId.dated("commit " + UUID.randomUUID(), database.status().version());
+        holder = OptionalLong.of(CommitRecord.Rest.holderOf(producer));
+        try {
+          saveInParts(parts, name, producer, tables);
+        } finally {
+          database.letGo(holder.getAsLong());
+        }
       }
     }
   }
 
   /** Saves the parts that an earlier try has left, or finds that there are none. */
   public void finish(CommitRecord.Rest rest) {
+    holder = OptionalLong.of(CommitRecord.Rest.holderOf(rest.producer()));
     for (int part = 1; part < rest.partCount(); part++) {
       WriteId saving = rest.savingOf(part);
       WriteId copy = rest.copyOf(part);
       afterFirst(() -> {
         if (!isSaved(saving)) {
-          saveLater(decode(lookUp(copy).orElseThrow().description()), Optional.of(saving));
+          saveLater(
+              decode(lookUp(copy).orElseThrow().description()),
+              Optional.of(saving),
+              Optional.empty());
         }
       });
     }
   }
 
-  private void saveInParts(CommitParts parts, Optional<Name> name) {
+  private void saveInParts(
+      CommitParts parts,
+      Optional<Name> name,
+      String producer,
+      Optional<Database.TableChanges> tables) {
     partCount = 0;
     parts.forEach(part -> {
-      var _ = sendPatiently(new Database.Commit(part, Optional.empty(), true), database.caller());
+      var _ =
+          sendPatiently(
+              new Database.Commit(part, Optional.empty(), Optional.empty(), true, holder),
+              database.caller());
+      if (definingPart < 0
+          && part.stream()
+              .anyMatch(write ->
+                  Arrays.stream(write.mutation().rows().weights())
+                      .anyMatch(weight -> weight < 0))) {
+        definingPart = partCount;
+      }
       partCount++;
     });
-    String producer = WriteId.dated("commit " + UUID.randomUUID(), database.status().version());
     Optional<CommitRecord.Rest> rest = name.map(_ -> new CommitRecord.Rest(producer, partCount));
     rest.ifPresent(copies ->
         forEach(
@@ -111,17 +149,20 @@ public final class Commit {
                     new Database.Naming(copies.copyOf(number), OptionalLong.empty(), encode(part));
                 var _ =
                     sendPatiently(
-                        new Database.Commit(List.of(), Optional.of(copy), false),
+                        new Database.Commit(
+                            List.of(), Optional.of(copy), Optional.empty(), false, holder),
                         database.caller());
               }
             }));
     forEach(
         parts,
         (part, number) -> {
+          Optional<Database.TableChanges> own =
+              tables.filter(_ -> number == (definingPart < 0 ? partCount - 1 : definingPart));
           if (number == 0) {
-            saveFirst(part, name.map(given -> given.with(rest)));
+            saveFirst(part, name.map(given -> given.with(rest)), own);
           } else {
-            afterFirst(() -> saveLater(part, rest.map(names -> names.savingOf(number))));
+            afterFirst(() -> saveLater(part, rest.map(names -> names.savingOf(number)), own));
           }
         });
   }
@@ -131,18 +172,23 @@ public final class Commit {
     parts.forEach(part -> action.accept(part, number.getAndIncrement()));
   }
 
-  private void saveFirst(List<Database.Write> part, Optional<Database.Naming> naming) {
-    saved.accept(send(new Database.Commit(part, naming, false), database.caller()));
+  private void saveFirst(
+      List<Database.Write> part,
+      Optional<Database.Naming> naming,
+      Optional<Database.TableChanges> tables) {
+    saved.accept(send(new Database.Commit(part, naming, tables, false, holder), database.caller()));
   }
 
   /** It goes on if the client leaves. It compares each row, and so overwrites no later write. */
-  private void saveLater(List<Database.Write> part, Optional<WriteId> name) {
+  private void saveLater(
+      List<Database.Write> part, Optional<WriteId> name, Optional<Database.TableChanges> tables) {
     Optional<Database.Naming> naming =
         name.map(id -> new Database.Naming(id, OptionalLong.empty(), new Bytes(new byte[0])));
     try {
       saved.accept(
           sendPatiently(
-              new Database.Commit(part, naming, false), Caller.staying(database.tenure())));
+              new Database.Commit(part, naming, tables, false, holder),
+              Caller.staying(database.tenure())));
     } catch (SqlException error) {
       // Another try under the name may have been quicker.
       if (name.isEmpty() || !isSaved(name.get())) {

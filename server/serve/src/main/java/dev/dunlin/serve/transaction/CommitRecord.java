@@ -17,6 +17,11 @@ import java.util.Optional;
 public record CommitRecord(Bytes request, Bytes standing, Bytes answers, Optional<Rest> rest) {
   /** The parts after the first. Each has one name for its copy, and one under which it is saved. */
   public record Rest(String producer, int partCount) {
+    /** Tries that finish one commit do not stand in each other's way. */
+    static long holderOf(String producer) {
+      return new WriteId(producer, 0).hash();
+    }
+
     WriteId copyOf(int part) {
       return new WriteId(producer, 2L * part);
     }

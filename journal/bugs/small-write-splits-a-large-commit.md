@@ -1,0 +1,15 @@
+# A small write leaves a large commit half saved
+
+**Found by** an independent tester (a model) of the fixes to commits.
+
+**How it showed.** A transaction of one row changed a row of a commit of 100,000, which was being saved in parts. That got `40003`, and so did every repeat.
+
+**Cause.** The first form of [whole commits](../atomic-commits.md) dropped the claims of keys, which a commit in parts still needs.
+
+**Fix.** Its trial holds its keys in the owners' memory. Unlike the old claims, holds stop plain writes too, belong to one commit, and end with it or with the routing term.
+
+**Open.** A write that has passed its own trial, and is logged only after the hold is taken, can still split it. So can a fault.
+
+**Test.** `LargeWritesTest.noOtherWriteSplitsALargeCommit`.
+
+**Cost.** Writes of those rows wait. Other puts into that table take a round trip more meanwhile.
