@@ -115,7 +115,7 @@ public final class Subscriber implements AutoCloseable {
       return;
     }
     switch (response) {
-      case Response.Changed changed -> accept(changed.changes(), bytes);
+      case Response.Changed changed -> accept(withFirstColumns(changed.changes()), bytes);
       case Response.Progress progress ->
           accept(
               new Changes(progress.version(), progress.queryVersion(), List.of(), noRows, true),
@@ -123,6 +123,19 @@ public final class Subscriber implements AutoCloseable {
       case Response.Failed failed -> resume(failed.error());
       default -> throw new MalformedException("a subscription got the answer to something else");
     }
+  }
+
+  /** After a resume, the node sends the columns that the table has gained meanwhile too. */
+  private Changes withFirstColumns(Changes part) {
+    Batch rows = part.rows();
+    return rows.width() <= noRows.width()
+        ? part
+        : new Changes(
+            part.version(),
+            part.queryVersion(),
+            part.ops(),
+            rows.withColumns(rows.columns().subList(0, noRows.width())),
+            part.complete());
   }
 
   private void accept(Changes part, int bytes) {

@@ -53,6 +53,9 @@ public class Meter {
     check();
   }
 
+  /** A function call has made a very long value, of which this much is no longer than it read. */
+  public void copied(long bytes) {}
+
   /** Computes a view's slow columns from some rows. A read may do that later, on another thread. */
   public void runSlow(Batch input, Runnable work) {
     work.run();

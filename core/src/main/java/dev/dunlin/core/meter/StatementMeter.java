@@ -86,6 +86,12 @@ public final class StatementMeter extends Meter implements AutoCloseable {
   }
 
   @Override
+  public void copied(long bytes) {
+    grownBytes += bytes;
+    charge(bytes);
+  }
+
+  @Override
   public void check() {
     host.yieldIfDue();
     if (isCanceled.getAsBoolean()) {

@@ -8,6 +8,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.serve.session.Turns;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -42,12 +43,12 @@ final class ConnectionDatabase extends ForwardingDatabase {
 
   @Override
   public CompletableFuture<Saved> write(Write write, Caller caller) {
-    return endingIfOutdated(super.write(write, caller));
+    return endingIfOutdated(Turns.taking(() -> super.write(write, caller)));
   }
 
   @Override
   public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
-    return endingIfOutdated(super.commit(commit, caller));
+    return endingIfOutdated(Turns.taking(() -> super.commit(commit, caller)));
   }
 
   @Override

@@ -140,9 +140,10 @@ final class SqlEndpoint {
     memory.take(Command.parsingBytes(body) + (isJson ? (long) TREE_GROWTH * body.length : 0));
     Call call =
         isJson
-            ? readJson(body)
+            ? readJson(body, memory)
             : new Call(
-                Command.parse(Utf8.decode(body, 0, body.length).replaceFirst("^\uFEFF", "")),
+                Command.parse(
+                    Utf8.decode(body, 0, body.length).replaceFirst("^\uFEFF", ""), memory),
                 List.of());
     if (call.commands().size() != 1
         && (Sessions.hasKey(exchange) || !call.parameters().isEmpty())) {
@@ -151,7 +152,7 @@ final class SqlEndpoint {
     return call;
   }
 
-  private static Call readJson(byte[] body) {
+  private static Call readJson(byte[] body, ClientMemory.Share memory) {
     JsonNode json;
     try {
       json = EXACT.readTree(body);
@@ -163,7 +164,7 @@ final class SqlEndpoint {
       throw invalid("the body must have \"sql\", a string, and may have \"params\", an array");
     }
     return new Call(
-        Command.parse(checked(json.path("sql").stringValue())),
+        Command.parse(checked(json.path("sql").stringValue()), memory),
         json.path("params").valueStream().toList());
   }
 

@@ -69,7 +69,7 @@ final class Conversation {
   private void answer(Message message) throws IOException {
     switch (message.type()) {
       case 'Q' -> simpleQuery(message);
-      case 'P' -> extended.parse(message);
+      case 'P' -> extended.parse(message, parsing);
       case 'B' -> extended.bind(message);
       case 'D' -> extended.describe(message);
       case 'E' -> extended.execute(message);
@@ -94,7 +94,7 @@ final class Conversation {
     String text = message.readString();
     message.end();
     session.statements().remove("");
-    List<Command> commands = Command.parse(text);
+    List<Command> commands = Command.parse(text, parsing);
     if (commands.isEmpty()) {
       backend.signal(Backend.Signal.EMPTY_QUERY);
     }

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Command;
 import dev.dunlin.serve.session.Portal;
 import dev.dunlin.serve.session.Prepared;
@@ -40,7 +41,7 @@ final class ExtendedQuery {
     this.backend = backend;
   }
 
-  void parse(Message message) {
+  void parse(Message message, ClientMemory.Share memory) {
     String name = message.readString();
     String text = message.readString();
     List<Integer> oids = new ArrayList<>();
@@ -53,7 +54,7 @@ final class ExtendedQuery {
       session.saveHeld();
     }
     session.statements().makeRoomFor(name);
-    List<Command> commands = Command.parse(text);
+    List<Command> commands = Command.parse(text, memory);
     if (commands.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");

@@ -4,8 +4,10 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.ParsedStatement;
@@ -33,6 +35,21 @@ public sealed interface Command {
       commas += next == ',' ? 1 : 0;
     }
     return (long) TEXT_COPIES * text.length + (long) VALUE_BYTES * Math.min(commas, VALUES_MAX);
+  }
+
+  /** Pays for the tokens as they are found, as far as {@link #parsingBytes} has not. */
+  static List<Command> parse(String text, ClientMemory.Share memory) {
+    Meter paying =
+        new Meter() {
+          private long totalBytes;
+
+          @Override
+          public void charge(long bytes) {
+            totalBytes += bytes;
+            memory.take(Math.max(0, totalBytes - memory.heldBytes()));
+          }
+        };
+    return paying.during(() -> parse(text));
   }
 
   static List<Command> parse(String text) {
@@ -169,7 +186,7 @@ public sealed interface Command {
     private <T> T checked(
         Session session, List<Expr.Literal> values, Function<SessionContext, T> binding) {
       Function<SessionContext, T> attempt =
-          context -> new BindingMeter(session).during(() -> binding.apply(context));
+          context -> SessionMeter.binding(session, () -> binding.apply(context));
       SessionContext first = new SessionContext(session, values);
       try {
         return attempt.apply(first);

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The settings that a session knows. A value that we would not honour is refused. */
 enum Setting {
@@ -25,7 +26,7 @@ enum Setting {
    */
   READ_MODE("read_mode", "fresh", oneOf("fresh", "latest")),
   BATCH_INSERTS("batch_inserts", "on", Setting::onOrOff),
-  APPLICATION_NAME("application_name", "", Optional::of),
+  APPLICATION_NAME("application_name", "", Setting::shortened),
   STATEMENT_TIMEOUT("statement_timeout", "0", Setting::duration),
   ERROR_SEARCH_TIMEOUT("error_search_timeout", "1s", Setting::duration),
   /** Nothing takes a lock, so every limit is kept. */
@@ -76,6 +77,8 @@ enum Setting {
           INTEGER_DATETIMES,
           IN_HOT_STANDBY);
 
+  private static final int NAME_LENGTH_MAX = 63;
+
   private final String label;
   private final String initial;
 
@@ -124,7 +127,7 @@ enum Setting {
 
   /** The milliseconds in a value such as {@code 250} or {@code 2s}, or -1 if it is not one. */
   static long millis(String text) {
-    Matcher parts = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d|)").matcher(text);
+    Matcher parts = Pattern.compile("(\\d{1,9}) {0,9}(ms|s|min|h|d|)").matcher(text);
     if (!parts.matches()) {
       return -1;
     }
@@ -137,6 +140,15 @@ enum Setting {
           default -> TimeUnit.MILLISECONDS;
         };
     return unit.toMillis(Long.parseLong(parts.group(1)));
+  }
+
+  /** As in PostgreSQL, a longer one is cut. */
+  private static Optional<String> shortened(String text) {
+    return Optional.of(
+        text.codePoints()
+            .limit(NAME_LENGTH_MAX)
+            .mapToObj(Character::toString)
+            .collect(Collectors.joining()));
   }
 
   private static Optional<String> duration(String text) {

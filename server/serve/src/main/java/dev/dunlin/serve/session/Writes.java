@@ -39,6 +39,9 @@ record Writes(Session session, Reads reads) {
   static final String NOT_REPEATABLE =
       "Sent again, it may count twice: it had no write_id or Idempotency-Key. Look at the table first.";
 
+  /** About five seconds' worth. */
+  private static final int SEARCHES_MAX = 20;
+
   Result define(Definition definition) throws IOException {
     session.transaction().checkWritable(tag(definition));
     DeferredWrites deferred = session.deferred();
@@ -173,7 +176,7 @@ record Writes(Session session, Reads reads) {
    */
   private Database.Saved run(Statement.Write write) throws IOException {
     for (int attempt = 0; ; attempt++) {
-      Optional<Database.Saved> result = tryWrite(write);
+      Optional<Database.Saved> result = tryWrite(write, attempt == SEARCHES_MAX - 1);
       if (result.isPresent()) {
         return result.get();
       }
@@ -181,7 +184,8 @@ record Writes(Session session, Reads reads) {
     }
   }
 
-  private Optional<Database.Saved> tryWrite(Statement.Write write) throws IOException {
+  private Optional<Database.Saved> tryWrite(Statement.Write write, boolean isLastTry)
+      throws IOException {
     Mutation mutation = write.mutation();
     if (write.rows().isPresent()) {
       try {
@@ -201,7 +205,8 @@ record Writes(Session session, Reads reads) {
       }
     }
     boolean mayTryAgain =
-        write.rows().isPresent()
+        !isLastTry
+            && write.rows().isPresent()
             && (session.deferred().isDeferring() || session.versions().nextWriteId().isEmpty());
     try {
       return Optional.of(
@@ -307,7 +312,7 @@ record Writes(Session session, Reads reads) {
       checkMayInsert(table);
     }
     if (session.deferred().isDeferring()) {
-      return session.deferred().save(table, mutation);
+      return SessionMeter.running(session, () -> session.deferred().save(table, mutation));
     }
     Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.
@@ -317,13 +322,10 @@ record Writes(Session session, Reads reads) {
     }
     Mutation filled =
         NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
+    Database.Write write = new Database.Write(id, table, filled, returning, toMark, inOneEpoch);
     Database.Saved saved;
     try {
-      saved =
-          await(
-              session
-                  .database()
-                  .write(new Database.Write(id, table, filled, returning, toMark, inOneEpoch)));
+      saved = await(SessionMeter.running(session, () -> session.database().write(write)));
     } catch (SqlException error) {
       boolean repeatsDouble =
           id.isEmpty()
@@ -376,21 +378,25 @@ record Writes(Session session, Reads reads) {
     }
     List<Column> columns = new ArrayList<>(saved.returned().columns());
     columns.add(SubscriptionRows.repeated(saved.version(), saved.returned().size()));
-    Batch rows =
-        Projection.compile(returning.columns()).apply(saved.returned().withColumns(columns));
-    for (int row = 0; row < rows.size(); row++) {
-      if (Marks.isError(rows.worstMark(row))) {
-        if (session.deferred().isDeferring()) {
+    Projection projection = Projection.compile(returning.columns());
+    try {
+      Batch rows =
+          SessionMeter.running(
+              session, () -> projection.apply(saved.returned().withColumns(columns)));
+      for (int row = 0; row < rows.size(); row++) {
+        if (Marks.isError(rows.worstMark(row))) {
           throw Marks.exception(rows.worstMark(row));
         }
-        // The error's own SQLSTATE would say that nothing was saved.
-        throw new SqlException(
-            SqlState.OUTCOME_UNKNOWN,
-            "the write is saved, but RETURNING failed: "
-                + Marks.exception(rows.worstMark(row)).getMessage());
       }
+      return rows;
+    } catch (SqlException error) {
+      // The error's own SQLSTATE would say that nothing was saved.
+      throw session.deferred().isDeferring()
+          ? error
+          : new SqlException(
+              SqlState.OUTCOME_UNKNOWN,
+              "the write is saved, but RETURNING failed: " + error.getMessage());
     }
-    return rows;
   }
 
   private static String kind(Relation.Kind kind) {

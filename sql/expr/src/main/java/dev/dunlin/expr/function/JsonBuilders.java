@@ -34,9 +34,24 @@ final class JsonBuilders {
 
   private static void building(FunctionTable table, String name, Function<Arguments, Json> build) {
     Function<Expr.Call, Kernel> kernel =
-        call -> Boxed.takingNulls(call, row -> checked(build.apply(row)));
+        call ->
+            Boxed.takingNulls(
+                call,
+                row -> {
+                  checkDocuments(row);
+                  return checked(build.apply(row));
+                });
     table.define(name).compilesTo(JSONB, kernel);
     table.define(name, UNKNOWN).variadic().compilesTo(JSONB, kernel);
+  }
+
+  /** Each would be parsed before the result is found to be too long. */
+  private static void checkDocuments(Arguments row) {
+    Texts.checkMadeLength(
+        IntStream.range(0, row.count())
+            .filter(at -> row.type(at).equals(JSONB) && !row.isNull(at))
+            .mapToLong(at -> row.text(at).length())
+            .sum());
   }
 
   private static Json array(Arguments row) {
@@ -78,8 +93,6 @@ final class JsonBuilders {
 
   /** The result is read once more, because it may be larger or deeper than is allowed. */
   static String checked(Json value) {
-    String text = JsonText.format(value);
-    Texts.checkMadeLength(text.length());
-    return JsonText.normalise(text);
+    return JsonText.normalise(JsonText.format(value, Texts::checkMadeLength));
   }
 }

@@ -16,6 +16,7 @@ import dev.dunlin.expr.value.Json;
 import dev.dunlin.expr.value.JsonText;
 import dev.dunlin.expr.value.Lengths;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public final class Boxed implements Kernel {
 
   /** Shorter values are not charged one by one. They count as part of their rows. */
   private static final int SHORT_LENGTH_MAX = 1024;
+
+  /** A longer value is charged even if it is no longer than what it was made from. */
+  private static final int COPIED_LENGTH_MAX = 32 << 10;
 
   private final Expr.Call call;
 
@@ -98,7 +102,7 @@ public final class Boxed implements Kernel {
       int to = Math.min(rows.count(), from + runRows);
       long grownBytes = 0;
       for (; row < to && grownBytes == 0; row++) {
-        grownBytes = result.isMarked(row) ? 0 : compute(cursor, columns, row, result);
+        grownBytes = result.isMarked(row) ? 0 : compute(cursor, columns, row, result, meter);
       }
       long runNanos = meter.nanos() - nanos;
       nanos += runNanos;
@@ -120,22 +124,35 @@ public final class Boxed implements Kernel {
   }
 
   /** Fills one cell. If that is long, it says by how much it is longer than what was read. */
-  private long compute(Arguments cursor, Column[] columns, int row, Result result) {
+  private long compute(Arguments cursor, Column[] columns, int row, Result result, Meter meter) {
     cursor.moveTo(row);
+    Object value;
+    int length;
     try {
-      Object value = cell(body.apply(cursor));
-      int length = Lengths.of(value);
+      value = cell(body.apply(cursor));
+      length = Lengths.of(value);
       checkGrowth(value instanceof String ? "text" : "number", length, columns, row);
       result.set(row, value);
-      return length > SHORT_LENGTH_MAX
-          ? Math.max(0, length - lengthsRead(columns, row).getMax())
-          : 0;
     } catch (SqlException e) {
       result.raise(row, Marks.error(e));
+      return 0;
     } catch (ArithmeticException _) {
       result.raise(row, Marks.error(Errors.outOfRange(type)));
+      return 0;
     }
-    return 0;
+    if (length <= SHORT_LENGTH_MAX) {
+      return 0;
+    }
+    int longestRead = lengthsRead(columns, row).getMax();
+    if (length > COPIED_LENGTH_MAX && !isArgument(value, columns, row)) {
+      meter.copied(Math.min(length, longestRead));
+    }
+    return Math.max(0, length - longestRead);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The same object takes no more memory.
+  private static boolean isArgument(@Nullable Object value, Column[] columns, int row) {
+    return Arrays.stream(columns).anyMatch(column -> column.cell(row) == value);
   }
 
   private void checkGrowth(String made, long length, Column[] columns, int row) {

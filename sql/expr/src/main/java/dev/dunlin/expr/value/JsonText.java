@@ -2,6 +2,7 @@ package dev.dunlin.expr.value;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.meter.Meter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -9,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -21,6 +25,8 @@ import tools.jackson.core.json.JsonFactory;
 /** Reads JSON, and writes it as PostgreSQL writes JSONB. */
 public final class JsonText {
   private static final int DEPTH_MAX = 200;
+  private static final int METERED_LENGTH_MIN = 256 << 10;
+  private static final long VALUE_BYTES = 64;
 
   /** Written in full, 1e100000 is long. This bounds how much longer a document can become. */
   private static final int NUMBER_DIGITS_MAX = 1000;
@@ -38,8 +44,49 @@ public final class JsonText {
   private JsonText() {}
 
   public static Json parse(String text) {
+    // The tree of a long text can take many times its memory.
+    long treeBytes =
+        text.length() < METERED_LENGTH_MIN ? 0 : VALUE_BYTES * whole(text, JsonText::countValues);
+    try {
+      if (treeBytes > 0) {
+        Meter.current().charge(treeBytes);
+      }
+      return whole(text, parser -> read(parser, parser.nextToken()));
+    } finally {
+      if (treeBytes > 0) {
+        Meter.current().charge(-treeBytes);
+      }
+    }
+  }
+
+  public static String format(Json value) {
+    return format(value, _ -> {});
+  }
+
+  /** {@code checkLength} hears the length so far after each value, and may throw. */
+  public static String format(Json value, LongConsumer checkLength) {
+    StringBuilder out = new StringBuilder();
+    write(value, out, checkLength);
+    return out.toString();
+  }
+
+  /** The cell for some JSON. It builds no tree, and stops as soon as it has grown too long. */
+  public static String normalise(String text) {
+    LongConsumer checkLength =
+        length -> {
+          // Spaces after separators can add half again, but only exponents can add more.
+          if (length > 2L * text.length()) {
+            Texts.checkMadeLength(length);
+          }
+        };
+    StringBuilder out = new StringBuilder();
+    var _ = whole(text, parser -> copy(parser, parser.nextToken(), out, checkLength));
+    return out.toString();
+  }
+
+  private static <T> T whole(String text, Function<JsonParser, T> reading) {
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
-      Json value = read(parser, parser.nextToken());
+      T value = reading.apply(parser);
       if (parser.nextToken() != null) {
         throw invalid();
       }
@@ -51,20 +98,48 @@ public final class JsonText {
     }
   }
 
-  public static String format(Json value) {
-    StringBuilder out = new StringBuilder();
-    write(value, out);
-    return out.toString();
+  private static long countValues(JsonParser parser) {
+    long count = 0;
+    for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+      count += token.isStructEnd() ? 0 : 1;
+    }
+    return count;
   }
 
-  /** The cell for some JSON. */
-  public static String normalise(String text) {
-    String normal = format(parse(text));
-    // Spaces after separators can add half again, but only exponents can add more.
-    if (normal.length() > 2L * text.length()) {
-      Texts.checkMadeLength(normal.length());
+  private static StringBuilder copy(
+      JsonParser parser, @Nullable JsonToken token, StringBuilder out, LongConsumer checkLength) {
+    if (token == JsonToken.START_ARRAY) {
+      out.append('[');
+      String separator = "";
+      for (JsonToken next = parser.nextToken();
+          next != JsonToken.END_ARRAY;
+          next = parser.nextToken()) {
+        copy(parser, next, out.append(separator), checkLength);
+        separator = ", ";
+      }
+      out.append(']');
+    } else if (token == JsonToken.START_OBJECT) {
+      SortedMap<String, String> members = new TreeMap<>(Json.KEY_ORDER);
+      long heldLength = out.length();
+      while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+        String key = checked(parser.currentName());
+        long before = heldLength;
+        String value =
+            copy(
+                    parser,
+                    parser.nextToken(),
+                    new StringBuilder(),
+                    length -> checkLength.accept(before + length))
+                .toString();
+        String replaced = members.put(key, value);
+        heldLength += value.length() - (replaced == null ? 0 : replaced.length());
+      }
+      writeMembers(members, out, out::append);
+    } else {
+      write(read(parser, token), out, _ -> {});
     }
-    return normal;
+    checkLength.accept(out.length());
+    return out;
   }
 
   private static Json read(JsonParser parser, @Nullable JsonToken token) {
@@ -112,7 +187,7 @@ public final class JsonText {
     return text;
   }
 
-  private static void write(Json value, StringBuilder out) {
+  private static void write(Json value, StringBuilder out, LongConsumer checkLength) {
     switch (value) {
       case Json.Null _ -> out.append("null");
       case Json.Truth truth -> out.append(truth.value());
@@ -122,22 +197,28 @@ public final class JsonText {
         out.append('[');
         String separator = "";
         for (Json item : items.values()) {
-          write(item, out.append(separator));
+          write(item, out.append(separator), checkLength);
           separator = ", ";
         }
         out.append(']');
       }
-      case Json.Members members -> {
-        out.append('{');
-        String separator = "";
-        for (Map.Entry<String, Json> member : members.values().entrySet()) {
-          writeString(member.getKey(), out.append(separator));
-          write(member.getValue(), out.append(": "));
-          separator = ", ";
-        }
-        out.append('}');
-      }
+      case Json.Members members ->
+          writeMembers(members.values(), out, member -> write(member, out, checkLength));
     }
+    checkLength.accept(out.length());
+  }
+
+  private static <T> void writeMembers(
+      Map<String, T> members, StringBuilder out, Consumer<T> writeValue) {
+    out.append('{');
+    String separator = "";
+    for (Map.Entry<String, T> member : members.entrySet()) {
+      writeString(member.getKey(), out.append(separator));
+      out.append(": ");
+      writeValue.accept(member.getValue());
+      separator = ", ";
+    }
+    out.append('}');
   }
 
   private static void writeString(String text, StringBuilder out) {

@@ -6,9 +6,10 @@ import dev.dunlin.core.Type;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Text as in PostgreSQL's C locale. Places and lengths count code points, from 1. */
 public final class Texts {
@@ -116,12 +117,13 @@ public final class Texts {
     if (old.isEmpty()) {
       return text;
     }
-    List<String> parts = split(text, old);
     if (replacement.length() > old.length()) {
       long growth = (long) replacement.length() - old.length();
-      checkMadeLength(text.length() + growth * (parts.size() - 1));
+      checkMadeLength(text.length() + growth * (parts(text, old).count() - 1));
     }
-    return String.join(replacement, parts);
+    StringBuilder result = new StringBuilder();
+    parts(text, old).forEachOrdered(part -> result.append(part).append(replacement));
+    return result.substring(0, result.length() - replacement.length());
   }
 
   public static String translate(String text, String from, String to) {
@@ -144,9 +146,10 @@ public final class Texts {
     if (place == 0) {
       throw Errors.invalidParameter("field position must not be zero");
     }
-    List<String> parts = separator.isEmpty() ? List.of(text) : split(text, separator);
-    long index = place > 0 ? place - 1 : parts.size() + place;
-    return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+    Supplier<Stream<String>> parts =
+        () -> separator.isEmpty() ? Stream.of(text) : parts(text, separator);
+    long index = place > 0 ? place - 1 : parts.get().count() + place;
+    return index < 0 ? "" : parts.get().skip(index).findFirst().orElse("");
   }
 
   public static String repeat(String text, long count) {
@@ -255,18 +258,22 @@ public final class Texts {
     return -1;
   }
 
-  private static List<String> split(String text, String separator) {
-    List<String> parts = new ArrayList<>();
-    int start = 0;
+  /**
+   * They are cut as they are taken, since a list of them can be many times as large as the text.
+   */
+  private static Stream<String> parts(String text, String separator) {
+    record Part(int start, int end) {}
     Effort effort = new Effort();
-    for (int end = indexOf(text, separator, 0, effort);
-        end >= 0;
-        end = indexOf(text, separator, start, effort)) {
-      parts.add(text.substring(start, end));
-      start = end + separator.length();
-    }
-    parts.add(text.substring(start));
-    return parts;
+    IntFunction<Part> from =
+        start -> {
+          int end = start > text.length() ? -1 : indexOf(text, separator, start, effort);
+          return new Part(start, end < 0 ? text.length() : end);
+        };
+    return Stream.iterate(
+            from.apply(0),
+            part -> part.start() <= text.length(),
+            part -> from.apply(part.end() + separator.length()))
+        .map(part -> text.substring(part.start(), part.end()));
   }
 
   /** Changes the case of ASCII letters only, as the C locale does. */

@@ -1,5 +1,6 @@
 package dev.dunlin.sql.syntax;
 
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser;
 import java.util.ArrayDeque;
@@ -14,6 +15,11 @@ import org.antlr.v4.runtime.misc.Interval;
 
 /** Cuts a text into tokens, and prepares them for the parser. */
 public final class Tokens {
+  private static final int TOKENS_PER_CHARGE = 1024;
+
+  /** A token with its nodes in the tree, and what binding makes of them. */
+  private static final long PARSING_BYTES = 300;
+
   private Tokens() {}
 
   /** The tokens of a text, ending with EOF. */
@@ -31,6 +37,9 @@ public final class Tokens {
       token = lexer.nextToken();
       checkWhole(token);
       tokens.add(token);
+      if (tokens.size() % TOKENS_PER_CHARGE == 0) {
+        Meter.current().charge(TOKENS_PER_CHARGE * PARSING_BYTES);
+      }
       Limits.checkSize(tokens.size(), Limits.TOKENS_MAX, "the SQL text", "tokens");
     } while (token.getType() != Token.EOF);
     markQueries(tokens);
