@@ -64,9 +64,16 @@ final class Placer {
 
   /** {@code upstream} are the stages of its sources. */
   Operator place(int number, Step step, Lineage lineage, Set<Integer> upstream, int planVersion) {
+    boolean mayBeApart = !Format4Stages.areKeptFor(planVersion);
     return switch (step) {
       case Step.Table _ ->
-          new Operator(number, step, lineage, stages.acquireForTable(number), List.of(), List.of());
+          new Operator(
+              number,
+              step,
+              lineage,
+              mayBeApart ? stages.acquireForTable(number) : Stage.TABLES,
+              List.of(),
+              List.of());
       case Step.Constants _ ->
           new Operator(number, step, lineage, Stage.TABLES, List.of(), List.of());
       case Step.Join _ ->
@@ -85,7 +92,7 @@ final class Placer {
         boolean isApart =
             rows.rel() instanceof Rel.Window
                 || (rows.rel() instanceof Rel.Rank rank && rank.placeMax() == Long.MAX_VALUE);
-        int stage = stages.acquire(upstream, isApart ? number : Stages.NO_JOIN);
+        int stage = stages.acquire(upstream, isApart && mayBeApart ? number : Stages.NO_JOIN);
         Family family =
             Family.ofRows(stage, Arm.types(rows.input()), rows.rel().partition().size());
         yield member(number, step, lineage, family, rows.input());

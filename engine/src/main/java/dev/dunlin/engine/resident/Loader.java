@@ -10,6 +10,7 @@ import dev.dunlin.segment.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class Loader {
   private static final long TURN_MILLIS_MAX = 2_000;
 
   private final Ledger ledger;
+  private final Executor planning;
   private final Archive archive;
   private final Loop hub;
   private final Listener listener;
@@ -41,8 +43,9 @@ final class Loader {
 
   private long readingSinceMillis;
 
-  Loader(Ledger ledger, Archive archive, Loop hub, Listener listener) {
+  Loader(Ledger ledger, Executor planning, Archive archive, Loop hub, Listener listener) {
     this.ledger = ledger;
+    this.planning = planning;
     this.archive = archive;
     this.hub = hub;
     this.listener = listener;
@@ -114,7 +117,7 @@ final class Loader {
     Runnable finish =
         () -> {
           if (!resident.abandoned) {
-            ledger.catchUp(notices, cut);
+            planning.execute(() -> ledger.catchUp(notices, cut));
             goOn(resident);
           }
         };
@@ -124,18 +127,19 @@ final class Loader {
     }
     afterPreparing.add(finish);
     if (afterPreparing.size() == 1) {
-      resident.thread.execute(() -> {
-        Runnable takeOver = ledger.prepareCatchUp(notices, cut);
-        hub.execute(() -> {
-          // The roster that abandoned it may have begun another history.
-          if (!resident.abandoned) {
-            takeOver.run();
-          }
-          List<Runnable> waited = List.copyOf(afterPreparing);
-          afterPreparing.clear();
-          waited.forEach(Runnable::run);
-        });
-      });
+      resident.thread.execute(() ->
+          planning.execute(() -> {
+            Runnable takeOver = ledger.prepareCatchUp(notices, cut);
+            hub.execute(() -> {
+              // The roster that abandoned it may have begun another history.
+              if (!resident.abandoned) {
+                takeOver.run();
+              }
+              List<Runnable> waited = List.copyOf(afterPreparing);
+              afterPreparing.clear();
+              waited.forEach(Runnable::run);
+            });
+          }));
     }
   }
 

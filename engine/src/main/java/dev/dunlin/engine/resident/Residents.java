@@ -7,6 +7,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.dataflow.Format4Stages;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Message;
@@ -58,6 +59,7 @@ public final class Residents {
   }
 
   private final Ledger ledger;
+  private volatile boolean cameFromFormat4;
   private final Lifetimes lifetimes;
   private final Archive archive;
   private final Loop hub;
@@ -91,7 +93,7 @@ public final class Residents {
     this.archive = archive;
     this.hub = hub;
     this.threads = threads;
-    loader = new Loader(ledger, archive, hub, new FromLoader());
+    loader = new Loader(ledger, this::plan, archive, hub, new FromLoader());
     warm = new WarmReplicas(loader, hub, this::newResident);
   }
 
@@ -104,7 +106,7 @@ public final class Residents {
   /** Every shard has closed the current epoch, with these notices. */
   public void closeEpoch(List<Bytes> notices) {
     Step barrier = new Step.Barrier(ledger.current(), notices);
-    ledger.close(notices);
+    plan(() -> ledger.close(notices));
     owned.forEach(resident -> requireNonNull(tap).took(resident, barrier));
     shadowsCanGoOn.run();
   }
@@ -112,6 +114,11 @@ public final class Residents {
   /** Whether a shadow of an owned shard waits for the next safe cut. */
   public boolean isCutAwaited() {
     return requireNonNull(tap).awaitsCutAfter(ledger.safeCut());
+  }
+
+  /** Runs a step in which the ledger applies notices, on the caller's thread. */
+  public void plan(Runnable applying) {
+    Format4Stages.keepIf(cameFromFormat4, applying);
   }
 
   public Ledger ledger() {
@@ -232,6 +239,7 @@ public final class Residents {
       warm.keep(List.of());
     }
     history = histories.current();
+    cameFromFormat4 = histories.lastOfFormat4() > 0;
     // Shards can be loaded again, but the catalog and what clients were sent cannot be taken back.
     check(
         ledger.current() - 1 <= sharedEpoch,

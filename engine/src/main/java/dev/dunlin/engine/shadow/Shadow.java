@@ -164,7 +164,7 @@ final class Shadow {
       if (notices.isEmpty()) {
         return;
       }
-      ledger.close(notices.get());
+      residents.plan(() -> ledger.close(notices.get()));
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -63,6 +64,7 @@ final class History {
       Layout.keyed(List.of(0, 1)).withPlacement(Placement.everywhere()).withTime(EPOCH);
 
   private final ShardId shard;
+  private final StateTree state;
   private final RowSet stored;
 
   /** Stages finish their epochs out of order, and the tree takes rows best in order. */
@@ -71,7 +73,14 @@ final class History {
   /** The version up to which changes are to go when the next epoch finishes, or -1. */
   private long toForget;
 
+  /**
+   * The horizon that a shard of format 4 was opened with. Every delta repeats it, since those that
+   * format 4 had saved already are not written again.
+   */
+  private OptionalLong format4Horizon = OptionalLong.empty();
+
   History(ShardId shard, StateTree state) {
+    this.state = state;
     this.shard = shard;
     stored = state.open(Store.CHANGES.number(0), LAYOUT).withoutPastVersions();
   }
@@ -121,6 +130,7 @@ final class History {
       while (startByCut.containsKey(toForget)) {
         toForget = startByCut.remove(toForget);
       }
+      format4Horizon = cut > 0 ? OptionalLong.of(toForget + 1) : OptionalLong.empty();
     }
   }
 
@@ -152,6 +162,9 @@ final class History {
     if (toForget >= 0) {
       stored.discardBefore(epoch, toForget + 1);
       toForget = -1;
+    }
+    if (state.isCut(epoch)) {
+      format4Horizon.ifPresent(horizon -> stored.discardBefore(epoch, horizon));
     }
     return rows != null;
   }

@@ -30,6 +30,12 @@ public record ShardSieve(Shard shard, Rules rules) implements Sieve {
     return Store.layoutOf(store, rules);
   }
 
+  /** No operator of format 4 runs again. */
+  @Override
+  public boolean isConverted(long format4Store) {
+    return !Store.OPERATOR.has(format4Store) && isLive(format4Store);
+  }
+
   @Override
   public long storeFor(long format4Store) {
     return isOldHistory(format4Store) ? Store.CHANGES.number(0) : format4Store;

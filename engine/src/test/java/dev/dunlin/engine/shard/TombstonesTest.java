@@ -17,11 +17,14 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TombstonesTest {
   private static final long NOW = 1_800_000_000 * SECOND;
@@ -67,6 +70,31 @@ class TombstonesTest {
 
     put(1, 4, later, later);
     assertThat(table.rows().estimatedSize()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTombstoneEastOfGreenwichLastsItsWholeRetention(boolean isOfExpiredRow) {
+    RetentionZone tokyo = RetentionZone.of(ZoneId.of("Asia/Tokyo"), true);
+    long ahead = tokyo.offsetSeconds() * SECOND;
+    table.redefine(
+        DECLARED.with(
+            DECLARED
+                .options()
+                .withRetention(Optional.of(new TableOptions.Retention(2, RETENTION, tokyo)))),
+        Level.V6);
+    long gone = NOW + RETENTION + SECOND;
+    if (isOfExpiredRow) {
+      put(1, 5, NOW + ahead, NOW);
+    } else {
+      put(-1, 5, 0, gone);
+    }
+    expire(new ClusterTime(gone, gone));
+    long last = gone + RETENTION;
+    expire(new ClusterTime(last, last));
+
+    put(1, 4, last + ahead, last);
+    assertThat(table.rows().estimatedSize()).isZero();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.dunlin.expr;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.expr.value.Texts;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class ArrayText {
   private ArrayText() {}
 
   public static List<@Nullable String> parse(String written) {
-    String text = Texts.trimSpace(written);
+    String text = trimmed(written);
     List<@Nullable String> elements = new ArrayList<>();
     if (text.matches("\\{\\s*+}")) {
       return elements;
@@ -33,7 +34,7 @@ public final class ArrayText {
       if (element.group(1) != null) {
         elements.add(ESCAPE.matcher(element.group(1)).replaceAll("$1"));
       } else {
-        String bare = Texts.trimSpace(element.group(2));
+        String bare = trimmed(element.group(2));
         elements.add(bare.equalsIgnoreCase("NULL") ? null : bare);
       }
       if (element.group(3).equals("}")) {
@@ -45,6 +46,10 @@ public final class ArrayText {
     }
     throw new SqlException(SqlState.INVALID_TEXT, "malformed array literal: \"" + written + "\"")
         .withDetail("Write an array of one dimension, such as {1,2,3}.");
+  }
+
+  private static String trimmed(String text) {
+    return Meaning.FORMAT_5.applies() ? text.strip() : Texts.trimSpace(text);
   }
 
   public static String format(List<@Nullable String> elements) {

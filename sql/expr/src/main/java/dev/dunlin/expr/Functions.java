@@ -48,7 +48,7 @@ public final class Functions {
   private static final Set<String> UNSUPPORTED =
       Set.of(
           """
-          decode encode jsonb_set justify_days justify_hours now overlay random regexp_count
+          decode encode jsonb_set justify_days justify_hours now overlay quote_nullable random regexp_count
           regexp_instr regexp_match regexp_matches regexp_split_to_array string_to_array to_number
           << >> ?| ?& #- @? @@ &&\
           """

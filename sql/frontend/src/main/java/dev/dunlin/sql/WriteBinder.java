@@ -152,6 +152,7 @@ final class WriteBinder {
   }
 
   private void checkTarget(OnConflictContext conflict) {
+    Errors.refuse(conflict.indexPredicate(), "WHERE in the target of ON CONFLICT");
     if (conflict.names() != null) {
       Set<Integer> named = new HashSet<>();
       conflict.names().identifier().forEach(name -> named.add(TableColumns.place(table, name)));

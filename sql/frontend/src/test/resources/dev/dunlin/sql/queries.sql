@@ -287,3 +287,4 @@ SELECT E'Kyoto\u3000' = ANY (E'{Kyoto\u3000}'), 'a' = ANY (E'{\u001Ca}'), 'a' = 
 SELECT E'a\013b' ~ '\s', E'\013' ~ '\S', E'\013' ~ '[x\s]', E'\013' ~* '[x\S]', E'\013' ~ '[^\s]', regexp_replace(E'a\013b', '\S+', 'x') = E'x\013b', substring('a b' FROM '(\S+)\s')
 SELECT to_date('2027x11-05', E'YYYY"\U0001F600"MM-DD'), to_date(E'2027\U0001F60011-05', 'YYYY"x"MM-DD')
 SELECT '[1, 2]'::jsonb #>> '{" 1"}', '[1, 2]'::jsonb #>> '{"1 "}'
+SELECT a.t, a.x, b.y, grouping(b.y), count(*) FROM a, b GROUP BY a.id, ROLLUP (b.y, a.x)

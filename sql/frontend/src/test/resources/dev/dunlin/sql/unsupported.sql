@@ -107,3 +107,8 @@ SELECT 1 FOR READ ONLY -- FOR READ ONLY
 SELECT * FROM a TABLESAMPLE SYSTEM (1) REPEATABLE (2) -- TABLESAMPLE
 SELECT xmlelement(name a) -- XML
 WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT n FROM t) CYCLE n SET o USING p TABLE t -- WITH RECURSIVE
+SELECT x, (SELECT count(*) FROM b WHERE b.y < sum(a.y)) FROM a GROUP BY x -- an aggregate of an outer query
+SELECT id FROM a WHERE (x, y) = (SELECT x, max(y) FROM b GROUP BY x) -- comparing a row with a subquery
+INSERT INTO a (id) VALUES (1) ON CONFLICT (id) WHERE x > 0 DO NOTHING -- WHERE in the target of ON CONFLICT
+SELECT interval '1:02.5' -- minutes and seconds
+SELECT quote_nullable('a') -- quote_nullable

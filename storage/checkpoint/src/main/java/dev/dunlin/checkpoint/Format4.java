@@ -42,7 +42,7 @@ final class Format4 implements RunStream {
     this.sieve = sieve;
     deltas.stream()
         .flatMap(delta -> index(host, delta).stream())
-        .filter(chunk -> sieve.isLive(chunk.store()))
+        .filter(chunk -> sieve.isConverted(chunk.store()))
         .sorted(Comparator.comparingLong(chunk -> sieve.storeFor(chunk.store())))
         .forEach(chunks::add);
   }

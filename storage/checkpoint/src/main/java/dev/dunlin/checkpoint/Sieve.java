@@ -13,6 +13,11 @@ public interface Sieve {
   /** Of a live store. Only the files of {@link Format4} do not say it themselves. */
   Layout layoutOf(long store);
 
+  /** Whether a store of {@link Format4} is worth converting. */
+  default boolean isConverted(long format4Store) {
+    return isLive(format4Store);
+  }
+
   /** The store that takes the rows of one of {@link Format4}. */
   default long storeFor(long format4Store) {
     return format4Store;

@@ -76,16 +76,20 @@ class Cluster:
 
 
 def make(name, releases, brokers):
-    """Each release is a launcher and its own script. The last one writes the tail of the logs."""
+    """Each release is a launcher and its own scripts. The last one writes the tail of the logs."""
     with tempfile.TemporaryDirectory() as scratch:
         cluster = Cluster(Path(scratch))
         try:
-            for launcher, script in releases:
+            for launcher, *scripts in releases:
                 if (cluster.folder / "node-0").exists():
                     cluster.start(launcher, NODES)
                 else:
                     fill(cluster, launcher, brokers)
-                run_script(script)
+                for script in scripts:
+                    if script == "in-steps.sql":
+                        cluster.kill()
+                        cluster.start(launcher, NODES, "--build-slices", "3")
+                    run_script(script)
                 time.sleep(10)  # for two checkpoints
                 cluster.kill()
             cluster.start(releases[-1][0], NODES, "--build-slices", "100000", *NO_CHECKPOINTS)
@@ -116,7 +120,13 @@ def fill(cluster, launcher, brokers):
 
 def main(launcher_4, launcher_5, brokers):
     four, five = (launcher_4, "format-4.sql"), (launcher_5, "format-5.sql")
-    for name, releases in (("format-4", [four]), ("format-5", [five]), ("format-4-then-5", [four, five])):
+    fixtures = {
+        "format-4": [four],
+        "format-4-in-steps": [(*four, "in-steps.sql")],
+        "format-5": [five],
+        "format-4-then-5": [four, five],
+    }
+    for name, releases in fixtures.items():
         if not (HERE / f"{name}.zip").exists():
             make(name, releases, brokers)
 

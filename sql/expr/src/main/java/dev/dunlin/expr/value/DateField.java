@@ -57,7 +57,7 @@ public enum DateField {
   static DateField named(String name, Type type) {
     DateField field = find(name);
     if (field == null) {
-      throw unrecognized(name, type);
+      throw Texts.lower(name).equals("julian") ? unsupported(name, type) : unrecognized(name, type);
     }
     return field;
   }

@@ -23,6 +23,7 @@ public final class IntervalParser {
               + QUANTITY
               + "(?:\\s*+(?<unit>[a-z]++)|(?=\\s|$)))");
   private static final Pattern CLOCK_AHEAD = Pattern.compile("\\s++[+-]?\\d++:");
+  private static final Pattern MINUTES_AND_SECONDS = Pattern.compile("(?<![:\\d])\\d++:\\d++\\.");
   private static final Pattern ISO_PART =
       Pattern.compile("(?<sign>-?)" + QUANTITY + "(?<unit>[YMWDHS])");
 
@@ -51,6 +52,9 @@ public final class IntervalParser {
     text =
         Texts.trimSpace(
             text.substring(text.startsWith("@") ? 1 : 0, text.length() - (ago ? 4 : 0)));
+    if (MINUTES_AND_SECONDS.matcher(text).find()) {
+      throw SqlException.notSupported("an interval of minutes and seconds with no hours");
+    }
     Matcher part = PART.matcher(text);
     int at = 0;
     do {

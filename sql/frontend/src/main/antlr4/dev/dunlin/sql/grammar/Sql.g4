@@ -128,8 +128,10 @@ write
   ;
 
 onConflict
-  : ON CONFLICT (names | ON CONSTRAINT identifier)? DO (NOTHING | UPDATE assignments where?)
+  : ON CONFLICT (names indexPredicate? | ON CONSTRAINT identifier)? DO (NOTHING | UPDATE assignments where?)
   ;
+
+indexPredicate : where ;
 
 assignments : SET assignment (',' assignment)* ;
 

@@ -35,6 +35,7 @@ import dev.dunlin.sql.grammar.SqlParser.TypedLiteralContext;
 import dev.dunlin.sql.grammar.SqlParser.WhenContext;
 import dev.dunlin.sql.grammar.SqlParser.WhereContext;
 import dev.dunlin.sql.grammar.SqlParser.WholeRowContext;
+import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
@@ -175,6 +176,9 @@ public final class ExpressionBinder {
 
   Aggregates aggregates(CallContext call) {
     if (aggregates == null) {
+      if (!clause.equals(Aggregates.ARGUMENTS) && readsOnlyOuterQueries(call)) {
+        throw Errors.unsupported(call, "an aggregate of an outer query in " + clause);
+      }
       throw Errors.at(
           call,
           Errors.GROUPING_ERROR,
@@ -183,6 +187,17 @@ public final class ExpressionBinder {
               : "aggregate functions are not allowed in " + clause);
     }
     return aggregates;
+  }
+
+  private boolean readsOnlyOuterQueries(CallContext call) {
+    List<Expr> read =
+        call.expression().stream().flatMap(part -> Symbols.in(bind(part)).stream()).toList();
+    for (Scope outer = scope.outer(); outer != null; outer = outer.outer()) {
+      if (!read.isEmpty() && Named.values(outer.columns()).containsAll(read)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The value of a series in a select list, which has a row for each. */

@@ -98,6 +98,11 @@ final class Predicates {
     if (node.expression(0) instanceof ComparisonContext) {
       throw Errors.unexpected(token);
     }
+    if (ExpressionBinder.members(node.expression(0)).size() > 1
+        && ExpressionBinder.bare(node.expression(1)) instanceof ScalarQueryContext query) {
+      throw Errors.unsupported(query, "comparing a row with a subquery")
+          .withDetail("For equality, write IN.");
+    }
     return compare(
         token, ExpressionBinder.operator(token), row(node.expression(0)), row(node.expression(1)));
   }

@@ -2,6 +2,7 @@ package dev.dunlin.sql.query;
 
 import static dev.dunlin.sql.query.Calls.apply;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -97,7 +98,7 @@ final class SelectBinder {
       List<Expr> all = new ArrayList<>(correlation.partition("an aggregate"));
       all.addAll(keys);
       all.addAll(dependents(keys, read));
-      flow = aggregates.group(flow, sets.size() == 1 ? List.of(all) : sets);
+      flow = aggregates.group(flow, sets.size() == 1 ? List.of(all) : withDependents(sets, read));
       // The whole condition may be a group key, whose parts are not.
       flow = flow.filter(flow.covers(having) ? List.of(having) : Ops.conjuncts(having));
       if (keys.isEmpty()) {
@@ -243,5 +244,18 @@ final class SelectBinder {
     return flow.rank(
             Rel.RankKind.ROW_NUMBER, partition, order.subList(leading.size(), order.size()), place)
         .filter(List.of(apply(Ops.LESS_OR_EQUAL, place, Literals.bigint(1))));
+  }
+
+  /** A primary key that is in every set decides its table's columns that are in none. */
+  private List<List<Expr>> withDependents(List<List<Expr>> sets, List<Expr> read) {
+    List<Expr> common =
+        sets.getFirst().stream()
+            .filter(key -> sets.stream().allMatch(set -> set.contains(key)))
+            .toList();
+    List<Expr> decided =
+        dependents(common, read).stream()
+            .filter(column -> sets.stream().noneMatch(set -> set.contains(column)))
+            .toList();
+    return sets.stream().map(set -> Lists.concat(set, decided)).toList();
   }
 }

@@ -1,0 +1,109 @@
+package dev.dunlin.node;
+
+import static dev.dunlin.node.ReleasedFolders.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Opens folders that {@code upgrades/make.py} had the released builds write. Each has split its
+ * shards, and has a log tail, a build under way, a suspended view, refused definitions, named
+ * writes, a user, a source and a sink. In format-4-then-5, the first upgrade has damaged views.
+ */
+@Timeout(240)
+final class UpgradesTest {
+  private static final List<Address> ADDRESSES = Address.loopbackRange(24_441, 4);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "format-4-in-steps, false",
+    "format-4, true",
+    "format-5, true",
+    "format-4-then-5, false"
+  })
+  void oldFoldersOpenWhole(String name, boolean isInterrupted) throws IOException, SQLException {
+    ReleasedFolders.unzip("upgrades/" + name + ".zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("upgrades");
+        TestCluster cluster = TestCluster.open(directory, ADDRESSES)) {
+      if (isInterrupted) {
+        // The level has been logged, and the old tail is in no checkpoint yet.
+        cluster.stopAll();
+        cluster.startStopped();
+      }
+      try (Connection connection = cluster.connect(0);
+          Statement sql = connection.createStatement()) {
+        sql.execute("SET TIME ZONE 'UTC'");
+        Map<String, List<String>> answers = ReleasedFolders.answers("upgrades/" + name + ".txt");
+        for (String query : answers.keySet()) {
+          assertThat(rows(sql, query))
+              .as(query)
+              .containsExactlyInAnyOrderElementsOf(answers.get(query));
+        }
+        checkViews(sql, name);
+        checkRulesStillHold(sql, name);
+        sql.execute("DELETE FROM payments WHERE id % 4 = 1");
+        sql.execute("INSERT INTO refunds VALUES (9, 1, 1), (10, 3, 1)");
+      }
+      cluster.restart(0);
+      try (Connection connection = cluster.connect(1);
+          Statement sql = connection.createStatement()) {
+        checkViews(sql, name);
+      }
+    }
+  }
+
+  private static void checkViews(Statement sql, String name) throws SQLException {
+    List<String> suspended =
+        name.equals("format-5")
+            ? List.of("runaway", "over_runaway")
+            : List.of("runaway", "over_runaway", "refused");
+    List<String> views = rows(sql, "SELECT DISTINCT name FROM dunlin.queries");
+    assertThat(views)
+        .contains("building")
+        .hasSize(Map.of("format-4-then-5", 23, "format-4-in-steps", 42).getOrDefault(name, 22));
+    for (String view : views) {
+      if (suspended.contains(view)) {
+        assertFails(sql, "TABLE " + view, "55000");
+      } else {
+        String query =
+            rows(sql, "SELECT sql FROM dunlin.queries WHERE name = '" + view + "'").getFirst();
+        assertThat(rows(sql, "TABLE " + view))
+            .as(view)
+            .containsExactlyInAnyOrderElementsOf(rows(sql, query));
+      }
+    }
+  }
+
+  private static void checkRulesStillHold(Statement sql, String name) throws SQLException {
+    assertThat(sql.executeUpdate("INSERT INTO orders VALUES (3, 7, '2027-01-04')")).isZero();
+    sql.execute("SET write_id = 'loader:7'");
+    sql.execute("INSERT INTO loaded SELECT generate_series(1, 20)");
+    assertThat(rows(sql, "SELECT count(*) FROM loaded")).containsExactly("20");
+    assertThat(rows(sql, "SELECT DISTINCT name FROM dunlin.sources")).containsExactly("incoming");
+    assertThat(rows(sql, "SELECT name FROM dunlin.sinks")).containsExactly("outgoing");
+    if (name.startsWith("format-4")) {
+      assertThat(sql.executeUpdate("INSERT INTO checked VALUES (2, 'mail.com')")).isOne();
+      assertFails(sql, "INSERT INTO checked VALUES (3, 'mail.org')", "23514");
+    }
+  }
+
+  private static void assertFails(Statement sql, String statement, String state) {
+    assertThatThrownBy(() -> sql.execute(statement), statement)
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).as(statement).isEqualTo(state));
+  }
+}

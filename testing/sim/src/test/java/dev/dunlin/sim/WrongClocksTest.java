@@ -1,0 +1,39 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WrongClocksTest {
+  private static final long SECOND = 1_000_000;
+
+  @Test
+  void twoOfFiveMoveNoTimeWhileTwoOthersAreDown() {
+    Console console = Console.quick(5, Settings.DEFAULT, 1L << 30);
+    List<Machine> machines = console.cluster.machines();
+    Database database = machines.getFirst().process().orElseThrow().database();
+    console.define(
+        database,
+        "CREATE TABLE t (k INT PRIMARY KEY, rev INT, at TIMESTAMPTZ) "
+            + "WITH (revision = 'rev', event_time = 'at', retention = '30 days')");
+    String insert = "INSERT INTO t VALUES (%d, 1, '" + console.cluster.calendar() + "')";
+    console.write(database, 1, insert.formatted(1));
+    console.write(database, 2, "DELETE FROM t WHERE k = 2 AND rev <= 5");
+    machines.subList(0, 2).forEach(machine -> machine.setCalendarError(Duration.ofDays(365)));
+
+    machines.subList(3, 5).forEach(each -> console.cluster.stop(each, Cluster.Ending.POWER_OFF));
+    console.scheduler.runFor(30 * SECOND);
+    console.write(database, 3, insert.formatted(3));
+    machines.subList(3, 5).forEach(console.cluster::start);
+    console.scheduler.runFor(30 * SECOND);
+    console.write(database, 4, insert.formatted(2));
+
+    assertThat(console.countRows(database, "SELECT * FROM t")).isEqualTo(2);
+  }
+}
