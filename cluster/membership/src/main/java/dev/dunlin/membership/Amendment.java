@@ -59,8 +59,13 @@ record Amendment(Roster changed, List<NodeId> left) {
         (changed.places().equals(Places.NONE) ? before : changed).places());
   }
 
-  boolean addsMembers(Roster before) {
-    return changed.nextNodeNumber() > before.nextNodeNumber();
+  boolean addsVoters(Roster before) {
+    return changed.nextNodeNumber() > before.nextNodeNumber()
+        || before.resting().stream().anyMatch(node -> !changed.resting().contains(node) && !left.contains(node));
+  }
+
+  boolean dropsVoters(Roster before) {
+    return !left.isEmpty() || !before.resting().containsAll(changed.resting());
   }
 
   void write(WireWriter out) {
@@ -85,7 +90,8 @@ record Amendment(Roster changed, List<NodeId> left) {
         roster.shardsPerNode(),
         roster.histories(),
         roster.routing(),
-        roster.descent());
+        roster.descent(),
+roster.resting());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

@@ -48,6 +48,8 @@ final class Bulletin {
         changes.add(member.address() + " joined");
       } else if (old.get().process() != member.process()) {
         changes.add(member.address() + (member.isUp() ? " is up" : " is down"));
+      } else if (after.roster.resting().contains(member.id()) && before.isVoter(member.address())) {
+        changes.add(member.address() + " has no vote until it returns");
       } else if (member.draining() && !old.get().draining()) {
         changes.add(member.address() + " is draining");
       } else if (member.stopping() && !old.get().stopping()) {

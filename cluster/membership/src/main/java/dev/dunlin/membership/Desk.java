@@ -37,7 +37,7 @@ final class Desk {
 
   private record Filed(Petition petition, long millis) {}
 
-  private record Case(Facts facts, List<NodeId> ailing) {}
+  private record Case(Facts facts, List<NodeId> ailing, Optional<NodeId> toRest) {}
 
   private final View view;
   private final Drafter drafter;
@@ -102,7 +102,7 @@ final class Desk {
     pressedMillis = isPressed ? Math.min(pressedMillis, now) : Self.NEVER;
     // Placing is costly, so it is not done again for each report that comes while they gather.
     if (!wantsChange() || now >= dueMillis(evidence)) {
-      Case current = new Case(evidence.facts(List.of()), evidence.ailing());
+      Case current = new Case(evidence.facts(List.of()), evidence.ailing(), drafter.toRest(view.roster));
       if (!current.equals(judged)) {
         judged = current;
         boolean changes = drafter.draft(view.roster, evidence, List.of()).isPresent();
@@ -126,7 +126,7 @@ final class Desk {
 
   boolean hasNewcomers() {
     return view.mayGrow()
-        && filed.keySet().stream().anyMatch(from -> view.memberAt(from).isEmpty());
+        && filed.keySet().stream().anyMatch(from -> !view.isVoter(from));
   }
 
   Optional<Amendment> draft(Predicate<String> isAbsent, boolean mayGrow, Descent descent) {
@@ -185,7 +185,7 @@ final class Desk {
     Map<String, Petition> petitions = new LinkedHashMap<>();
     filed.forEach((address, entry) -> petitions.put(address, entry.petition()));
     if (!mayGrow || !view.mayGrow()) {
-      petitions.keySet().removeIf(address -> view.memberAt(address).isEmpty());
+      petitions.keySet().removeIf(address -> !view.isVoter(address));
     }
     return new Evidence(view, petitions);
   }

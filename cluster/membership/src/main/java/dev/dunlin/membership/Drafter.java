@@ -17,7 +17,10 @@ import java.util.stream.Stream;
 final class Drafter {
   private final BiFunction<Roster, Facts, Optional<Roster>> placement;
 
-  Drafter(BiFunction<Roster, Facts, Optional<Roster>> placement) {
+  private final Absences absences;
+
+ Drafter(BiFunction<Roster, Facts, Optional<Roster>> placement, Absences absences) {
+ this.absences = absences;
     this.placement = placement;
   }
 
@@ -26,7 +29,18 @@ final class Drafter {
    */
   Optional<Roster> draft(Roster roster, Evidence evidence, List<NodeId> absent) {
     return place(roster, evidence, absent)
+        .or(() -> rest(roster))
         .map(next -> Terms.assign(roster, next, evidence.losses()));
+  }
+
+  Optional<NodeId> toRest(Roster roster) {
+    return absences.nextToRest(roster);
+  }
+
+  /** It can wait, so it gets a roster that changes nothing else. */
+  private Optional<Roster> rest(Roster roster) {
+    return toRest(roster)
+        .flatMap(node -> placement.apply(roster, Facts.RENEWAL).map(next -> next.withResting(node)));
   }
 
   private Optional<Roster> place(Roster roster, Evidence evidence, List<NodeId> absent) {
@@ -71,7 +85,7 @@ final class Drafter {
   }
 
   private static boolean hasMajority(Roster roster) {
-    return 2 * roster.members().stream().filter(Member::isUp).count() > roster.members().size();
+    return 2 * roster.members().stream().filter(Member::isUp).count() > roster.voters().size();
   }
 
   private static List<Member> leavers(Roster before, Facts facts, Roster after) {

@@ -73,7 +73,8 @@ public final class Membership {
   private final Outbox out;
   private final RosterFile file;
   private final Rival rival;
-  private final Drafter drafter;
+  private final Absences absences;
+ private final Drafter drafter;
   private final Watch watch;
   private final Petitioner petitioner;
 
@@ -99,7 +100,7 @@ public final class Membership {
    */
   public Membership(
       Origin origin, long process, Disk disk, Loop loop, RandomGenerator random, Outbox out) {
-    this(origin, process, disk, loop, random, out, Placement::next);
+    this(origin, process, disk, loop, random, out, Placement::next, Absences.REST_MILLIS);
   }
 
   Membership(
@@ -109,14 +110,16 @@ public final class Membership {
       Loop loop,
       RandomGenerator random,
       Outbox out,
-      BiFunction<Roster, Facts, Optional<Roster>> placement) {
+      BiFunction<Roster, Facts, Optional<Roster>> placement,
+ long restMillis) {
     check(process != Member.DOWN, "a process needs a number");
     this.out = out;
     tempo = new Tempo(loop);
     self = new Self(origin, process, tempo, random, this::post);
     file = new RosterFile(disk, out::log);
     rival = new Rival(disk, out::log);
-    drafter = new Drafter(placement);
+    absences = new Absences(self, restMillis);
+ drafter = new Drafter(placement, absences);
     watch = new Watch(self);
     petitioner = new Petitioner(self, watch);
   }
@@ -343,15 +346,15 @@ public final class Membership {
     if (rival.known().isPresent()) {
       return Rival.explain(rival.known().get().roster());
     }
-    if (view.memberAt(self.address()).isEmpty() && !view.mayGrow()) {
+    if (!view.isVoter(self.address()) && !view.mayGrow()) {
       return "waiting to join: a cluster of three takes a new member only while all three are up. Start %s, or give it up with `dunlin remove-node`"
-          .formatted(view.candidates.getLast().address());
+          .formatted(Awaited.addresses(view.voters.stream().filter(voter -> !voter.isUp()).toList()).orElseThrow());
     }
     return "not serving under roster %d: waiting to reach, and be taken in by, a majority of its %d members, not counting one that has restarted%s"
         .formatted(
             newestNumber(),
-            view.roster.members().size(),
-            file.contents().flatMap(RosterFile.Contents::member).isPresent()
+            view.voters.size(),
+file.contents().flatMap(RosterFile.Contents::member).isPresent()
                 ? ""
                 : ". If a majority have lost their folders, see `dunlin salvage`");
   }
@@ -452,7 +455,11 @@ public final class Membership {
   private void adopt(Roster roster, boolean isInterim, Pledge pledge) {
     tempo.fitTo(roster.members().size());
     View view = new View(self, roster, isInterim, watch::hasFailed);
-    Optional<NodeId> before = file.contents().flatMap(RosterFile.Contents::member);
+    // If the address has left and joined again since, this folder is an old copy of that member's.
+    Optional<NodeId> before =
+        file.contents()
+            .flatMap(RosterFile.Contents::member)
+            .map(stored -> view.memberAt(self.address()).map(Member::id).orElse(stored));
     boolean isDropped = before.isPresent() && view.member(before.get()).isEmpty();
     isRemoved = isDropped && !isInterim;
     Optional<NodeId> member =
@@ -471,12 +478,13 @@ public final class Membership {
             ? Memory.SURE
             : member.isPresent() || roster.number() == 1 ? Memory.UNVERIFIED : Memory.BLANK;
     boolean grows =
-        sitting != null && roster.members().size() > sitting.view.roster.members().size();
+        sitting != null && view.voters.size() > sitting.view.voters.size();
     out.log(Bulletin.of(sitting == null ? null : sitting.view, view));
     if (sitting != null) {
       sitting.end();
     }
-    watch.adopt(view);
+    absences.adopt(view);
+ watch.adopt(view);
     petitioner.adopt(view);
 
     contact = new Contact(view, contact);

@@ -170,7 +170,7 @@ final class Proposer {
   }
 
   private boolean carries(Quorum answers, Optional<Pledge.Vote> vote, Set<NodeId> givenUp) {
-    boolean grows = vote.filter(it -> it.amendment().addsMembers(view.roster)).isPresent();
+    boolean grows = vote.filter(it -> it.amendment().addsVoters(view.roster)).isPresent();
     return answers.isEnough(givenUp) && (!grows || answers.witnesses(givenUp));
   }
 

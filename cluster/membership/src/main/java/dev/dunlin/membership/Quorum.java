@@ -26,13 +26,13 @@ final class Quorum {
 
   Quorum(View view) {
     this.view = view;
-    memberCount = view.roster.members().size();
+    memberCount = view.voters.size();
     majority = view.majority();
   }
 
   /** Whether the answer is a new one. */
   boolean add(String address, Memory memory) {
-    if (!answered.add(address)) {
+    if (!view.isVoter(address) || !answered.add(address)) {
       return false;
     }
     unsure += memory == Memory.SURE ? 0 : 1;
@@ -89,7 +89,7 @@ final class Quorum {
   }
 
   private Stream<NodeId> silent() {
-    return view.roster.members().stream().filter(member -> !has(member.address())).map(Member::id);
+    return view.voters.stream().filter(member -> !has(member.address())).map(Member::id);
   }
 
   private boolean outweighs(int forgetful) {

@@ -23,7 +23,7 @@ final class View {
   final boolean isActive;
 
   /**
-   * Whether the roster drops a member. That may shrink the majority, but only for those who know of
+   * Whether the roster drops a voter. That may shrink the majority, but only for those who know of
    * it, so nobody acts on it or reports it. The next is decided at once, which shows that a
    * majority has stored this one.
    */
@@ -42,6 +42,7 @@ final class View {
   final Optional<Member> seat;
 
   final Courier courier;
+ final List<Member> voters;
 
   private final Map<String, Member> byAddress = new HashMap<>();
   private final Map<NodeId, Member> byId = new HashMap<>();
@@ -52,6 +53,7 @@ final class View {
     this.roster = roster;
     adoptedMillis = self.now();
     isActive = roster.isActive();
+ voters = roster.voters();
     for (Member member : roster.members()) {
       byAddress.put(member.address(), member);
       byId.put(member.id(), member);
@@ -85,13 +87,17 @@ final class View {
     return memberAt(address).filter(member -> member.process() == process).isPresent();
   }
 
-  int majority() {
-    return roster.members().size() / 2 + 1;
+  boolean isVoter(String address) {
+ return memberAt(address).filter(member -> !roster.resting().contains(member.id())).isPresent();
+ }
+
+ int majority() {
+    return voters.size() / 2 + 1;
   }
 
   /** Whether enough members are up to witness a join: see {@link Quorum#witnesses}. */
   boolean mayGrow() {
-    return roster.members().size() != Founding.GROUP_SIZE || up.size() == Founding.GROUP_SIZE;
+    return voters.size() != Founding.GROUP_SIZE || up.size() == Founding.GROUP_SIZE;
   }
 
   void send(String address, Message.OfRoster message) {

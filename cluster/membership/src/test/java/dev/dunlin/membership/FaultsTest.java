@@ -25,6 +25,20 @@ class FaultsTest {
         .forEach(seed -> new Storm(new World(seed, count)).run());
   }
 
+  @ParameterizedTest
+  @CsvSource({"5,40", "9,20"})
+  void theSameWhileAbsentMembersLoseTheirVotesAtOnce(int count, int seeds) {
+    IntStream.range(0, seeds * SCALE)
+        .parallel()
+        .forEach(seed -> {
+          World world = new World(seed, count);
+          world.placement = Placement::next;
+          world.reportsReplicas = true;
+          world.restMillis = 0;
+          new Storm(world).run();
+        });
+  }
+
   private static final class Storm {
     private final World world;
     private final Map<Host, Map<String, byte[]>> backups = new HashMap<>();

@@ -1,5 +1,8 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.NodeId;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,8 +64,25 @@ final class Host {
     isRemoved = false;
     roster = null;
     membership =
-        new Membership(origin, process, disk, new Hub(), world.random, new Out(), world.placement);
+        new Membership(origin, process, disk, new Hub(), world.random, new Out(), world.placement, world.restMillis);
     membership.start();
+    if (world.reportsReplicas) {
+      reportReplicas();
+    }
+  }
+
+  /** Every copy is done at once. */
+  private void reportReplicas() {
+    if (roster != null && isSeated()) {
+      NodeId self = roster.memberAt(address).orElseThrow().id();
+      List<ShardId> fresh =
+          roster.shards().stream()
+              .filter(shard -> shard.active() && shard.group().contains(self) && !shard.complete().contains(self))
+              .map(Shard::id)
+              .toList();
+      membership().report(roster.number(), fresh, List.of());
+    }
+    after(200, this::reportReplicas);
   }
 
   /** The system closes the sockets, so its peers hear of it. */

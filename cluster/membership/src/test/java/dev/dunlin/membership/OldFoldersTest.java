@@ -146,6 +146,21 @@ class OldFoldersTest {
   }
 
   @Test
+  void aFolderFromBeforeItsNodeLeftAndJoinedAgainIsOnlyAnOldOne() {
+    World world = World.running(1, 4);
+    Host host = world.hosts.getLast();
+    Map<String, byte[]> old = host.disk.backUp();
+    world.hosts.getFirst().membership().drain(world.id(host));
+    world.await(5_000, () -> host.isRemoved);
+    putBack(List.of(host));
+    world.await(5_000, host::isSeated);
+
+    copies.put(host, old);
+    putBack(List.of(host));
+    world.await(5_000, host::isSeated);
+  }
+
+  @Test
   void salvageLetsARevivedBranchGoOn() {
     World world = World.running(1, 3);
     world.placement = Placement::next;

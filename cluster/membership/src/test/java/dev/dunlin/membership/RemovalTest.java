@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import dev.dunlin.overlay.Placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.NodeId;
@@ -19,6 +20,28 @@ class RemovalTest {
       world.assertStill(1_000);
     }
     assertThat(back).noneMatch(Host::isSeated);
+  }
+
+  @Test
+  void aMemberThatHasLongBeenDownBlocksNoRestartAndCanReturn() {
+    World world = new World(1, 5);
+    world.placement = Placement::next;
+    world.reportsReplicas = true;
+    world.hosts.forEach(Host::start);
+    world.run(10_000);
+    Host dead = world.hosts.getLast();
+    List<Host> others = world.hosts.subList(0, 4);
+    dead.cutPower();
+    world.run(Absences.REST_MILLIS + 10_000);
+
+    others.forEach(Host::cutPower);
+    others.forEach(Host::start);
+    world.await(10_000, () -> others.stream().allMatch(Host::isSeated));
+    assertThat(world.newest().isActive()).isTrue();
+
+    dead.start();
+    world.await(10_000, world::isWhole);
+    assertThat(world.newest().voters()).hasSize(5);
   }
 
   @Test

@@ -48,7 +48,9 @@ final class World {
   /** Whether a test has gone past the bounds, so that a number may have two rosters. */
   boolean mayBranch;
 
-  int delayMillisMax = 2;
+  boolean reportsReplicas;
+ long restMillis = Absences.REST_MILLIS;
+ int delayMillisMax = 2;
   long now;
   long messageCount;
 

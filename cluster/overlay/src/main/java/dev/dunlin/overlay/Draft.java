@@ -105,6 +105,7 @@ final class Draft {
   private final Map<String, Integer> zoneLimits = new HashMap<>();
   int nextNodeNumber;
   Histories histories;
+ List<NodeId> resting;
 
   Draft(Roster roster) {
     before = roster;
@@ -113,6 +114,7 @@ final class Draft {
     countKept();
     nextNodeNumber = roster.nextNodeNumber();
     histories = roster.histories();
+ resting = roster.resting();
   }
 
   int shardsPerNode() {
@@ -252,7 +254,8 @@ final class Draft {
         before.shardsPerNode(),
         histories,
         before.routing(),
-        before.descent());
+        before.descent(),
+resting.stream().filter(node -> members.containsKey(node) && !isUp(node)).toList());
   }
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {

@@ -87,7 +87,8 @@ public final class Placement {
     }
     long number = roster.number() + SALVAGE_JUMP;
     draft.histories = draft.histories.beginIn(number);
-    return Terms.assign(roster, draft.build(number), List.of())
+    draft.resting = List.of();
+ return Terms.assign(roster, draft.build(number), List.of())
         .with(new Descent(number, List.of()));
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.overlay;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.Optional;
  * @param nextNodeNumber no id is used twice
  * @param shardsPerNode about how many shards each member is to own, as the cluster grows
  * @param routing the roster since which the shards have had the same owners. See {@link Terms}
+ * @param resting members that have long been down and hold nothing. They have no vote until they return
  */
 public record Roster(
     long cluster,
@@ -30,7 +32,8 @@ public record Roster(
     int shardsPerNode,
     Histories histories,
     long routing,
-    Descent descent) {
+    Descent descent,
+ List<NodeId> resting) {
   /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
@@ -52,7 +55,8 @@ public record Roster(
         shards.size() / Math.max(1, members.size()),
         Histories.FIRST,
         0,
-        Descent.NONE);
+        Descent.NONE,
+List.of());
   }
 
   Roster with(List<Shard> termed, long routingTerm) {
@@ -68,7 +72,8 @@ public record Roster(
         shardsPerNode,
         histories,
         routingTerm,
-        descent);
+descent,
+resting);
   }
 
   public Roster with(Descent next) {
@@ -84,7 +89,18 @@ public record Roster(
         shardsPerNode,
         histories,
         routing,
-        next);
+next,
+resting);
+  }
+
+  /** The same, but that a member has lost its vote. */
+  public Roster withResting(NodeId node) {
+    return new Roster(cluster, number, members, shards, gridWidth, standby, nextNodeNumber, places, shardsPerNode, histories, routing, descent, Lists.concat(resting, List.of(node)));
+  }
+
+  /** The members that decide the next roster. */
+  public List<Member> voters() {
+    return resting.isEmpty() ? members : members.stream().filter(member -> !resting.contains(member.id())).toList();
   }
 
   public Optional<Member> member(NodeId id) {

@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 public final class RosterCodec {
   private static final int FORMAT_VERSION = 4;
 
-  /** It has no descent. */
+  /** It has no descent, and no resting members. */
   private static final int FORMAT_5_VERSION = 3;
 
   /** It has no histories and no terms. */
@@ -42,7 +42,8 @@ public final class RosterCodec {
         .writeList(
             roster.descent().revivals(),
             (mark, to) ->
-                to.writeLong(mark.roster()).writeLong(mark.token()).writeBoolean(mark.isForced()));
+                to.writeLong(mark.roster()).writeLong(mark.token()).writeBoolean(mark.isForced()))
+.writeList(roster.resting(), RosterCodec::writeNode);
   }
 
   public static Roster read(WireReader in) {
@@ -67,7 +68,8 @@ public final class RosterCodec {
             ? new Histories(List.of(), OptionalLong.empty(), number)
             : readHistories(in, version),
         isReleased ? 0 : in.readLong(),
-        version == FORMAT_VERSION ? readDescent(in) : Descent.NONE);
+        version == FORMAT_VERSION ? readDescent(in) : Descent.NONE,
+version == FORMAT_VERSION ? readNodes(in) : List.of());
   }
 
   private static Descent readDescent(WireReader in) {

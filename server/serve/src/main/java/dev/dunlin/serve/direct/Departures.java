@@ -30,8 +30,8 @@ final class Departures {
               .formatted(node.number(), staying, Founding.GROUP_SIZE));
     }
     long others =
-        roster.members().stream()
-            .filter(other -> !other.draining() && !other.id().equals(node))
+        roster.voters().stream()
+.filter(other -> !other.draining() && !other.id().equals(node))
             .count();
     if (member(roster, node).filter(member -> !member.draining()).isPresent()
         && 2 * staying <= others) {
