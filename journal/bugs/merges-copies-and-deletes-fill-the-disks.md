@@ -18,6 +18,9 @@ With writes refused there was a cut only once a minute, and small deltas kept la
 
 **Wrong guess.** One floor for all merges. A disk that another program had filled was under it, so the merge after a `DROP` could never start. Such a merge may now take an eighth of whatever is left.
 
+The first fix also held expiry only once no room at all was spare. An independent tester (a model) filled all disks with it, since slices that were logged before then reach the disk only at the next cut.
+Each slice now gets a part of the spare room, less what is unsaved. `FullDiskTest` also showed that a merge gave up its booking for bytes that it still held in memory.
+
 **Tests.** `CheckpointsTest.aCopyOfHistoryWaitsForRoomAndHoldsUpNoCut`, and `FullDiskTest` in the simulator, whose disks fail a run if they are overfilled.
 
 **Cost.** The reserve is at least the largest shard, so with few shards writes stop much earlier. Large deletes go in rounds. A stand-in with no room leaves its shard at two complete replicas. Speed was not measured.

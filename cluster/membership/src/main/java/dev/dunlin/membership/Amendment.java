@@ -61,7 +61,8 @@ record Amendment(Roster changed, List<NodeId> left) {
 
   boolean addsVoters(Roster before) {
     return changed.nextNodeNumber() > before.nextNodeNumber()
-        || before.resting().stream().anyMatch(node -> !changed.resting().contains(node) && !left.contains(node));
+        || before.resting().stream()
+            .anyMatch(node -> !changed.resting().contains(node) && !left.contains(node));
   }
 
   boolean dropsVoters(Roster before) {
@@ -91,7 +92,7 @@ record Amendment(Roster changed, List<NodeId> left) {
         roster.histories(),
         roster.routing(),
         roster.descent(),
-roster.resting());
+        roster.resting());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

@@ -102,7 +102,8 @@ final class Desk {
     pressedMillis = isPressed ? Math.min(pressedMillis, now) : Self.NEVER;
     // Placing is costly, so it is not done again for each report that comes while they gather.
     if (!wantsChange() || now >= dueMillis(evidence)) {
-      Case current = new Case(evidence.facts(List.of()), evidence.ailing(), drafter.toRest(view.roster));
+      Case current =
+          new Case(evidence.facts(List.of()), evidence.ailing(), drafter.toRest(view.roster));
       if (!current.equals(judged)) {
         judged = current;
         boolean changes = drafter.draft(view.roster, evidence, List.of()).isPresent();
@@ -125,8 +126,7 @@ final class Desk {
   }
 
   boolean hasNewcomers() {
-    return view.mayGrow()
-        && filed.keySet().stream().anyMatch(from -> !view.isVoter(from));
+    return view.mayGrow() && filed.keySet().stream().anyMatch(from -> !view.isVoter(from));
   }
 
   Optional<Amendment> draft(Predicate<String> isAbsent, boolean mayGrow, Descent descent) {

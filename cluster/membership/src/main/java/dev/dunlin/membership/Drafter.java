@@ -19,8 +19,8 @@ final class Drafter {
 
   private final Absences absences;
 
- Drafter(BiFunction<Roster, Facts, Optional<Roster>> placement, Absences absences) {
- this.absences = absences;
+  Drafter(BiFunction<Roster, Facts, Optional<Roster>> placement, Absences absences) {
+    this.absences = absences;
     this.placement = placement;
   }
 
@@ -40,7 +40,8 @@ final class Drafter {
   /** It can wait, so it gets a roster that changes nothing else. */
   private Optional<Roster> rest(Roster roster) {
     return toRest(roster)
-        .flatMap(node -> placement.apply(roster, Facts.RENEWAL).map(next -> next.withResting(node)));
+        .flatMap(
+            node -> placement.apply(roster, Facts.RENEWAL).map(next -> next.withResting(node)));
   }
 
   private Optional<Roster> place(Roster roster, Evidence evidence, List<NodeId> absent) {

@@ -67,7 +67,9 @@ final class Evidence {
     } else if (petition.seat().isPresent()) {
       Petition.Seat seat = petition.seat().get();
       started.add(new Facts.Started(address, seat.machine(), seat.zone(), petition.process()));
-      member.filter(_ -> view.isVoter(address)).ifPresent(known -> (known.isUp() ? restarted : returned).add(known.id()));
+      member
+          .filter(_ -> view.isVoter(address))
+          .ifPresent(known -> (known.isUp() ? restarted : returned).add(known.id()));
     }
     if (member.isPresent()) {
       renew |= petition.renew();

@@ -74,7 +74,7 @@ public final class Membership {
   private final RosterFile file;
   private final Rival rival;
   private final Absences absences;
- private final Drafter drafter;
+  private final Drafter drafter;
   private final Watch watch;
   private final Petitioner petitioner;
 
@@ -111,7 +111,7 @@ public final class Membership {
       RandomGenerator random,
       Outbox out,
       BiFunction<Roster, Facts, Optional<Roster>> placement,
- long restMillis) {
+      long restMillis) {
     check(process != Member.DOWN, "a process needs a number");
     this.out = out;
     tempo = new Tempo(loop);
@@ -119,7 +119,7 @@ public final class Membership {
     file = new RosterFile(disk, out::log);
     rival = new Rival(disk, out::log);
     absences = new Absences(self, restMillis);
- drafter = new Drafter(placement, absences);
+    drafter = new Drafter(placement, absences);
     watch = new Watch(self);
     petitioner = new Petitioner(self, watch);
   }
@@ -348,13 +348,15 @@ public final class Membership {
     }
     if (!view.isVoter(self.address()) && !view.mayGrow()) {
       return "waiting to join: a cluster of three takes a new member only while all three are up. Start %s, or give it up with `dunlin remove-node`"
-          .formatted(Awaited.addresses(view.voters.stream().filter(voter -> !voter.isUp()).toList()).orElseThrow());
+          .formatted(
+              Awaited.addresses(view.voters.stream().filter(voter -> !voter.isUp()).toList())
+                  .orElseThrow());
     }
     return "not serving under roster %d: waiting to reach, and be taken in by, a majority of its %d members, not counting one that has restarted%s"
         .formatted(
             newestNumber(),
             view.voters.size(),
-file.contents().flatMap(RosterFile.Contents::member).isPresent()
+            file.contents().flatMap(RosterFile.Contents::member).isPresent()
                 ? ""
                 : ". If a majority have lost their folders, see `dunlin salvage`");
   }
@@ -477,14 +479,13 @@ file.contents().flatMap(RosterFile.Contents::member).isPresent()
         wasNamed
             ? Memory.SURE
             : member.isPresent() || roster.number() == 1 ? Memory.UNVERIFIED : Memory.BLANK;
-    boolean grows =
-        sitting != null && view.voters.size() > sitting.view.voters.size();
+    boolean grows = sitting != null && view.voters.size() > sitting.view.voters.size();
     out.log(Bulletin.of(sitting == null ? null : sitting.view, view));
     if (sitting != null) {
       sitting.end();
     }
     absences.adopt(view);
- watch.adopt(view);
+    watch.adopt(view);
     petitioner.adopt(view);
 
     contact = new Contact(view, contact);

@@ -162,7 +162,8 @@ final class Sitting {
   private void decide(Message.Chosen chosen) {
     chosen.grounds().forEach(log);
     Amendment amendment = chosen.amendment();
-    decided.accept(new Message.Newest(amendment.applyTo(view.roster), amendment.dropsVoters(view.roster)));
+    decided.accept(
+        new Message.Newest(amendment.applyTo(view.roster), amendment.dropsVoters(view.roster)));
   }
 
   private boolean needsSuccessor() {

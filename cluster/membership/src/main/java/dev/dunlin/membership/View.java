@@ -42,7 +42,7 @@ final class View {
   final Optional<Member> seat;
 
   final Courier courier;
- final List<Member> voters;
+  final List<Member> voters;
 
   private final Map<String, Member> byAddress = new HashMap<>();
   private final Map<NodeId, Member> byId = new HashMap<>();
@@ -53,7 +53,7 @@ final class View {
     this.roster = roster;
     adoptedMillis = self.now();
     isActive = roster.isActive();
- voters = roster.voters();
+    voters = roster.voters();
     for (Member member : roster.members()) {
       byAddress.put(member.address(), member);
       byId.put(member.id(), member);
@@ -88,10 +88,10 @@ final class View {
   }
 
   boolean isVoter(String address) {
- return memberAt(address).filter(member -> !roster.resting().contains(member.id())).isPresent();
- }
+    return memberAt(address).filter(member -> !roster.resting().contains(member.id())).isPresent();
+  }
 
- int majority() {
+  int majority() {
     return voters.size() / 2 + 1;
   }
 

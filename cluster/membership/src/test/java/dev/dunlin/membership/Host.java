@@ -1,17 +1,17 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Shard;
-import dev.dunlin.core.ShardId;
-import dev.dunlin.core.NodeId;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Loop;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.MemoryDisk;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -64,7 +64,15 @@ final class Host {
     isRemoved = false;
     roster = null;
     membership =
-        new Membership(origin, process, disk, new Hub(), world.random, new Out(), world.placement, world.restMillis);
+        new Membership(
+            origin,
+            process,
+            disk,
+            new Hub(),
+            world.random,
+            new Out(),
+            world.placement,
+            world.restMillis);
     membership.start();
     if (world.reportsReplicas) {
       reportReplicas();
@@ -77,7 +85,10 @@ final class Host {
       NodeId self = roster.memberAt(address).orElseThrow().id();
       List<ShardId> fresh =
           roster.shards().stream()
-              .filter(shard -> shard.active() && shard.group().contains(self) && !shard.complete().contains(self))
+              .filter(shard ->
+                  shard.active()
+                      && shard.group().contains(self)
+                      && !shard.complete().contains(self))
               .map(Shard::id)
               .toList();
       membership().report(roster.number(), fresh, List.of());

@@ -1,9 +1,9 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.overlay.Placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Placement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

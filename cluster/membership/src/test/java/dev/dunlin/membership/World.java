@@ -49,8 +49,8 @@ final class World {
   boolean mayBranch;
 
   boolean reportsReplicas;
- long restMillis = Absences.REST_MILLIS;
- int delayMillisMax = 2;
+  long restMillis = Absences.REST_MILLIS;
+  int delayMillisMax = 2;
   long now;
   long messageCount;
 

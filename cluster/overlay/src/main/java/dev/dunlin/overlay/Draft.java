@@ -105,7 +105,7 @@ final class Draft {
   private final Map<String, Integer> zoneLimits = new HashMap<>();
   int nextNodeNumber;
   Histories histories;
- List<NodeId> resting;
+  List<NodeId> resting;
 
   Draft(Roster roster) {
     before = roster;
@@ -114,7 +114,7 @@ final class Draft {
     countKept();
     nextNodeNumber = roster.nextNodeNumber();
     histories = roster.histories();
- resting = roster.resting();
+    resting = roster.resting();
   }
 
   int shardsPerNode() {
@@ -255,7 +255,7 @@ final class Draft {
         histories,
         before.routing(),
         before.descent(),
-resting.stream().filter(node -> members.containsKey(node) && !isUp(node)).toList());
+        resting.stream().filter(node -> members.containsKey(node) && !isUp(node)).toList());
   }
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {

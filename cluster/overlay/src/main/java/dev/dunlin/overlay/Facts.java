@@ -35,7 +35,18 @@ public record Facts(
     OptionalLong commonEpoch,
     boolean renew) {
   /** Nothing has happened, but a roster is wanted all the same. */
-  public static final Facts RENEWAL = new Facts(List.of(), Set.of(), Set.of(), Set.of(), Map.of(), Map.of(), Set.of(), Set.of(), OptionalLong.empty(), true);
+  public static final Facts RENEWAL =
+      new Facts(
+          List.of(),
+          Set.of(),
+          Set.of(),
+          Set.of(),
+          Map.of(),
+          Map.of(),
+          Set.of(),
+          Set.of(),
+          OptionalLong.empty(),
+          true);
 
   /** A running process of a node. */
   public record Started(String address, String machine, String zone, long process) {}

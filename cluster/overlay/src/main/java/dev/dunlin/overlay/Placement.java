@@ -88,7 +88,7 @@ public final class Placement {
     long number = roster.number() + SALVAGE_JUMP;
     draft.histories = draft.histories.beginIn(number);
     draft.resting = List.of();
- return Terms.assign(roster, draft.build(number), List.of())
+    return Terms.assign(roster, draft.build(number), List.of())
         .with(new Descent(number, List.of()));
   }
 

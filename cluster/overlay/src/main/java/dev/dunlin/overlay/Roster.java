@@ -18,7 +18,8 @@ import java.util.Optional;
  * @param nextNodeNumber no id is used twice
  * @param shardsPerNode about how many shards each member is to own, as the cluster grows
  * @param routing the roster since which the shards have had the same owners. See {@link Terms}
- * @param resting members that have long been down and hold nothing. They have no vote until they return
+ * @param resting members that have long been down and hold nothing. They have no vote until they
+ *     return
  */
 public record Roster(
     long cluster,
@@ -33,7 +34,7 @@ public record Roster(
     Histories histories,
     long routing,
     Descent descent,
- List<NodeId> resting) {
+    List<NodeId> resting) {
   /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
@@ -56,7 +57,7 @@ public record Roster(
         Histories.FIRST,
         0,
         Descent.NONE,
-List.of());
+        List.of());
   }
 
   Roster with(List<Shard> termed, long routingTerm) {
@@ -72,8 +73,8 @@ List.of());
         shardsPerNode,
         histories,
         routingTerm,
-descent,
-resting);
+        descent,
+        resting);
   }
 
   public Roster with(Descent next) {
@@ -89,18 +90,33 @@ resting);
         shardsPerNode,
         histories,
         routing,
-next,
-resting);
+        next,
+        resting);
   }
 
   /** The same, but that a member has lost its vote. */
   public Roster withResting(NodeId node) {
-    return new Roster(cluster, number, members, shards, gridWidth, standby, nextNodeNumber, places, shardsPerNode, histories, routing, descent, Lists.concat(resting, List.of(node)));
+    return new Roster(
+        cluster,
+        number,
+        members,
+        shards,
+        gridWidth,
+        standby,
+        nextNodeNumber,
+        places,
+        shardsPerNode,
+        histories,
+        routing,
+        descent,
+        Lists.concat(resting, List.of(node)));
   }
 
   /** The members that decide the next roster. */
   public List<Member> voters() {
-    return resting.isEmpty() ? members : members.stream().filter(member -> !resting.contains(member.id())).toList();
+    return resting.isEmpty()
+        ? members
+        : members.stream().filter(member -> !resting.contains(member.id())).toList();
   }
 
   public Optional<Member> member(NodeId id) {

@@ -43,7 +43,7 @@ public final class RosterCodec {
             roster.descent().revivals(),
             (mark, to) ->
                 to.writeLong(mark.roster()).writeLong(mark.token()).writeBoolean(mark.isForced()))
-.writeList(roster.resting(), RosterCodec::writeNode);
+        .writeList(roster.resting(), RosterCodec::writeNode);
   }
 
   public static Roster read(WireReader in) {
@@ -69,7 +69,7 @@ public final class RosterCodec {
             : readHistories(in, version),
         isReleased ? 0 : in.readLong(),
         version == FORMAT_VERSION ? readDescent(in) : Descent.NONE,
-version == FORMAT_VERSION ? readNodes(in) : List.of());
+        version == FORMAT_VERSION ? readNodes(in) : List.of());
   }
 
   private static Descent readDescent(WireReader in) {

@@ -344,12 +344,13 @@ public final class Epochs {
       straggling.heard(barrier.nodesByCost());
       shortages = barrier.shortages();
       headroom.heard(shortages);
-      expiry.setHeld(diskRoomBytes() == 0);
+
       if (isShortOf(Shortage.DISK)) {
         // Files are merged, and let go of, only as cuts get safe.
         pace.tookInput();
       }
       headroom.review();
+      expiry.setRoom(headroom.diskBytesForExpiry());
       // Deletes wait for merges, which give room back only some cuts later.
       boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
       pace.setHurried(headroom.isTight() || awaitsMerges);

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -31,6 +33,9 @@ import java.util.concurrent.TimeUnit;
  * once, and writes wait here while it is open.
  */
 final class Expiry {
+  /** A worker weighs its recent changes a little after it has finished their epoch. */
+  private static final int COUNT_LAG_EPOCHS = 2;
+
   /** One of the sweeps that go round a shard's stores. */
   private record Swept(Optional<RelationId> table, boolean isOfTombstones) {
     static final Swept OUTCOMES = new Swept(Optional.empty(), false);
@@ -43,10 +48,11 @@ final class Expiry {
     long changesThrough;
 
     /** The next arc of a sweep, which may be empty. */
-    Arc next(Swept swept, ExpiryPlan.Progress progress, boolean isDue, boolean isBehind) {
+    Arc next(
+        Swept swept, ExpiryPlan.Progress progress, boolean isDue, boolean isBehind, long bytesMax) {
       SweepPace pace = paces.computeIfAbsent(swept, _ -> new SweepPace(progress));
       if (isDue) {
-        return pace.next(progress, isBehind);
+        return pace.next(progress, isBehind, bytesMax);
       }
       pace.rest(progress);
       return Arc.EMPTY;
@@ -59,7 +65,10 @@ final class Expiry {
   private final Map<ShardId, Logged> logged = new HashMap<>();
   private ClusterTime time = ClusterTime.UNKNOWN;
 
-  private boolean isHeld;
+  /** The most that the slices of each epoch may take, until the memory's count has them. */
+  private final NavigableMap<Long, Long> uncountedBytes = new TreeMap<>();
+
+  private long roomBytes = Long.MAX_VALUE;
 
   Expiry(Residents residents, InputLog log) {
     this.residents = residents;
@@ -75,8 +84,9 @@ final class Expiry {
   }
 
   /** A row that expires first takes more room, as a deleted one does. */
-  void setHeld(boolean isDiskFull) {
-    isHeld = isDiskFull;
+  void setRoom(long bytes) {
+    roomBytes = bytes;
+    uncountedBytes.headMap(residents.finished() - COUNT_LAG_EPOCHS).clear();
   }
 
   boolean isForExpiry(long epoch) {
@@ -116,7 +126,7 @@ final class Expiry {
     boolean isBehind = unfinished > TableDates.EXPIRY_PERIOD_EPOCHS + 1;
     ExpiryPlan plan = residents.worker(shard).expiryPlan();
     List<Slice.OnArc> slices =
-        isForExpiry(log.openEpoch(shard)) ? dueSlices(logged(shard), plan, isBehind) : List.of();
+        isForExpiry(log.openEpoch(shard)) ? dueSlices(shard, plan, isBehind) : List.of();
     if (!slices.isEmpty()
         || (plan.wantsDate() && !time.isInDoubt() && !time.equals(logged(shard).time))) {
       tick(shard, slices);
@@ -132,7 +142,8 @@ final class Expiry {
     return waited != null;
   }
 
-  private List<Slice.OnArc> dueSlices(Logged before, ExpiryPlan plan, boolean isBehind) {
+  private List<Slice.OnArc> dueSlices(ShardId shard, ExpiryPlan plan, boolean isBehind) {
+    Logged before = logged(shard);
     List<Slice.OnArc> slices = new ArrayList<>();
     for (ExpiryPlan.Due due : plan.tables()) {
       Arc arc =
@@ -140,21 +151,30 @@ final class Expiry {
               new Swept(Optional.of(due.table()), due.isOfTombstones()),
               due.progress(),
               isDue(due),
-              isBehind);
+              isBehind,
+              freeBytes() / residents.owned().size() / plan.tables().size());
       if (!arc.isEmpty()) {
+        uncountedBytes.merge(
+            log.openEpoch(shard), SweepPace.bytesOn(arc, due.progress()), Long::sum);
         slices.add(new Slice.OnArc(due.table(), due.isOfTombstones(), arc));
       }
     }
     return slices;
   }
 
+  private long freeBytes() {
+    return roomBytes - uncountedBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   private boolean isDue(ExpiryPlan.Due due) {
-    return !isHeld && clockMicros() > due.afterMicros();
+    return freeBytes() > 0 && clockMicros() > due.afterMicros();
   }
 
   private void forgetIfDue(ShardId shard, ExpiryPlan plan, boolean isBehind) {
     Logged before = logged(shard);
-    Arc arc = before.next(Swept.OUTCOMES, plan.outcomes(), hasOldOutcomes(plan), isBehind);
+    Arc arc =
+        before.next(
+            Swept.OUTCOMES, plan.outcomes(), hasOldOutcomes(plan), isBehind, Long.MAX_VALUE);
     if (!arc.isEmpty()) {
       long through = lastOlderThan(residents.lifetimes().writes(), plan);
       log.append(shard, new Command.Forget(through, residents.producersMax(), arc).encode());

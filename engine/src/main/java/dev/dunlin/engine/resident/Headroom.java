@@ -40,6 +40,7 @@ public final class Headroom {
   private long diskRoomBytes = Long.MAX_VALUE;
   private boolean hasRoomForBuilds = true;
   private long shortages;
+  private long recentBytes;
   private double inputRows;
   private double changeBytes;
 
@@ -56,6 +57,11 @@ public final class Headroom {
   /** How many bytes of changes one row of input has lately caused, in tables and operators. */
   public double bytesCausedByRow() {
     return changeBytes / (inputRows + FREE_ROWS);
+  }
+
+  /** What more this node's shards may expire now. Writes stop earlier, so they cannot starve it. */
+  public long diskBytesForExpiry() {
+    return diskRoomBytes / 2 - recentBytes;
   }
 
   /** Builds give way before writes have to. */
@@ -113,7 +119,7 @@ public final class Headroom {
   public void review() {
     Memory memory = environment.memory();
     long stateBytes = 0;
-    long recentBytes = 0;
+    recentBytes = 0;
     reviewCause();
     for (Footprint footprint : residents.footprints()) {
       stateBytes += footprint.stateBytes();

@@ -52,6 +52,11 @@ public final class SweepPace {
    * @param isBehind whether results are late, as after a fault or in a storm
    */
   public Arc next(ExpiryPlan.Progress now, boolean isBehind) {
+    return next(now, isBehind, Long.MAX_VALUE);
+  }
+
+  /** The same, but with no more than about so many bytes on it, since all of them may be due. */
+  public Arc next(ExpiryPlan.Progress now, boolean isBehind, long bytesMax) {
     long written = Math.max(0, now.writtenRows() - seenRows);
     seenRows = now.writtenRows();
     long writtenBytes = Math.max(0, now.writtenBytes() - seenBytes);
@@ -71,6 +76,7 @@ public final class SweepPace {
         Math.min(
             Math.max(PASSED_ROWS_MIN, PASSED_PER_WRITTEN * written),
             PASSED_PER_WRITTEN * fittingRows);
+    passedRows = Math.clamp(bytesMax / Math.max(1, now.rowBytes()), 1, passedRows);
     double rowsPerPoint = (double) Math.max(1, now.rowCount()) / Arc.TURN;
 
     // The rows that were put off lie evenly round the circle, on top of what the last slice found.
@@ -82,5 +88,14 @@ public final class SweepPace {
     Arc arc = new Arc(cursor, cursor + Math.clamp((long) length, 1, Arc.TURN));
     cursor = arc.to() % Arc.TURN;
     return arc;
+  }
+
+  /** About what a slice would take if every row on its arc were due. */
+  public static long bytesOn(Arc arc, ExpiryPlan.Progress now) {
+    return (long)
+        ((double) (arc.to() - arc.from())
+            / Arc.TURN
+            * (double) now.rowCount()
+            * (double) now.rowBytes());
   }
 }

@@ -54,7 +54,7 @@ class FullDiskTest {
     }
     console.scheduler.runFor(30 * SECOND);
     assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();
-    assertThat(insert()).isEqualTo(Console.DONE);
+    assertThat(insert("")).isEqualTo(Console.DONE);
   }
 
   @Test
@@ -65,16 +65,31 @@ class FullDiskTest {
     console.define(database(), "DROP TABLE t");
     console.scheduler.runFor(30 * SECOND);
     console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
-    assertThat(insert()).isEqualTo(Console.DONE);
+    assertThat(insert("")).isEqualTo(Console.DONE);
+  }
+
+  @Test
+  void expiryOfAllRowsAtOnceBringsWritesBack() {
+    fill(
+        "(k INT PRIMARY KEY, v TEXT, at TIMESTAMPTZ) WITH (event_time = 'at', retention = '2 minutes')",
+        ", '" + console.cluster.calendar() + "'");
+    console.scheduler.runFor(240 * SECOND);
+    assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();
+    console.define(database(), "CREATE TABLE u (k INT)");
+    assertThat(write("INSERT INTO u VALUES (1)")).isEqualTo(Console.DONE);
+  }
+
+  private void fill() {
+    fill("(k INT PRIMARY KEY, v TEXT)", "");
   }
 
   /** Inserts until the refusals last. */
-  private void fill() {
+  private void fill(String shape, String moreValues) {
     console.cluster.machines().forEach(machine -> machine.setDiskBytes(48 << 20, 8 << 20));
     restart();
-    console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
+    console.define(database(), "CREATE TABLE t " + shape);
     for (int refusals = 0; refusals < 15; ) {
-      String outcome = insert();
+      String outcome = insert(moreValues);
       assertThat(outcome).isIn(Console.DONE, SqlState.DISK_FULL, SqlState.OVERLOADED);
       refusals = outcome.equals(Console.DONE) ? 0 : refusals + 1;
       console.scheduler.runFor(refusals * SECOND / 10);
@@ -82,10 +97,10 @@ class FullDiskTest {
     assertThat((long) rowCount * ROW_BYTES).isGreaterThan(24 << 20);
   }
 
-  private String insert() {
+  private String insert(String moreValues) {
     String rows =
         IntStream.range(rowCount, rowCount + ROWS_AT_ONCE)
-            .mapToObj(key -> "(%d, '%s')".formatted(key, text()))
+            .mapToObj(key -> "(%d, '%s'%s)".formatted(key, text(), moreValues))
             .collect(Collectors.joining(", "));
     String outcome = write("INSERT INTO t VALUES " + rows);
     rowCount += outcome.equals(Console.DONE) ? ROWS_AT_ONCE : 0;

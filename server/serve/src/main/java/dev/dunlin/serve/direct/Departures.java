@@ -31,7 +31,7 @@ final class Departures {
     }
     long others =
         roster.voters().stream()
-.filter(other -> !other.draining() && !other.id().equals(node))
+            .filter(other -> !other.draining() && !other.id().equals(node))
             .count();
     if (member(roster, node).filter(member -> !member.draining()).isPresent()
         && 2 * staying <= others) {
