@@ -50,6 +50,14 @@ launch() {
       options+=("-XX:AOTCache=$cache" -XX:+AOTCompileEagerly)
     fi
   fi
+  # The JVM creates this file if the heap runs out: see node-jvm.options.
+  local argument before=
+  for argument in "$@"; do
+    if [[ $before == --dir || $argument == --dir=* ]]; then
+      export DUNLIN_OUT_OF_MEMORY_FILE=${argument#--dir=}/out-of-memory
+    fi
+    before=$argument
+  done
   # With no locale, as under cron, the JVM would read arguments and file names as ASCII.
   if [[ $(locale charmap 2>/dev/null) == ANSI_X3.4-1968 ]]; then export LC_ALL=C.UTF-8; fi
   read -r -a extra <<<"${DUNLIN_JAVA_OPTIONS:-}"

@@ -8,8 +8,10 @@
 
 **Fix.** A node counts how it has stopped since it last got past a replay. From some count on it halts every operator in the replayed epochs, and the views are built again.
 
-**Tests.** `FailedStartsTest`, `FloodTest.oneNodeThatReplaysOnlyItsTablesLosesNoRowAndHasTheViewsBuiltAgain`.
+**Tests.** `DeadlyViewTest.nodesThatKeepStoppingReplayOnlyTheirTablesAndBuildTheViewsAgain`, `FailedStartsTest`, `FloodTest.oneNodeThatReplaysOnlyItsTablesLosesNoRowAndHasTheViewsBuiltAgain`.
 
 **Cost.** Six kills in a row during replays also have the views built again. A table write or a catalog that is itself too large for the heap still needs a larger one.
 
-**What failed.** Counting every stop in a replay alike was dropped: two kills would have ended every subscription. The JVM exits at once when its heap is full, so a nearly full heap is noted beforehand.
+**What failed.** Counting every stop in a replay alike was dropped: two kills would have ended every subscription. Noting a nearly full heap beforehand missed
+most deaths on real nodes, which came within one poll, so the JVM now leaves a file as it exits. And a rebuilt view that went live before its rows were saved stopped the nodes again, with nothing to blame.
+Such a rebuild now stays on trial until a cut is safe.

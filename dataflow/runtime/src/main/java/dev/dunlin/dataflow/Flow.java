@@ -518,7 +518,9 @@ final class Flow implements ShardFlow {
 
   private void weighStep(Epoch epoch) {
     if (epoch.hasStep()) {
-      long bytesMax = MeterHost.current().passBytesMax(shard.recentBytesMax());
+      long bytesMax =
+          Math.min(
+              shard.recentBytesMax(), MeterHost.current().passBytesMax(shard.recentBytesMax()));
       lastStep =
           new Survey.ScanStep(
               epoch.number,

@@ -164,7 +164,9 @@ public final class Foreman {
     hotRoots.orders(surveys).forEach(log);
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
-      survey.passed().forEach(view -> orders.add(new BuildOrder.Pass(view)));
+      survey.passed().stream()
+          .filter(view -> rebuilds.mayPass(view, residents.ledger()))
+          .forEach(view -> orders.add(new BuildOrder.Pass(view)));
       // Logged first, so that no join finds a table large and still takes it for one to copy.
       sizes.forEach((table, rows) -> {
         if (!hotRoots.canCopy(rows) && !plan.isUncopyable(table)) {

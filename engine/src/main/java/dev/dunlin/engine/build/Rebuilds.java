@@ -4,6 +4,7 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.engine.rules.Watches;
@@ -42,6 +43,12 @@ final class Rebuilds {
   /** When a view may be built again, and the pause that comes before that. */
   private record Due(long atMillis, long pauseMillis) {}
 
+  /** An idle cluster may make no further cut. */
+  private static final long SAVING_MILLIS_MAX = 5_000;
+
+  /** When a view was first known to have all its rows. */
+  private record Whole(long epoch, long atMillis) {}
+
   private final Loop clock;
   private final Stride stride;
   private final Consumer<BuildOrder> log;
@@ -54,6 +61,11 @@ final class Rebuilds {
 
   /** The suspensions of building views that have had their order. */
   private final Map<RelationId, Suspension> answered = new HashMap<>();
+
+  /** The building views whose last versions may have stopped a node. */
+  private final Set<RelationId> suspects = new HashSet<>();
+
+  private final Map<RelationId, Whole> wholeSince = new HashMap<>();
 
   private @Nullable Rules reviewed;
   private List<Relation.View> suspended = List.of();
@@ -83,6 +95,20 @@ final class Rebuilds {
     }
   }
 
+  /**
+   * Whether a view that has all its rows may go live. One that may have stopped a node waits until
+   * those are saved too, so that if it does so again, it is found while it builds.
+   */
+  boolean mayPass(RelationId view, Ledger ledger) {
+    if (!suspects.contains(view)) {
+      return true;
+    }
+    Whole whole =
+        wholeSince.computeIfAbsent(view, _ -> new Whole(ledger.current(), clock.nowMillis()));
+    return ledger.safeCut() >= whole.epoch()
+        || clock.nowMillis() - whole.atMillis() > SAVING_MILLIS_MAX;
+  }
+
   private void review(Rules rules) {
     reviewed = rules;
     suspended = new ArrayList<>();
@@ -95,7 +121,13 @@ final class Rebuilds {
     }
     due.keySet().retainAll(suspended.stream().map(Relation::origin).collect(Collectors.toSet()));
     Set<RelationId> builds = new HashSet<>();
+    suspects.clear();
     for (ViewChange change : rules.building()) {
+      if (change.replaced().stream()
+          .flatMap(view -> rules.plan().suspension(view.id()).stream())
+          .anyMatch(why -> why.isDeferred() || why.reason().equals(Suspension.RECOVERY))) {
+        change.views().forEach(view -> suspects.add(view.id()));
+      }
       builds.add(change.views().getFirst().id());
       holdUp(change, rules)
           .ifPresent(why -> lastSuspension = Math.max(lastSuspension, why.since()));
@@ -104,6 +136,7 @@ final class Rebuilds {
     boolean wereWanted = lastRowsAreWanted;
     lastRowsAreWanted = suspended.stream().anyMatch(view -> hasReadersOfLastRows(view, rules));
     wantedSinceMillis = wereWanted ? wantedSinceMillis : clock.nowMillis();
+    wholeSince.keySet().retainAll(suspects);
     retries.keySet().retainAll(builds);
     answered.keySet().retainAll(builds);
     stride.setFloods(retries.values().stream().reduce(0, Math::max));

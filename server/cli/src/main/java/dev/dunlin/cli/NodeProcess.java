@@ -130,8 +130,12 @@ public final class NodeProcess {
   /** As {@link #launch(List)}, for a node that its peers reach by another address. */
   Process launch(List<String> javaOptions, Address advertise, List<Address> join)
       throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command(javaOptions, advertise, join));
+    builder
+        .environment()
+        .put("DUNLIN_OUT_OF_MEMORY_FILE", folder.resolve("out-of-memory").toString());
     Process process =
-        new ProcessBuilder(command(javaOptions, advertise, join))
+        builder
             .directory(requireNonNull(folder.getParent()).toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(240)
 class DeadlyViewTest {
-  private static final String REASON = "SELECT reason FROM dunlin.queries WHERE name = 'v'";
+  private static final String REASON =
+      "SELECT reason FROM dunlin.queries WHERE name = 'v' AND reason LIKE '%stopped by itself%'";
 
   @TempDir Path directory;
   private int restarts;
@@ -31,15 +32,7 @@ class DeadlyViewTest {
 
   @Test
   void aViewThatTwiceStopsItsNodeIsSuspended() throws Exception {
-    Run.start(
-            directory,
-            "--nodes=3",
-            "--port=0",
-            "--cores-per-node=1",
-            "--memory-per-node=192m",
-            "--java-option=-Ddunlin.unmetered=true")
-        .assertSuccess();
-    List<NodeProcess> nodes = LocalCluster.open(directory).nodes();
+    List<NodeProcess> nodes = start();
     String address = nodes.getFirst().address().toString();
     try (Connection connection = Bystanders.connect(address);
         Statement sql = connection.createStatement()) {
@@ -56,10 +49,45 @@ class DeadlyViewTest {
     } catch (SQLException _) {
       // The node may die before it answers.
     }
-    String reason = await(nodes, REASON);
-    assertThat(reason).contains("twice stopped by itself");
+    assertThat(await(nodes, REASON)).contains("twice stopped by itself");
     assertThat(await(nodes, "SELECT * FROM fine")).isEqualTo("7");
     assertThat(restarts).isGreaterThan(1);
+  }
+
+  /** The rows share one text until they are encoded, which no operator can be blamed for. */
+  @Test
+  void nodesThatKeepStoppingReplayOnlyTheirTablesAndBuildTheViewsAgain() throws Exception {
+    List<NodeProcess> nodes = start();
+    try (Connection connection = Bystanders.connect(nodes.getFirst().address().toString());
+        Statement sql = connection.createStatement()) {
+      sql.execute("CREATE TABLE pay (id INT PRIMARY KEY, cur INT)");
+      sql.execute("CREATE TABLE fx (cur INT PRIMARY KEY, memo TEXT)");
+      sql.execute("INSERT INTO fx VALUES (0, '')");
+      sql.execute("INSERT INTO pay SELECT i, 0 FROM generate_series(1, 20000) i");
+      sql.execute("CREATE MATERIALIZED VIEW fine AS SELECT count(*) FROM pay");
+      sql.execute("CREATE MATERIALIZED VIEW v AS SELECT id, memo FROM pay JOIN fx USING (cur)");
+      sql.execute("UPDATE fx SET memo = repeat('x', 200000)");
+    } catch (SQLException _) {
+      // The node may die before it answers.
+    }
+    await(nodes, "SELECT name FROM dunlin.queries WHERE state = 'suspended'");
+    await(nodes, "DROP MATERIALIZED VIEW IF EXISTS v");
+
+    assertThat(await(nodes, "SELECT length(memo) FROM fx")).isEqualTo("200000");
+    assertThat(await(nodes, "SELECT * FROM fine")).isEqualTo("20000");
+    assertThat(restarts).isPositive();
+  }
+
+  private List<NodeProcess> start() throws Exception {
+    Run.start(
+            directory,
+            "--nodes=3",
+            "--port=0",
+            "--cores-per-node=1",
+            "--memory-per-node=192m",
+            "--java-option=-Ddunlin.unmetered=true")
+        .assertSuccess();
+    return LocalCluster.open(directory).nodes();
   }
 
   /** Starts the nodes that have died, as a supervisor would, until a query has an answer. */
@@ -79,8 +107,11 @@ class DeadlyViewTest {
 
   private static Optional<String> answer(String address, String query) {
     try (Connection connection = Bystanders.connect(address);
-        Statement sql = connection.createStatement();
-        ResultSet rows = sql.executeQuery(query)) {
+        Statement sql = connection.createStatement()) {
+      if (!sql.execute(query)) {
+        return Optional.of("");
+      }
+      ResultSet rows = sql.getResultSet();
       return rows.next() ? Optional.ofNullable(rows.getString(1)) : Optional.empty();
     } catch (SQLException _) {
       return Optional.empty();

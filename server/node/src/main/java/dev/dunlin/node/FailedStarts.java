@@ -8,30 +8,34 @@ import java.util.List;
  * Counts how this node has ended since it last got past a replay. Whatever in the log stopped it
  * would stop it again, so from some count on it replays only its tables, and views are built again.
  *
- * <p>The JVM ends at once when its heap runs out, which looks like a kill from outside. So the file
- * always holds the count that would be right if the node ended now.
+ * <p>A node may be killed at any time, so the file always holds the count that would be right if it
+ * ended now. A JVM whose heap runs out leaves a file of its own, which the next start adds.
  */
 final class FailedStarts {
   private static final System.Logger LOG = System.getLogger(FailedStarts.class.getName());
 
-  /** For an end on a bug, or with a heap that is nearly full. */
+  /** For an end on a bug, or with a heap that has run out. */
   private static final int OWN_FAULT = 3;
 
-  /** For any other end in a replay. It is most likely a kill, but one huge array can do it too. */
+  /**
+   * For any other end in a replay. It is most likely a kill, which may be the system's, for lack of
+   * memory.
+   */
   private static final int UNEXPLAINED = 1;
 
   private final int countToGiveUp;
   private final NumbersFile file;
   private volatile int count;
   private volatile boolean isReplaying;
-  private boolean isCrowded;
   private boolean isFinal;
 
   /** If it {@code hasCulprit}, which is barred from this start on, that gets one try first. */
-  FailedStarts(Path path, boolean hasCulprit) {
+  FailedStarts(Path directory, boolean hasCulprit) {
     countToGiveUp = (hasCulprit ? 3 : 2) * OWN_FAULT;
-    file = new NumbersFile(path);
-    count = file.read().stream().findFirst().orElse(0);
+    file = new NumbersFile(directory.resolve("failed-starts"));
+    boolean ranOutOfMemory = directory.resolve("out-of-memory").toFile().delete();
+    count = file.read().stream().findFirst().orElse(0) + (ranOutOfMemory ? OWN_FAULT : 0);
+    save();
     if (replaysTablesOnly()) {
       LOG.log(
           Level.WARNING,
@@ -59,26 +63,22 @@ final class FailedStarts {
     save();
   }
 
-  synchronized void setCrowded(boolean crowded) {
-    isCrowded = crowded;
-    save();
-  }
-
   /** The node is stopping on a bug in a shard's work. */
   synchronized void failed() {
-    setCrowded(true);
+    count += OWN_FAULT;
+    save();
     isFinal = true;
   }
 
   /** The node is stopping because it was asked to. */
   synchronized void close() {
     isReplaying = false;
-    setCrowded(false);
+    save();
     isFinal = true;
   }
 
   private void save() {
-    int total = count + (isCrowded ? OWN_FAULT : isReplaying ? UNEXPLAINED : 0);
+    int total = count + (isReplaying ? UNEXPLAINED : 0);
     if (!isFinal) {
       file.write(total == 0 ? List.of() : List.of(total));
     }

@@ -31,7 +31,6 @@ final class Workers implements AutoCloseable {
   private static final int GLUTTON_PART = 8;
 
   private static final double CROWDED_SHARE = 0.5;
-  private static final double NEARLY_FULL_SHARE = 0.8;
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   /**
@@ -54,7 +53,7 @@ final class Workers implements AutoCloseable {
   /** {@code directory} keeps what its next start should know of how it has ended. */
   Workers(int cores, Path directory, Guard guard) {
     suspects = new Suspects(directory.resolve("suspects"));
-    failedStarts = new FailedStarts(directory.resolve("failed-starts"), suspects.barsAny());
+    failedStarts = new FailedStarts(directory, suspects.barsAny());
     this.guard = guard;
     long heapBytes = Runtime.getRuntime().maxMemory();
     StatementMemory memory = new StatementMemory(heapBytes / STATEMENT_PART);
@@ -96,7 +95,6 @@ final class Workers implements AutoCloseable {
         host -> host.glutton(runtime.maxMemory() / GLUTTON_PART).ifPresent(gluttons::add));
     suspects.suspect(
         !gluttons.isEmpty() && HeapWatch.usedShare() > CROWDED_SHARE ? gluttons : Set.of());
-    failedStarts.setCrowded(HeapWatch.usedShare() > NEARLY_FULL_SHARE);
     return PAUSE;
   }
 

@@ -2,6 +2,8 @@ package dev.dunlin.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -11,8 +13,8 @@ class FailedStartsTest {
   @TempDir Path directory;
 
   @Test
-  void twoEndsOfItsOwnMakingGiveUpTheViewsUntilItHasRecovered() {
-    start().setCrowded(true);
+  void twoEndsOfItsOwnMakingGiveUpTheViewsUntilItHasRecovered() throws IOException {
+    Files.createFile(directory.resolve("out-of-memory"));
     assertThat(start().replaysTablesOnly()).isFalse();
     start().failed();
 
@@ -34,19 +36,16 @@ class FailedStartsTest {
   }
 
   @Test
-  void neitherAStopNorAHeapThatHasEmptiedAgainCounts() {
+  void aStopThatWasAskedForDoesNotCount() {
     for (int stops = 0; stops < 6; stops++) {
       FailedStarts stopped = start();
       stopped.noteReplay();
       stopped.close();
-      FailedStarts relieved = start();
-      relieved.setCrowded(true);
-      relieved.setCrowded(false);
     }
     assertThat(start().replaysTablesOnly()).isFalse();
   }
 
   private FailedStarts start() {
-    return new FailedStarts(directory.resolve("failed-starts"), false);
+    return new FailedStarts(directory, false);
   }
 }
