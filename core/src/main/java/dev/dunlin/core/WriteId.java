@@ -16,6 +16,9 @@ public record WriteId(String producer, long sequence) {
   public static final String SETTLED_IN_PART =
       "Rows that were rejected can never be saved under this name";
 
+  /** Starts the producer of a name that is one user's own. */
+  public static final String SCOPE_MARK = "\0";
+
   private static final String DATE_MARK = "@v";
   private static final Pattern DATED =
       Pattern.compile(".*" + DATE_MARK + "(\\d{1,18})", Pattern.DOTALL);
@@ -26,6 +29,18 @@ public record WriteId(String producer, long sequence) {
   /** The name for a producer that has seen this version. */
   public static String dated(String producer, long version) {
     return producer + DATE_MARK + (version - version % VERSIONS_FOR_EACH_DATE);
+  }
+
+  /** The name under which this user's write is kept. */
+  public WriteId scopedTo(long user) {
+    return new WriteId(SCOPE_MARK + user + "/" + producer, sequence);
+  }
+
+  /** The name as its client gave it. */
+  public WriteId unscoped() {
+    return producer.startsWith(SCOPE_MARK)
+        ? new WriteId(producer.substring(producer.indexOf('/') + 1), sequence)
+        : this;
   }
 
   public OptionalLong date() {

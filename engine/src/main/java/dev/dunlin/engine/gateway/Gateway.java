@@ -69,6 +69,7 @@ public final class Gateway implements Database {
   private final Reads reads;
   private final ErrorCensus errorCensus;
   private final Lookout lookout;
+  private final Format4Names oldNames;
   private final Definitions definitions;
   private final StagedNames stagedNames;
   private final AbandonedTables abandonedTables;
@@ -102,6 +103,7 @@ public final class Gateway implements Database {
     reads = new Reads(desk, gathers);
     errorCensus = new ErrorCensus(desk, reads);
     lookout = new Lookout(desk, gathers);
+    oldNames = new Format4Names(desk, lookout);
     definitions = new Definitions(desk, gathers);
     stagedNames = new StagedNames(process);
     abandonedTables = new AbandonedTables(desk, definitions, stagedNames);
@@ -279,8 +281,8 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Optional<Receipt>> claim(WriteId name, long token) {
-    return request(
-        result -> desk.hub.execute(() -> writes.registrations.claim(name, token, result)));
+    return request(result ->
+        oldNames.unlessUsed(name, result, () -> writes.registrations.claim(name, token, result)));
   }
 
   @Override
@@ -297,7 +299,7 @@ public final class Gateway implements Database {
   public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
     return request(result -> {
       checkRoomForWrite();
-      desk.hub.execute(() -> writes.registrations.register(id, description, result));
+      oldNames.unlessUsed(id, result, () -> writes.registrations.register(id, description, result));
     });
   }
 

@@ -4,6 +4,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Activity;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Workings;
@@ -52,6 +53,16 @@ final class Lookout {
     List<Request> requests = List.copyOf(waiting);
     waiting.clear();
     requests.forEach(this::attempt);
+  }
+
+  /** The tags of the shards' answers to {@link Question.OldUses}. */
+  void oldUses(List<WriteId> names, CompletableFuture<List<Long>> result) {
+    ask(
+        new Question.OldUses(names),
+        Optional.empty(),
+        true,
+        result,
+        answers -> answers.stream().map(Tagged::tag).toList());
   }
 
   /** It waits out a change of roster, as other queries do. */

@@ -4,6 +4,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.RelCodec;
 import java.util.List;
@@ -47,6 +48,14 @@ public sealed interface Question {
   /** Each owner's SQL sessions, given as its note is. It may name one whose statement to cancel. */
   record Sessions(OptionalLong toCancel) implements Question {}
 
+  /** Whether any of these names was used before the upgrade. An answer has one tag, or none. */
+  record OldUses(List<WriteId> names) implements Question {
+    public static final long USED = 1;
+
+    /** None of them, but the shard may remember others. */
+    public static final long OTHERS = 0;
+  }
+
   /** What each operator costs. */
   record Uses() implements Question {}
 
@@ -61,6 +70,7 @@ public sealed interface Question {
       case Samples _ -> out.writeByte(4);
       case Notes _ -> out.writeByte(20);
       case Sessions sessions -> out.writeByte(23).writeLong(sessions.toCancel().orElse(-1));
+      case OldUses old -> out.writeByte(60).writeList(old.names(), WriteId::write);
       case Uses _ -> out.writeByte(21);
       case Withdrawal _ -> out.writeByte(22);
       case History history -> out.writeByte(2).writeList(history.ranges(), ChangeRange::write);
@@ -79,6 +89,7 @@ public sealed interface Question {
       case 4 -> new Samples();
       case 20 -> new Notes();
       case 23 -> new Sessions(LongStream.of(in.readLong()).filter(id -> id >= 0).findFirst());
+      case 60 -> new OldUses(in.readList(WriteId::read));
       case 21 -> new Uses();
       case 22 -> new Withdrawal();
       default -> throw new MalformedException("unknown question " + tag);

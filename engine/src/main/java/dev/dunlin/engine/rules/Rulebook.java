@@ -71,8 +71,9 @@ public final class Rulebook {
   private Planner planner = new SharedPlanner();
   private ViewChanges viewChanges;
   private long recapped;
+  private long upgraded;
   private CatalogVersion catalog = CatalogVersion.EMPTY;
-  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of(), 0);
+  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of(), 0, 0);
 
   Rulebook(Listener listener) {
     this.listener = listener;
@@ -108,6 +109,7 @@ public final class Rulebook {
     WireWriter out = new WireWriter();
     if (catalog.level() != Level.V5) {
       catalog.level().write(out.writeInt(HAS_LEVEL));
+      out.writeLong(upgraded);
     }
     planner.write(out);
     viewChanges.write(out);
@@ -124,6 +126,7 @@ public final class Rulebook {
     if (in.fork().readInt() == HAS_LEVEL) {
       var _ = in.readInt();
       level = Level.read(in);
+      upgraded = in.readLong();
     }
     planner = SharedPlanner.read(in);
     viewChanges = new ViewChanges(planner, listener);
@@ -184,13 +187,20 @@ public final class Rulebook {
         }
       }
       recapped = version;
+      upgraded = version;
     }
   }
 
   private void publish(List<Command.Notice> notices, long version) {
     Plan plan = planner.plan();
     rules =
-        new Rules(catalog, plan, interests.watches(catalog, plan), viewChanges.waiting(), recapped);
+        new Rules(
+            catalog,
+            plan,
+            interests.watches(catalog, plan),
+            viewChanges.waiting(),
+            recapped,
+            upgraded);
     listener.published(rules);
     listener.applied(notices, version);
   }

@@ -8,6 +8,12 @@ import java.util.List;
  *
  * @param building the changes whose views are in the plan, and not in the catalog yet
  * @param recapped the first version after the last recap, or 0
+ * @param upgraded the first version of the catalog's level, or 0
  */
 public record Rules(
-    CatalogVersion catalog, Plan plan, Watches watches, List<ViewChange> building, long recapped) {}
+    CatalogVersion catalog,
+    Plan plan,
+    Watches watches,
+    List<ViewChange> building,
+    long recapped,
+    long upgraded) {}

@@ -76,6 +76,10 @@ final class Answers {
                 throw new IllegalArgumentException("it has no answer at once: " + ask);
             case Question.Samples _ ->
                 List.of(Tagged.of(0, HotKeys.ofShard(samples.recent(version), rules.plan())));
+            case Question.OldUses old ->
+                tables.oldUses(old.names(), rules.upgraded()).stream()
+                    .mapToObj(tag -> Tagged.of(tag, Batch.empty(List.of())))
+                    .toList();
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The hub has those.
             case Question.Notes _, Question.Sessions _ -> List.of();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
@@ -15,15 +16,18 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +154,20 @@ final class Producers {
     return new Outcome.Registered(new Bytes(WireWriter.encode(out -> out.writeLong(token))));
   }
 
+  /** The answer to {@link Question.OldUses}, about the epochs before one. */
+  OptionalLong oldUses(List<WriteId> names, long upgraded) {
+    List<Batch> found = new ArrayList<>();
+    names.forEach(name -> stored.latest().get(keyOf(name), 1, found::add));
+    if (found.stream()
+        .flatMapToLong(rows -> Arrays.stream(longs(rows, 0)))
+        .anyMatch(epoch -> epoch < upgraded)) {
+      return OptionalLong.of(Question.OldUses.USED);
+    }
+    return earliestEpoch() < upgraded
+        ? OptionalLong.of(Question.OldUses.OTHERS)
+        : OptionalLong.empty();
+  }
+
   /** No remembered piece is of an earlier epoch. */
   long earliestEpoch() {
     return sweep.earliest();
@@ -202,9 +220,7 @@ final class Producers {
     stored
         .latest()
         .get(
-            List.of(
-                new ObjectColumn(new Object[] {id.producer()}, null),
-                new LongColumn(new long[] {id.sequence()})),
+            keyOf(id),
             1,
             rows -> {
               for (int row = 0; row < rows.size(); row++) {
@@ -230,6 +246,12 @@ final class Producers {
                     WireWriter.encode(out ->
                         chunks.values().forEach(chunk -> out.writeRaw(chunk, 0, chunk.length)))))));
     return pieces;
+  }
+
+  private static List<Column> keyOf(WriteId id) {
+    return List.of(
+        new ObjectColumn(new Object[] {id.producer()}, null),
+        new LongColumn(new long[] {id.sequence()}));
   }
 
   private static long[] longs(Batch rows, int column) {

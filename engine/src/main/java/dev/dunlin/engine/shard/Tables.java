@@ -419,6 +419,10 @@ final class Tables {
     };
   }
 
+  OptionalLong oldUses(List<WriteId> names, long upgraded) {
+    return producers.oldUses(names, upgraded);
+  }
+
   long bytes() {
     return producers.bytes();
   }

@@ -85,20 +85,19 @@ final class ReleasedFormatTest {
   private static void checkNamedWritesAreRemembered(Statement sql) throws SQLException {
     String amounts = "SELECT id, amount FROM payments WHERE id IN (1, 2) ORDER BY id";
     List<String> before = rows(sql, amounts);
-    assertThat(repeat(sql, "till:1", "UPDATE payments SET amount = amount + 1 WHERE id = 1"))
-        .isEqualTo("102");
-    repeat(sql, "till:2", "INSERT INTO visits VALUES ('named', 1), ('named', 1)");
-    assertThat(repeat(sql, "till:3", "UPDATE payments SET amount = amount + 1 WHERE id = 2"))
-        .isEqualTo("155");
+    checkIsRefused(sql, "till:1", "UPDATE payments SET amount = amount + 1 WHERE id = 1");
+    checkIsRefused(sql, "till:2", "INSERT INTO visits VALUES ('named', 1), ('named', 1)");
+    checkIsRefused(sql, "till:3", "UPDATE payments SET amount = amount + 1 WHERE id = 2");
     assertThat(rows(sql, amounts)).isEqualTo(before);
     assertThat(rows(sql, "SELECT count(*) FROM visits WHERE page = 'named'")).containsExactly("2");
   }
 
-  /** Gives the first version that holds all of the session's writes. */
-  private static String repeat(Statement sql, String name, String write) throws SQLException {
+  /** Format 4 kept too little to tell a repeat from another write. */
+  private static void checkIsRefused(Statement sql, String name, String write) throws SQLException {
     sql.execute("SET write_id = '" + name + "'");
-    sql.execute(write);
-    return rows(sql, "SHOW last_version").getFirst();
+    assertThatThrownBy(() -> sql.execute(write))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("72000"));
   }
 
   /** None of these writes may change anything. */

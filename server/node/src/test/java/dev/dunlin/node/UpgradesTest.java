@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -55,6 +56,7 @@ final class UpgradesTest {
         }
         checkViews(sql, name);
         checkRulesStillHold(sql, name);
+        checkOldNames(cluster, sql, name);
         sql.execute("DELETE FROM payments WHERE id % 4 = 1");
         sql.execute("INSERT INTO refunds VALUES (9, 1, 1), (10, 3, 1)");
       }
@@ -90,15 +92,39 @@ final class UpgradesTest {
 
   private static void checkRulesStillHold(Statement sql, String name) throws SQLException {
     assertThat(sql.executeUpdate("INSERT INTO orders VALUES (3, 7, '2027-01-04')")).isZero();
-    sql.execute("SET write_id = 'loader:7'");
-    sql.execute("INSERT INTO loaded SELECT generate_series(1, 20)");
-    assertThat(rows(sql, "SELECT count(*) FROM loaded")).containsExactly("20");
     assertThat(rows(sql, "SELECT DISTINCT name FROM dunlin.sources")).containsExactly("incoming");
     assertThat(rows(sql, "SELECT name FROM dunlin.sinks")).containsExactly("outgoing");
     if (name.startsWith("format-4")) {
       assertThat(sql.executeUpdate("INSERT INTO checked VALUES (2, 'mail.com')")).isOne();
       assertFails(sql, "INSERT INTO checked VALUES (3, 'mail.org')", "23514");
     }
+  }
+
+  private static void checkOldNames(TestCluster cluster, Statement sql, String name)
+      throws SQLException {
+    sql.execute("SET write_id = 'loader:7'");
+    if (name.endsWith("5")) {
+      sql.execute("INSERT INTO loaded SELECT generate_series(1, 20)");
+    } else {
+      assertFails(sql, "INSERT INTO loaded SELECT generate_series(101, 120)", "72000");
+      try (Connection feed =
+              DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=test", "user=feed"));
+          Statement own = feed.createStatement()) {
+        String debit = "UPDATE accounts SET balance = balance - 10 WHERE id = 1";
+        own.execute("SET write_id = 'till:1'");
+        assertFails(own, debit, "72000");
+        own.execute("BEGIN");
+        own.execute("SET write_id = 'till:1'");
+        assertFails(own, debit, "72000");
+        own.execute("ROLLBACK");
+        for (int attempt = 0; attempt < 2; attempt++) {
+          own.execute("SET write_id = 'till:3'");
+          own.execute(debit);
+        }
+        assertThat(rows(own, "SELECT balance FROM accounts WHERE id = 1")).containsExactly("80");
+      }
+    }
+    assertThat(rows(sql, "SELECT count(*) FROM loaded")).containsExactly("20");
   }
 
   private static void assertFails(Statement sql, String statement, String state) {

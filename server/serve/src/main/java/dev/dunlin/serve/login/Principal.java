@@ -30,8 +30,6 @@ public final class Principal {
   /** PostgreSQL's state for a session that an administrator has ended. */
   public static final String ENDED = "57P01";
 
-  private static final String SCOPE_MARK = "\0";
-
   private final Supplier<Catalog> catalog;
   private volatile String name;
   private volatile long id;
@@ -248,9 +246,9 @@ public final class Principal {
   /** The name that the shards know a write by, which no other user's write can have. */
   public WriteId scoped(WriteId given) {
     identify();
-    return isAdmin() && !given.producer().startsWith(SCOPE_MARK)
+    return isAdmin() && !given.producer().startsWith(WriteId.SCOPE_MARK)
         ? given
-        : new WriteId(SCOPE_MARK + id() + "/" + given.producer(), given.sequence());
+        : given.scopedTo(id());
   }
 
   /** A session that changes its own user's password goes on. */
