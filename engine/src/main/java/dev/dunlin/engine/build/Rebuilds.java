@@ -26,13 +26,16 @@ import org.jspecify.annotations.Nullable;
  * is in the rules, so the next routing term goes on where it has stopped.
  *
  * <pre>
- * a live view is suspended for a passing reason   all such views are built again, together
+ * a live view is suspended for a passing reason   all such views are built again, many at once
  * a view that is building is                      its build starts over, in small steps
  * that has happened three times                   a statement fails, and a rebuild is deferred
  * a view's rebuild is deferred                    it is tried alone, after ever longer pauses
  * </pre>
  */
 final class Rebuilds {
+  /** Every node plans an order's views in one step of its hub, which must not seem stuck. */
+  private static final int TOGETHER_MAX = 100;
+
   private static final int RETRIES_MAX = 3;
   private static final long FIRST_PAUSE_MILLIS = 1_000;
   private static final long PAUSE_MILLIS_MAX = 300_000;
@@ -66,6 +69,9 @@ final class Rebuilds {
   private final Set<RelationId> suspects = new HashSet<>();
 
   private final Map<RelationId, Whole> wholeSince = new HashMap<>();
+
+  /** The views of the last order, if it may have left others out. Those wait until it governs. */
+  private Set<RelationId> fullOrder = Set.of();
 
   private @Nullable Rules reviewed;
   private List<Relation.View> suspended = List.of();
@@ -192,6 +198,10 @@ final class Rebuilds {
     if (lastRowsAreWanted && nowMillis - wantedSinceMillis < LAST_ROWS_MILLIS_MAX) {
       return;
     }
+    if (suspended.stream().anyMatch(view -> fullOrder.contains(view.id()))
+        && nowMillis < orderedAtMillis + FIRST_PAUSE_MILLIS) {
+      return;
+    }
     List<Relation.View> ready =
         suspended.stream()
             .filter(view -> due.getOrDefault(view.origin(), new Due(0, 0)).atMillis() <= nowMillis)
@@ -199,6 +209,7 @@ final class Rebuilds {
     List<Relation.View> chosen =
         ready.stream()
             .filter(view -> rules.plan().suspension(view.id()).orElseThrow().isPassing())
+            .limit(TOGETHER_MAX)
             .toList();
     if (chosen.isEmpty()
         && rules.building().isEmpty()
@@ -215,6 +226,8 @@ final class Rebuilds {
       due.put(view.origin(), new Due(nowMillis + pauseMillis, pauseMillis));
     }
     orderedAtMillis = nowMillis;
-    log.accept(new BuildOrder.Rebuild(chosen.stream().map(Relation::id).toList()));
+    List<RelationId> ids = chosen.stream().map(Relation::id).toList();
+    fullOrder = ids.size() < TOGETHER_MAX ? Set.of() : new HashSet<>(ids);
+    log.accept(new BuildOrder.Rebuild(ids));
   }
 }

@@ -7,6 +7,8 @@ import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.engine.shard.ExpiryPlan;
 import dev.dunlin.engine.shard.ShardWorker;
@@ -126,7 +128,9 @@ final class Expiry {
     boolean isBehind = unfinished > TableDates.EXPIRY_PERIOD_EPOCHS + 1;
     ExpiryPlan plan = residents.worker(shard).expiryPlan();
     List<Slice.OnArc> slices =
-        isForExpiry(log.openEpoch(shard)) ? dueSlices(shard, plan, isBehind) : List.of();
+        isForExpiry(log.openEpoch(shard)) && !hasNewCatalog(log.openEpoch(shard))
+            ? dueSlices(shard, plan, isBehind)
+            : List.of();
     if (!slices.isEmpty()
         || (plan.wantsDate() && !time.isInDoubt() && !time.equals(logged(shard).time))) {
       tick(shard, slices);
@@ -140,6 +144,18 @@ final class Expiry {
       waited.forEach(piece -> append(shard, piece));
     }
     return waited != null;
+  }
+
+  /**
+   * A view may be replaced in such an epoch. Its subscribers could then not tell the rows that
+   * expire from those that the new query leaves out.
+   */
+  private boolean hasNewCatalog(long epoch) {
+    Ledger ledger = residents.ledger();
+    return !ledger
+        .rulesAt(epoch - 1)
+        .map(Rules::catalog)
+        .equals(ledger.rulesAt(epoch).map(Rules::catalog));
   }
 
   private List<Slice.OnArc> dueSlices(ShardId shard, ExpiryPlan plan, boolean isBehind) {

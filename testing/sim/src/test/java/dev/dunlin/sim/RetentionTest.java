@@ -118,6 +118,28 @@ class RetentionTest {
   }
 
   @Test
+  void rowsThatExpireWhileTheirViewIsReplacedAreNotShownAsDeleted() {
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW c AS SELECT k FROM t WHERE k > -%d";
+    console.define(database, TABLE.formatted(RETAINED));
+    console.define(database, replace.formatted(1));
+    int rowCount = 40;
+    for (int key = 0; key < rowCount; key++) {
+      insert(key, 1, console.cluster.calendar().plusSeconds(key - 10));
+    }
+    Relation view = database.catalog().find("c").orElseThrow();
+    Subscription changes = database.subscribe(view, OptionalLong.empty(), false, 0);
+    List<ChangeOp> ops = new ArrayList<>();
+    var next = changes.next();
+    for (int version = 2; ops.size() < rowCount; version++) {
+      console.define(database, replace.formatted(version));
+      for (; next.isDone(); next = changes.next()) {
+        ops.addAll(next.join().ops());
+      }
+    }
+    assertThat(ops).containsOnly(ChangeOp.EXPIRE);
+  }
+
+  @Test
   void whoResumesAfterTheRetentionWasResetStillSeesExpiries() {
     console.define(database, TABLE.formatted(RETAINED));
     Relation table = database.catalog().find("t").orElseThrow();

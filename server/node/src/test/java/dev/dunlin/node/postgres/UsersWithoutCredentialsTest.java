@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.util.ServerErrorMessage;
 
 /** With no credentials, a client that names a user has only that user's rights. */
 @Timeout(120)
@@ -36,6 +37,26 @@ class UsersWithoutCredentialsTest {
       run(admin, "CREATE TABLE t (k INT PRIMARY KEY)");
       run(admin, "CREATE USER bob");
       run(admin, "CREATE USER eve");
+    }
+  }
+
+  @Test
+  void aDroppedUserDoesNotBecomeAnAdministrator() throws Exception {
+    try (Connection admin = CLUSTER.connect(0)) {
+      run(admin, "CREATE USER gone");
+      run(admin, "DROP USER gone");
+      ServerErrorMessage refusal =
+          SqlCluster.error(() -> {
+            try (Connection gone = CLUSTER.connect(1, "&user=gone")) {
+              rows(gone, "TABLE t");
+            }
+          });
+      assertThat(refusal.getSQLState()).isIn("28000", "57P01");
+
+      run(admin, "CREATE USER gone");
+      try (Connection again = CLUSTER.connect(0, "&user=gone")) {
+        assertThat(stateOf(again, "TABLE t")).isEqualTo("42501");
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
@@ -31,6 +32,10 @@ public final class Principal {
   public static final String ENDED = "57P01";
 
   private final Supplier<Catalog> catalog;
+
+  /** No user has it, so the session ends as that of a dropped one does. */
+  private static final long DROPPED_ID = Long.MAX_VALUE;
+
   private volatile String name;
   private volatile long id;
 
@@ -94,16 +99,19 @@ public final class Principal {
       return;
     }
     boolean isFinal = isCatalogConfirmed || isConfirmed.getAsBoolean();
-    Optional<User> user;
+    Access access;
     try {
-      user = catalog.get().access().user(name);
+      access = catalog.get().access();
     } catch (SqlException _) {
       // A node that is starting has no catalog, and so no table to protect.
       return;
     }
+    Optional<User> user = access.user(name);
     if (user.isPresent()) {
       verifier = user.get().verifier();
       id = user.get().id();
+    } else if (isFinal && access.wasDropped(name)) {
+      id = DROPPED_ID;
     }
     if (isFinal || user.isPresent()) {
       knowsAllUsers = null;

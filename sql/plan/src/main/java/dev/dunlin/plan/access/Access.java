@@ -8,14 +8,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The users, and who owns and may use each relation, at one position. Immutable. */
 public final class Access {
-  public static final Access NONE = new Access(new TreeMap<>(), new TreeMap<>(), 0);
+  public static final Access NONE =
+      new Access(new TreeMap<>(), new TreeMap<>(), 0, new TreeSet<>());
 
   /** In place of a user's id, for a grant to all users. */
   public static final long PUBLIC = -1;
@@ -67,7 +70,15 @@ public final class Access {
 
   private final long lastId;
 
-  private Access(SortedMap<Long, User> users, SortedMap<String, Rights> relations, long lastId) {
+  /** With no credentials, a name that is nobody's has all rights. These must not get them. */
+  private final SortedSet<String> droppedNames;
+
+  private Access(
+      SortedMap<Long, User> users,
+      SortedMap<String, Rights> relations,
+      long lastId,
+      SortedSet<String> droppedNames) {
+    this.droppedNames = droppedNames;
     this.users = users;
     this.relations = relations;
     this.lastId = lastId;
@@ -113,7 +124,18 @@ public final class Access {
     next.replaceAll((name, rights) ->
         rights.equals(before.rights(name)) ? rights : rights.dated(before.rights(name), version));
     next.values().removeIf(Rights.NONE::equals);
-    return new Access(users, next, lastId);
+    return new Access(users, next, lastId, droppedNames);
+  }
+
+  /** Whether a user of this name has been dropped. Another may have it by now. */
+  public boolean wasDropped(String name) {
+    return droppedNames.contains(name);
+  }
+
+  Access rememberingDropped(String name) {
+    SortedSet<String> more = new TreeSet<>(droppedNames);
+    more.add(name);
+    return new Access(users, relations, lastId, more);
   }
 
   long nextId() {
@@ -123,13 +145,13 @@ public final class Access {
   Access with(User user) {
     SortedMap<Long, User> next = new TreeMap<>(users);
     next.put(user.id(), user);
-    return new Access(next, relations, Math.max(lastId, user.id()));
+    return new Access(next, relations, Math.max(lastId, user.id()), droppedNames);
   }
 
   Access without(User user) {
     SortedMap<Long, User> next = new TreeMap<>(users);
     next.remove(user.id());
-    return new Access(next, relations, lastId)
+    return new Access(next, relations, lastId, droppedNames)
         .withRights(relationNames(), rights -> rights.with(user.id(), Set.of()));
   }
 
@@ -137,14 +159,18 @@ public final class Access {
     SortedMap<String, Rights> next = new TreeMap<>(relations);
     names.forEach(name -> next.put(name, change.apply(rights(name))));
     next.values().removeIf(Rights.NONE::equals);
-    return new Access(users, next, lastId);
+    return new Access(users, next, lastId, droppedNames);
   }
 
-  /** A negative last id says that the readers' positions follow, which format 5 did not have. */
+  /**
+   * A negative last id says that the readers' positions and the dropped names follow, which format
+   * 5 did not have.
+   */
   public void write(WireWriter out) {
     SortedMap<String, SortedMap<Long, Long>> dates = new TreeMap<>();
     relations.forEach((name, rights) -> dates.put(name, rights.readsFrom()));
     dates.values().removeIf(Map::isEmpty);
+    boolean isAsInFormat5 = dates.isEmpty() && droppedNames.isEmpty();
     out.writeMap(users, Access::writeId, User::write)
         .writeMap(
             relations,
@@ -152,12 +178,13 @@ public final class Access {
             (rights, to) ->
                 to.writeLong(rights.owner())
                     .writeMap(rights.grants(), Access::writeId, EnumSets::write))
-        .writeLong(dates.isEmpty() ? lastId : ~lastId);
-    if (!dates.isEmpty()) {
+        .writeLong(isAsInFormat5 ? lastId : ~lastId);
+    if (!isAsInFormat5) {
       out.writeMap(
           dates,
           (name, to) -> to.writeString(name),
           (byUser, to) -> to.writeMap(byUser, Access::writeId, Access::writeId));
+      out.writeList(droppedNames, (name, to) -> to.writeString(name));
     }
   }
 
@@ -179,7 +206,11 @@ public final class Access {
                           rights.grants(),
                           Collections.unmodifiableSortedMap(new TreeMap<>(dates)))));
     }
-    return new Access(users, relations, lastId < 0 ? ~lastId : lastId);
+    return new Access(
+        users,
+        relations,
+        lastId < 0 ? ~lastId : lastId,
+        lastId < 0 ? new TreeSet<>(in.readList(WireReader::readString)) : new TreeSet<>());
   }
 
   private static void writeId(Long id, WireWriter out) {

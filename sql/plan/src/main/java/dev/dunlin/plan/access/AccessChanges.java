@@ -75,6 +75,9 @@ public final class AccessChanges {
                   .formatted(owned.getFirst()));
     }
     access = access.without(user);
+    if (catalog.level().isAtLeast(Level.V6)) {
+      access = access.rememberingDropped(name);
+    }
   }
 
   private void empower(String name, AccessChange.Empower empower) {
