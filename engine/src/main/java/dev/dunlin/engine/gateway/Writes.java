@@ -434,7 +434,12 @@ final class Writes {
     } else if (write.isOrphan(false)) {
       dropOrphan(write);
     } else if (write.returnedBytes() > LIGHT_BYTES && !hasRoomToReturn(write)) {
-      refuse(write, returnsTooMuch(write));
+      // No refusal is logged: a repeat under its name may find room, here or on another node.
+      fail(
+          write,
+          write.mayBeLogged
+              ? Violations.unknownOutcome("this node has no room for its answer")
+              : returnsTooMuch(write));
     } else if (write.weight() > LIGHT_BYTES) {
       budget.release(write);
       pause(

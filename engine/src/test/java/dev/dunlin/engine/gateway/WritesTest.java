@@ -116,15 +116,10 @@ class WritesTest {
           reply(offer.ticket(), new Outcome.Postponed());
       case Message.Offer offer -> answer(offer.append());
       default -> {
-        Command command = Command.decode(((Message.Append) message).command().array());
-        if (command instanceof Command.Refusal refusal) {
-          reply(refusal.ticket(), new Outcome.Rejected(refusal.error()));
-        } else if (command instanceof Command.Write piece) {
-          logged.add(piece.mutation().rows().size());
-          reply(
-              piece.ticket(),
-              new Outcome.Applied(1, piece.to(), Optional.empty(), Optional.empty()));
-        }
+        Command.Write piece = LoneGateway.pieceIn(((Message.Append) message).command());
+        logged.add(piece.mutation().rows().size());
+        reply(
+            piece.ticket(), new Outcome.Applied(1, piece.to(), Optional.empty(), Optional.empty()));
       }
     }
   }

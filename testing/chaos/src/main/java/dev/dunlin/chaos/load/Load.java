@@ -162,6 +162,7 @@ public final class Load implements AutoCloseable {
         }
       }
       lists.createRelations(session);
+      Teller.createTables(session);
     }
   }
 
@@ -206,6 +207,9 @@ public final class Load implements AutoCloseable {
     }
     for (int i = 0; i < 2 * stage.addresses.size(); i++) {
       clients.put("idle-" + i, new IdleWriter(stage, "idle-" + i, nextRandom()));
+    }
+    for (int i = 0; i < Teller.COUNT; i++) {
+      clients.put("teller-" + i, new Teller(stage, i, nextRandom()));
     }
     clients.putAll(lists.workers());
     clients.forEach((name, client) -> workers.add(launch(name, client)));
