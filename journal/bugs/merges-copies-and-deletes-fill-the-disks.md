@@ -21,6 +21,9 @@ With writes refused there was a cut only once a minute, and small deltas kept la
 The first fix also held expiry only once no room at all was spare. An independent tester (a model) filled all disks with it, since slices that were logged before then reach the disk only at the next cut.
 Each slice now gets a part of the spare room, less what is unsaved. `FullDiskTest` also showed that a merge gave up its booking for bytes that it still held in memory.
 
+The same tester filled them with one small `UPDATE` under a join, and with the move of a hot key. What a pass may send, and the steps of builds and moves, now follow the spare room too.
+At first unsaved writes could take all spare room, so expiry found none at the reserve. They now take under half. On a small disk the log's segments are shorter, since one of 64 MB was never given back.
+
 **Tests.** `CheckpointsTest.aCopyOfHistoryWaitsForRoomAndHoldsUpNoCut`, and `FullDiskTest` in the simulator, whose disks fail a run if they are overfilled.
 
 **Cost.** The reserve is at least the largest shard, so with few shards writes stop much earlier. Large deletes go in rounds. A stand-in with no room leaves its shard at two complete replicas. Speed was not measured.

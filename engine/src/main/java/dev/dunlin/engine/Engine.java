@@ -112,7 +112,11 @@ public final class Engine {
         new WorkerTimes(
             environment.workers(), environment.hub(), environment.cpuMillisPerCore(), straggling);
     logDisk = health.watching(environment.disks().log());
-    log = new InputLog(logDisk, new FromLog(), settings.log());
+    log =
+        new InputLog(
+            logDisk,
+            new FromLog(),
+            settings.log().withSegmentsUpTo(environment.disks().room().logSegmentBytesMax()));
     syncPace = new SyncPace(environment.hub(), log::flush);
     keeper =
         new Keeper(

@@ -8,4 +8,8 @@ package dev.dunlin.log;
  */
 public record Limits(long segmentBytes, int pieceBytes) {
   public static final Limits DEFAULT = new Limits(64L << 20, 1 << 20);
+
+  public Limits withSegmentsUpTo(long bytes) {
+    return new Limits(Math.min(segmentBytes, bytes), pieceBytes);
+  }
 }

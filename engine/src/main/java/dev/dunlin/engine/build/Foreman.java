@@ -185,7 +185,7 @@ public final class Foreman {
     orders.stream().filter(order -> !logged.contains(order)).forEach(log);
     logged.clear();
     logged.addAll(orders);
-    if (movesScans && stride.mayStep(headroom.isAnyTight())) {
+    if (movesScans && headroom.hasDiskForSteps() && stride.mayStep(headroom.isAnyTight())) {
       stride.weigh(surveys.stream().map(Survey::lastStep).toList());
       stride.step(plan.scans(), sizes).forEach(log);
     }

@@ -31,12 +31,23 @@ public final class Headroom {
   /** However full the disks, since even an idle shard has some recent changes. */
   private static final long RECENT_BYTES_MIN = 1 << 20;
 
+  /** Each disk gets the passes of about three owners, and an epoch has several stages. */
+  private static final int PASSES_IN_ROOM = 4 * Founding.GROUP_SIZE;
+
+  /**
+   * Three owners' writes leave over half of the room, or deletes would find none at the reserve.
+   */
+  private static final int RECENT_IN_ROOM = 8;
+
+  private static final long PASS_BYTES_MIN = 256 << 10;
+
   private final Environment environment;
   private final Residents residents;
 
   private boolean isFull;
   private boolean isTight;
   private boolean isAnotherTight;
+  private boolean isAnyOverRecent;
   private long diskRoomBytes = Long.MAX_VALUE;
   private boolean hasRoomForBuilds = true;
   private long shortages;
@@ -61,7 +72,13 @@ public final class Headroom {
 
   /** What more this node's shards may expire now. Writes stop earlier, so they cannot starve it. */
   public long diskBytesForExpiry() {
-    return diskRoomBytes / 2 - recentBytes;
+    return diskRoomBytes / (RECENT_IN_ROOM / 2) - recentBytes;
+  }
+
+  /** Whether the disks have room for another step of a build or a move. */
+  public boolean hasDiskForSteps() {
+    boolean isDiskTheLimit = diskRoomBytes / RECENT_IN_ROOM < environment.memory().recentBytesMax();
+    return diskRoomBytes > 0 && !(isDiskTheLimit && isAnyOverRecent);
   }
 
   /** Builds give way before writes have to. */
@@ -112,6 +129,7 @@ public final class Headroom {
   /** Takes the bits of all that any owner is short of. */
   public void heard(long clusterShortages) {
     diskRoomBytes = Shortage.diskRoomIn(clusterShortages);
+    isAnyOverRecent = (clusterShortages & Shortage.RECENT.bit()) != 0;
     isAnotherTight = (clusterShortages & Shortage.RECENT_FOR_BUILDS.bit()) != 0;
   }
 
@@ -129,12 +147,20 @@ public final class Headroom {
     reviewState(stateBytes, stateBytesMax);
 
     hasRoomForBuilds = stateBytes < stateBytesMax / 16 * 15;
-    // Recent changes have yet to be written, and each disk gets those of about three owners.
+    // Recent changes have yet to be written.
     long recentBytesMax =
         Math.min(
             memory.recentBytesMax() / (isFull ? 2 : 1),
-            Math.max(RECENT_BYTES_MIN, diskRoomBytes / Founding.GROUP_SIZE));
+            Math.max(RECENT_BYTES_MIN, diskRoomBytes / RECENT_IN_ROOM));
     Room room = environment.disks().room();
+    // One small write can make views rewrite all their rows, which only a halt can stop.
+    long passBytes =
+        Math.min(diskRoomBytes, room.spareBytes())
+            / PASSES_IN_ROOM
+            / Math.max(1, residents.owned().size());
+    residents
+        .ownedWorkers()
+        .forEach(worker -> worker.limitByDisk(Math.max(PASS_BYTES_MIN, passBytes)));
     isTight = recentBytes > recentBytesMax / 2;
     residents.setTight(isTight);
     shortages =

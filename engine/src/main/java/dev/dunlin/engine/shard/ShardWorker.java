@@ -125,6 +125,7 @@ public final class ShardWorker {
 
   private long offeredCut;
   private volatile long recentBytesMax = Long.MAX_VALUE / 4;
+  private volatile long diskBytesMax = Long.MAX_VALUE;
 
   public ShardWorker(
       Shard shard,
@@ -402,6 +403,11 @@ public final class ShardWorker {
     recentBytesMax = bytes;
   }
 
+  /** Takes its part of what the disks have room for, which bounds a pass too. It queues nothing. */
+  public void limitByDisk(long bytes) {
+    diskBytesMax = bytes;
+  }
+
   /** The halts that no suspension has followed yet. It queues nothing. */
   public List<Overrun> overruns() {
     return flow.overruns();
@@ -568,7 +574,7 @@ public final class ShardWorker {
 
     @Override
     public long recentBytesMax() {
-      return recentBytesMax;
+      return Math.min(recentBytesMax, diskBytesMax);
     }
 
     /** The upgrade throws their state away, and today's operators might misread it until then. */

@@ -18,6 +18,7 @@ import java.util.function.LongSupplier;
  * rows again. Hence the largest shard.
  */
 public final class Room {
+  private static final long LOG_SEGMENT_BYTES_MIN = 2 << 20;
   private static final long MARGIN_BYTES_MAX = 256L << 20;
 
   /** A merge that has ended gives its room back some cuts later. */
@@ -80,6 +81,11 @@ public final class Room {
 
   public long reserveBytes() {
     return Math.max(reserveBytesMin, largestShardBytes + 3 * marginBytes);
+  }
+
+  /** The log gives room back only in whole segments, so one must be short beside the margin. */
+  public long logSegmentBytesMax() {
+    return Math.max(LOG_SEGMENT_BYTES_MIN, marginBytes / 2);
   }
 
   /** Whether the reserve has been reached. It takes a little more to leave it, against flapping. */

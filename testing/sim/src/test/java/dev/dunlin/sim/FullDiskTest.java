@@ -2,13 +2,9 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.api.Lifetimes;
-import dev.dunlin.engine.build.BuildSettings;
-import dev.dunlin.log.Limits;
 import dev.dunlin.sim.world.Cluster;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
@@ -22,18 +18,7 @@ class FullDiskTest {
   private static final int ROWS_AT_ONCE = 40;
   private static final int ROW_BYTES = 5_000;
 
-  /** The log is deleted in whole segments, which by default are larger than these disks. */
-  private static final Settings SETTINGS =
-      new Settings(
-          20,
-          2_000,
-          new Limits(1 << 20, 1 << 18),
-          CheckpointSettings.DEFAULT,
-          BuildSettings.DEFAULT,
-          2_000,
-          Lifetimes.DEFAULT);
-
-  private final Console console = Console.quick(3, SETTINGS, 1L << 30);
+  private final Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
   private final SplittableRandom random = new SplittableRandom(1);
   private long sequence;
   private int rowCount;
@@ -79,14 +64,39 @@ class FullDiskTest {
     assertThat(write("INSERT INTO u VALUES (1)")).isEqualTo(Console.DONE);
   }
 
+  @Test
+  void aSmallWriteUnderALargeJoinDoesNotFillTheDisks() {
+    limitDisks();
+    console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT, card INT)");
+    console.define(database(), "CREATE TABLE cards (id INT PRIMARY KEY, name TEXT)");
+    console.define(
+        database(),
+        "CREATE MATERIALIZED VIEW j AS SELECT t.k, t.v, c.name FROM t JOIN cards c ON c.id = t.card");
+    assertThat(write("INSERT INTO cards VALUES (0, 'a'), (1, 'a'), (2, 'a'), (3, 'a')"))
+        .isEqualTo(Console.DONE);
+    while (console.cluster.machines().getFirst().usedBytes() < 32 << 20) {
+      var _ = insert(", " + rowCount / ROWS_AT_ONCE % 4);
+      console.scheduler.runFor(SECOND / 2);
+    }
+    console.scheduler.runFor(10 * SECOND);
+    assertThat(write("UPDATE cards SET name = 'b' WHERE id IN (0, 1, 2, 3)"))
+        .isEqualTo(Console.DONE);
+    console.scheduler.runFor(60 * SECOND);
+    assertThat(console.countRows(database(), "SELECT k FROM t")).isEqualTo(rowCount);
+  }
+
+  private void limitDisks() {
+    console.cluster.machines().forEach(machine -> machine.setDiskBytes(48 << 20, 8 << 20));
+    restart();
+  }
+
   private void fill() {
     fill("(k INT PRIMARY KEY, v TEXT)", "");
   }
 
   /** Inserts until the refusals last. */
   private void fill(String shape, String moreValues) {
-    console.cluster.machines().forEach(machine -> machine.setDiskBytes(48 << 20, 8 << 20));
-    restart();
+    limitDisks();
     console.define(database(), "CREATE TABLE t " + shape);
     for (int refusals = 0; refusals < 15; ) {
       String outcome = insert(moreValues);
