@@ -6,10 +6,10 @@
 
 **Cause.** They ran with no meter on the session's virtual thread, which nothing preempts.
 
-**Fix.** They take turns, as constants did, and stop at a cancel. The gateway's checks of a commit and of the Java client's rows take turns too.
+**Fix.** They take turns, as constants did, and stop at a cancel. The gateway's checks of a commit and of rows that come by no statement take turns too.
 
 **Tests.** `StatementLimitsTest.aSlowExpressionOnTheSessionsThreadStopsAtItsTimeOut`.
 
 **Cost.** Such work pauses for 1 ms after each 5. A time-out in the `RETURNING` of a saved write gives `40003`.
 
-**Left.** A query of the PostgreSQL catalog of tens of millions of steps still keeps its thread for seconds. The checks that `COPY` and HTTP make of each line as they read it take no turns.
+**Left.** A query of the PostgreSQL catalog of tens of millions of steps still keeps its thread for seconds.

@@ -22,6 +22,8 @@ public final class TrialMeter extends Meter {
   private static final long ALWAYS_BYTES = 16 << 20;
 
   private final MeterHost host = MeterHost.current();
+/** On a session's thread, this one takes turns and stops at a cancel. */
+private final Meter outer = Meter.current();
   private final int pieceRows;
   private final IdentityHashMap<Object, Integer> rowsByCall = new IdentityHashMap<>(4);
 
@@ -45,7 +47,8 @@ public final class TrialMeter extends Meter {
 
   @Override
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {
-    madeBytes += grownBytes;
+    outer.checkWithinValue();
+madeBytes += grownBytes;
     if (madeBytes > Math.max(ALWAYS_BYTES, host.viewBytesMax())) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED,
@@ -69,7 +72,8 @@ public final class TrialMeter extends Meter {
 
   @Override
   public void checkWithinValue() {
-    long nanos = host.cpuNanos();
+    outer.checkWithinValue();
+long nanos = host.cpuNanos();
     valueStartNanos = Math.min(valueStartNanos, nanos);
     checkTime(spentNanos + nanos - valueStartNanos > NANOS_MAX);
   }

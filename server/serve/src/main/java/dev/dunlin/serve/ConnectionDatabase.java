@@ -8,7 +8,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.serve.session.Turns;
+import dev.dunlin.serve.room.Turns;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 

@@ -67,10 +67,13 @@ class StatementLimitsTest {
     try (Connection db = CLUSTER.connect(0)) {
       run(db, "CREATE TABLE slow (id INT PRIMARY KEY, body TEXT, seen BOOLEAN)");
       run(db, "INSERT INTO slow VALUES (1, '%s')".formatted("ab".repeat(2 << 20)));
-      run(db, "BEGIN; SET statement_timeout = '1s'");
+      run(db, "CREATE TABLE checked (body TEXT CHECK (%s))".formatted(slow));
+run(db, "SET statement_timeout = '1s'");
+assertThat(stateOf(db, "INSERT INTO checked SELECT body FROM slow")).isIn("57014", "54000");
+run(db, "BEGIN");
       assertThat(stateOf(db, "UPDATE slow SET seen = %s WHERE id = 1".formatted(slow)))
           .isEqualTo("57014");
-      run(db, "ROLLBACK; SET statement_timeout = '1s'");
+      run(db, "ROLLBACK");
       assertThat(stateOf(db, "DELETE FROM slow WHERE id = 1 RETURNING " + slow))
           .isIn("40003", "57014");
     }

@@ -258,7 +258,17 @@ class TransactionsTest {
   }
 
   @Test
-  void aWriteHasNoVersionBeforeItsCommit() throws SQLException {
+  void aWriteOfManyStepsCountsThemAllOrNone() throws SQLException {
+    run(db, "INSERT INTO a SELECT g, 1 FROM generate_series(3, 20000) g");
+    run(db, "BEGIN; SAVEPOINT s");
+    assertThat(stateOf(db, "UPDATE a SET n = n + 1 / (19000 - id) + 5")).isEqualTo("22012");
+    run(db, "ROLLBACK TO s");
+    assertThat(rows(db, "UPDATE a SET n = n + 1 RETURNING id")).hasSize(20_000);
+    run(db, "COMMIT");
+    assertThat(rows(other, "SELECT sum(n) FROM a")).containsExactly("40028");
+  }
+
+@Test void aWriteHasNoVersionBeforeItsCommit() throws SQLException {
     assertThat(stateOf(db, "BEGIN; DELETE FROM a RETURNING _version")).isEqualTo("0A000");
     assertThat(stateOf(db, "ROLLBACK; BEGIN; DELETE FROM a; SHOW last_version")).isEqualTo("0A000");
   }

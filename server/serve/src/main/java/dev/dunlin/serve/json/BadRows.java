@@ -1,5 +1,6 @@
 package dev.dunlin.serve.json;
 
+import dev.dunlin.serve.room.Turns;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
@@ -26,7 +27,10 @@ public final class BadRows {
       long clockMicros,
       BiConsumer<Integer, SqlException> out) {
     try {
-      Violations.checkCells(table, rows, false);
+      var _ = Turns.taking(() -> {
+Violations.checkCells(table, rows, false);
+return rows;
+});
       Violations.checkAge(table, rows, clockMicros);
     } catch (SqlException error) {
       int half = rows.size() / 2;

@@ -220,16 +220,16 @@ final class DeferredWrites {
   }
 
   /** Runs a write in the workspace. Under a name, call it only from within {@link #answer}. */
-  Database.Saved save(Relation.Table table, Mutation mutation) {
+  Database.Saved save(Relation.Table table, Mutation mutation, boolean returning) {
     Naming names = naming();
     Mutation filled =
         NewRows.prepare(
             TextGrowth.limit(mutation), table, Optional.empty(), session.transaction().start());
-    Batch rows = write(table, filled, new WriteId(names.seed, ++names.writeCount));
-    return new Database.Saved(0, rows.size(), new LongColumn(new long[0]), rows);
+    Workspace.Written written = write(table, filled, new WriteId(names.seed, ++names.writeCount), returning);
+return new Database.Saved(0, written.rowCount(), new LongColumn(new long[0]), written.rows());
   }
 
-  private Batch write(Relation.Table table, Mutation mutation, WriteId id) {
+  private Workspace.Written write(Relation.Table table, Mutation mutation, WriteId id, boolean returning) {
     boolean isRecent = session.freshRead().isRecent();
     boolean isFresh = session.freshRead().servesRunningStatement();
     // JDBC sends a batch as many small requests. New rows need no fresh read for each, since the
@@ -241,14 +241,14 @@ final class DeferredWrites {
         && insert.rows().size() >= BULK_ROWS_MIN
         && table.options().revision().isEmpty()) {
       try {
-        return workspace().write(table, mutation, id, new SavedRows(this::read, true));
+        return workspace().write(table, mutation, id, new SavedRows(this::read, true), returning);
       } catch (SqlException error) {
         if (!error.state().equals(SqlState.UNIQUE_VIOLATION)) {
           throw error;
         }
       }
     }
-    return workspace().write(table, mutation, id, new SavedRows(this::read, isFresh));
+    return workspace().write(table, mutation, id, new SavedRows(this::read, isFresh), returning);
   }
 
   /** A repeat that was grouped in another way would count twice. */

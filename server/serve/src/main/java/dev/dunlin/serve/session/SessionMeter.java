@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.room.Turns;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.util.function.Supplier;

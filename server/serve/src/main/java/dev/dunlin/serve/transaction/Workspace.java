@@ -1,5 +1,10 @@
 package dev.dunlin.serve.transaction;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
@@ -29,7 +34,15 @@ import java.util.function.Predicate;
  * in memory goes to disk.
  */
 public final class Workspace implements AutoCloseable {
-  private static final int ROWS_PER_STEP = 16_384;
+  private static final int FIRST_STEP_ROWS = 4096;
+private static final int FIRST_STEP_KEYS = 128;
+  private static final int STEP_ROWS_MAX = 16_384;
+
+  /** A step makes several copies of its rows, so those may take this part of what may be unsaved. */
+  private static final int STEP_PART = 4;
+
+  /** {@code rows} are those that were written or removed, as users see them, if they were wanted. */
+  public record Written(long rowCount, Batch rows) {}
 
   private final Map<RelationId, Draft> drafts = new LinkedHashMap<>();
   private final Database database;
@@ -51,33 +64,97 @@ public final class Workspace implements AutoCloseable {
   }
 
   /**
-   * Runs a write, or throws and changes nothing. Returns the rows that it wrote or removed, as
-   * users see them. New rows of a table with no key get their ids from {@code id}.
+   * Runs a write, or throws and changes nothing. Only a load of many rows may leave some, which a repeat of it finds as it wants them. New rows of a table with no key get their ids from
+   * {@code id}.
    */
-  public Batch write(Relation.Table table, Mutation asBound, WriteId id, SavedRows saved) {
+  public Written write(Relation.Table table, Mutation asBound, WriteId id, SavedRows saved, boolean returning) {
     share.grow(0);
     Mutation mutation = CheckedWrites.stored(table, asBound, id);
     Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table, memory));
     draft.follow(table);
-
-    boolean hasNewIds = table.key().isEmpty() && mutation instanceof Mutation.Put;
-    // Joined values follow the columns, and must not be taken for one that has been added since.
-    Batch rows = AddedColumns.first(mutation.rows(), RowIds.stored(table).fields().size());
-    Batch keys = hasNewIds ? rows.slice(0, 0) : rows;
-    KnownRows.Found own = draft.lookup(keys);
-    Batch before =
-        Batch.concat(
-            List.of(
-                own.stored(),
-                Entries.ofStored(saved.withKeysOf(Entries.missing(keys, own), draft.table()))));
-    DryRun.Result result =
-        DryRun.of(draft.table(), Entries.toChange(before).puts(), mutation, database.clockMicros());
-    put(draft, entriesAfter(before, result.puts(), draft.stored()));
-    Batch touched = Batch.inserts(result.touched().columns(), result.touched().size());
-    return RowIds.hide(AddedColumns.first(touched, mutation.width()), draft.stored());
+    boolean hadSavepoints = keepsUndo;
+    int start = undoLog.size();
+    try {
+      return writeInSteps(draft, table, mutation, saved, returning);
+    } catch (SqlException error) {
+      rollBackTo(start);
+      throw error;
+    } finally {
+      if (!hadSavepoints) {
+        forgetSavepoints();
+      }
+    }
   }
 
-  /** A key goes on expecting the row that was read when it was first changed. */
+  private Written writeInSteps(Draft draft, Relation.Table table, Mutation mutation, SavedRows saved, boolean returning) {
+    Batch all = mutation.rows();
+    long stepBytesMax = memory.transactionBytesMax() / STEP_PART;
+    List<Batch> returned = new ArrayList<>(List.of(Batch.empty(table.types())));
+    long rowCount = 0;
+    // Keys alone do not tell how wide their rows are.
+int stepRows = mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete ? FIRST_STEP_KEYS : FIRST_STEP_ROWS;
+    try (ClientMemory.Share result = memory.open("this result")) {
+      for (int from = 0; from < all.size(); ) {
+        Batch most = all.slice(from, Math.min(all.size(), from + stepRows));
+int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
+        Mutation step = mutation.withRows(all.slice(from, to));
+        Optional<Batch> before = entriesBefore(draft, table, step, saved, stepBytesMax);
+        if (before.isEmpty()) {
+          stepRows = Math.ceilDiv(to - from, 4);
+          continue;
+        }
+        // A later step may fail. That ends a large load, so it is spared the cost of undoing.
+        boolean isLoad = all.size() > FIRST_STEP_ROWS && mutation.expressions().isEmpty();
+        keepsUndo |= to < all.size() && !isLoad;
+        Batch touched = apply(draft, step, before.get());
+        rowCount += touched.size();
+        if (returning) {
+          result.take(RowBytes.onHeap(touched));
+          returned.add(touched);
+        }
+        if (RowBytes.of(before.get()) < stepBytesMax / 2) {
+          stepRows = Math.min(2 * stepRows, STEP_ROWS_MAX);
+        }
+        from = to;
+      }
+    }
+    return new Written(rowCount, Batch.concat(returned));
+  }
+
+  /** What the keys of a step hold, as {@link Entries}. Empty if that is too much for one step. */
+  private Optional<Batch> entriesBefore(Draft draft, Relation.Table table, Mutation step, SavedRows saved, long bytesMax) {
+    boolean hasNewIds = table.key().isEmpty() && step instanceof Mutation.Put;
+    // Joined values follow the columns, and must not be taken for one that has been added since.
+    Batch rows = AddedColumns.first(step.rows(), RowIds.stored(table).fields().size());
+    Batch keys = hasNewIds ? rows.slice(0, 0) : rows;
+    KnownRows.Found own = draft.lookup(keys);
+    Batch found;
+    try {
+      found = saved.withKeysOf(Entries.missing(keys, own), draft.table());
+    } catch (SqlException error) {
+      if (keys.size() > 1 && List.of(SqlState.LIMIT_EXCEEDED, SqlState.OUT_OF_MEMORY).contains(error.state())) {
+        return Optional.empty();
+      }
+      throw error;
+    }
+    return keys.size() > 1 && RowBytes.of(own.stored()) + 2 * RowBytes.of(found) > bytesMax
+        ? Optional.empty()
+        : Optional.of(Batch.concat(List.of(own.stored(), Entries.ofStored(found))));
+  }
+
+  /** Returns the rows that it wrote or removed, as users see them. */
+  private Batch apply(Draft draft, Mutation step, Batch before) {
+    DryRun.Result result = DryRun.of(draft.table(), Entries.toChange(before).puts(), step, database.clockMicros());
+    Batch changes = draft.put(entriesAfter(before, result.puts(), draft.stored()));
+    if (keepsUndo) {
+      undoLog.add(draft, changes);
+    }
+    spill();
+    Batch touched = Batch.inserts(result.touched().columns(), result.touched().size());
+    return RowIds.hide(AddedColumns.first(touched, step.width()), draft.stored());
+  }
+
+/** A key goes on expecting the row that was read when it was first changed. */
   private static Batch entriesAfter(Batch before, Batch puts, Relation.Table stored) {
     KnownRows known = new KnownRows(Entries.key(stored), before);
     Batch asNew = Entries.ofNew(puts);
@@ -90,19 +167,9 @@ public final class Workspace implements AutoCloseable {
             Entries.of(CompareAndSet.of(again, earlier.expectations(), earlier.read()))));
   }
 
-  private void put(Draft draft, Batch entries) {
-    for (int from = 0; from < entries.size(); from += ROWS_PER_STEP) {
-      Batch some = entries.slice(from, Math.min(entries.size(), from + ROWS_PER_STEP));
-      Batch changes = draft.put(some);
-      if (keepsUndo) {
-        undoLog.add(draft, changes);
-      }
+  
 
-      spill();
-    }
-  }
-
-  private void spill() {
+private void spill() {
     if (drafts.values().stream().mapToLong(Draft::unsavedBytes).sum()
         > memory.transactionBytesMax()) {
       Collections.max(drafts.values(), Comparator.comparingLong(Draft::unsavedBytes)).spill();

@@ -1,4 +1,4 @@
-package dev.dunlin.serve.session;
+package dev.dunlin.serve.room;
 
 import dev.dunlin.core.meter.Meter;
 import java.util.concurrent.locks.LockSupport;
@@ -30,7 +30,7 @@ public class Turns extends Meter {
   }
 
   /** Returns whether a turn has ended. */
-  final boolean yieldIfDue() {
+  protected final boolean yieldIfDue() {
     if (System.nanoTime() - turnEndNanos <= 0) {
       return false;
     }
