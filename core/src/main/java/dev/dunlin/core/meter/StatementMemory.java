@@ -17,7 +17,7 @@ public final class StatementMemory {
   }
 
   /** One query leaves room for the others. */
-  long statementBytesMax() {
+  public long statementBytesMax() {
     return bytesMax / 3 * 2;
   }
 

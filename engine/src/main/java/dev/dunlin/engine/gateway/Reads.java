@@ -132,9 +132,11 @@ final class Reads {
         .entrySet()
         .removeIf(entry -> {
           Read read = entry.getKey();
-          if ((read.result.isDone() || isOverdue(read)) && gathers.cancel(entry.getValue())) {
+          if ((read.result.isDone() || hasWorkedTooLong(read))
+              && gathers.cancel(entry.getValue())) {
             read.dropParts();
-            read.result.completeExceptionally(Desk.unavailable());
+            read.result.completeExceptionally(
+                desk.cluster() == null ? Desk.unavailable() : tookTooLong());
           }
           return read.result.isDone();
         });
@@ -171,6 +173,23 @@ final class Reads {
       read.versionWanted = 0;
       read.claim.reset();
     }
+  }
+
+  /**
+   * In a live cluster, shards that send nothing are at work: an aggregate answers only at its end.
+   */
+  private boolean hasWorkedTooLong(Read read) {
+    return desk.cluster() == null
+        ? isOverdue(read)
+        : desk.nowMillis() - read.movedAtMillis > WORK_WAIT_MILLIS;
+  }
+
+  private static SqlException tookTooLong() {
+    return new SqlException(
+            SqlState.CANCELED,
+            "the query gave no rows for %d minutes, and was stopped"
+                .formatted(WORK_WAIT_MILLIS / 60_000))
+        .withDetail("Narrow it with WHERE, or make it a materialized view.");
   }
 
   private boolean isOverdue(Read read) {

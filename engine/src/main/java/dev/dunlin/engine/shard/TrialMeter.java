@@ -22,8 +22,10 @@ public final class TrialMeter extends Meter {
   private static final long ALWAYS_BYTES = 16 << 20;
 
   private final MeterHost host = MeterHost.current();
-/** On a session's thread, this one takes turns and stops at a cancel. */
-private final Meter outer = Meter.current();
+
+  /** On a session's thread, this one takes turns and stops at a cancel. */
+  private final Meter outer = Meter.current();
+
   private final int pieceRows;
   private final IdentityHashMap<Object, Integer> rowsByCall = new IdentityHashMap<>(4);
 
@@ -35,6 +37,7 @@ private final Meter outer = Meter.current();
 
   private long valueStartNanos = Long.MAX_VALUE;
   private long madeBytes;
+  private long heldBytes;
 
   public TrialMeter(int rowCount) {
     pieceRows = rowCount;
@@ -48,7 +51,7 @@ private final Meter outer = Meter.current();
   @Override
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {
     outer.checkWithinValue();
-madeBytes += grownBytes;
+    madeBytes += grownBytes;
     if (madeBytes > Math.max(ALWAYS_BYTES, host.viewBytesMax())) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED,
@@ -73,9 +76,25 @@ madeBytes += grownBytes;
   @Override
   public void checkWithinValue() {
     outer.checkWithinValue();
-long nanos = host.cpuNanos();
+    long nanos = host.cpuNanos();
     valueStartNanos = Math.min(valueStartNanos, nanos);
     checkTime(spentNanos + nanos - valueStartNanos > NANOS_MAX);
+  }
+
+  @Override
+  public void copied(long bytes) {
+    charge(bytes);
+  }
+
+  /** A write may hold as much as a query. */
+  @Override
+  public void charge(long bytes) {
+    heldBytes += bytes;
+    if (bytes > 0 && heldBytes > host.statementMemory().statementBytesMax()) {
+      throw new SqlException(
+              SqlState.LIMIT_EXCEEDED, "the write's expressions copy too many long values")
+          .withDetail("Simplify them, or write fewer rows at a time.");
+    }
   }
 
   private static void checkTime(boolean isOver) {

@@ -6,6 +6,7 @@ import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static dev.dunlin.node.postgres.WireClient.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -192,6 +193,25 @@ class RequestsTest {
         assertThat(client.send(message('S')).answers()).isEqualTo("Z:I");
       }
     }
+  }
+
+  @Test
+  void aLoneWriteWithAFlushBeforeItsSyncIsNoTransaction() throws Exception {
+    ByteArrayOutputStream request = new ByteArrayOutputStream();
+    request.write(message('P', "", CREDIT, (short) 0));
+    request.write(message('B', "", "", (short) 0, (short) 0, (short) 0));
+    request.write(message('E', "", 0));
+    request.write(message('H'));
+    request.write(message('S'));
+    try (WireClient one = WireClient.started(CLUSTER.port(0));
+        WireClient two = WireClient.started(CLUSTER.port(1))) {
+      for (int round = 0; round < 10; round++) {
+        one.send(request.toByteArray());
+        two.send(request.toByteArray());
+        assertThat(List.of(one.answers(), two.answers())).containsOnly("1 2 C:UPDATE 1 Z:I");
+      }
+    }
+    assertThat(balances()).containsExactly("100", "100");
   }
 
   @Test

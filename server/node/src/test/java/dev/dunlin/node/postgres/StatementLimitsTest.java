@@ -68,9 +68,9 @@ class StatementLimitsTest {
       run(db, "CREATE TABLE slow (id INT PRIMARY KEY, body TEXT, seen BOOLEAN)");
       run(db, "INSERT INTO slow VALUES (1, '%s')".formatted("ab".repeat(2 << 20)));
       run(db, "CREATE TABLE checked (body TEXT CHECK (%s))".formatted(slow));
-run(db, "SET statement_timeout = '1s'");
-assertThat(stateOf(db, "INSERT INTO checked SELECT body FROM slow")).isIn("57014", "54000");
-run(db, "BEGIN");
+      run(db, "SET statement_timeout = '1s'");
+      assertThat(stateOf(db, "INSERT INTO checked SELECT body FROM slow")).isIn("57014", "54000");
+      run(db, "BEGIN");
       assertThat(stateOf(db, "UPDATE slow SET seen = %s WHERE id = 1".formatted(slow)))
           .isEqualTo("57014");
       run(db, "ROLLBACK");

@@ -268,7 +268,8 @@ class TransactionsTest {
     assertThat(rows(other, "SELECT sum(n) FROM a")).containsExactly("40028");
   }
 
-@Test void aWriteHasNoVersionBeforeItsCommit() throws SQLException {
+  @Test
+  void aWriteHasNoVersionBeforeItsCommit() throws SQLException {
     assertThat(stateOf(db, "BEGIN; DELETE FROM a RETURNING _version")).isEqualTo("0A000");
     assertThat(stateOf(db, "ROLLBACK; BEGIN; DELETE FROM a; SHOW last_version")).isEqualTo("0A000");
   }

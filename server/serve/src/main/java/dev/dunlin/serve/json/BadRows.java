@@ -1,10 +1,10 @@
 package dev.dunlin.serve.json;
 
-import dev.dunlin.serve.room.Turns;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.serve.room.Turns;
 import java.util.function.BiConsumer;
 
 /** Finds the rows that a table cannot hold, for a writer that goes on with the others. */
@@ -27,10 +27,11 @@ public final class BadRows {
       long clockMicros,
       BiConsumer<Integer, SqlException> out) {
     try {
-      var _ = Turns.taking(() -> {
-Violations.checkCells(table, rows, false);
-return rows;
-});
+      var _ =
+          Turns.taking(() -> {
+            Violations.checkCells(table, rows, false);
+            return rows;
+          });
       Violations.checkAge(table, rows, clockMicros);
     } catch (SqlException error) {
       int half = rows.size() / 2;

@@ -225,11 +225,13 @@ final class DeferredWrites {
     Mutation filled =
         NewRows.prepare(
             TextGrowth.limit(mutation), table, Optional.empty(), session.transaction().start());
-    Workspace.Written written = write(table, filled, new WriteId(names.seed, ++names.writeCount), returning);
-return new Database.Saved(0, written.rowCount(), new LongColumn(new long[0]), written.rows());
+    Workspace.Written written =
+        write(table, filled, new WriteId(names.seed, ++names.writeCount), returning);
+    return new Database.Saved(0, written.rowCount(), new LongColumn(new long[0]), written.rows());
   }
 
-  private Workspace.Written write(Relation.Table table, Mutation mutation, WriteId id, boolean returning) {
+  private Workspace.Written write(
+      Relation.Table table, Mutation mutation, WriteId id, boolean returning) {
     boolean isRecent = session.freshRead().isRecent();
     boolean isFresh = session.freshRead().servesRunningStatement();
     // JDBC sends a batch as many small requests. New rows need no fresh read for each, since the

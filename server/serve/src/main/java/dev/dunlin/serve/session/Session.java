@@ -192,7 +192,7 @@ public final class Session implements AutoCloseable {
   boolean isLast(Statement statement) throws IOException {
     return isLast.isPresent()
         ? isLast.get()
-        : statement instanceof Statement.CopyIn || frontend().nextType() == 'S';
+        : statement instanceof Statement.CopyIn || frontend().isSyncNext();
   }
 
   /** Tells the client of an error, unless a statement that was held fails before it. */

@@ -312,7 +312,8 @@ record Writes(Session session, Reads reads) {
       checkMayInsert(table);
     }
     if (session.deferred().isDeferring()) {
-      return SessionMeter.running(session, () -> session.deferred().save(table, mutation, returning));
+      return SessionMeter.running(
+          session, () -> session.deferred().save(table, mutation, returning));
     }
     Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.

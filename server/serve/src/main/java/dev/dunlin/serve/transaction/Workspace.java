@@ -1,12 +1,10 @@
 package dev.dunlin.serve.transaction;
 
-import java.util.ArrayList;
-import java.util.Optional;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.gateway.CheckedWrites;
@@ -20,12 +18,14 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.serve.room.ClientMemory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -35,13 +35,17 @@ import java.util.function.Predicate;
  */
 public final class Workspace implements AutoCloseable {
   private static final int FIRST_STEP_ROWS = 4096;
-private static final int FIRST_STEP_KEYS = 128;
+  private static final int FIRST_STEP_KEYS = 128;
   private static final int STEP_ROWS_MAX = 16_384;
 
-  /** A step makes several copies of its rows, so those may take this part of what may be unsaved. */
+  /**
+   * A step makes several copies of its rows, so those may take this part of what may be unsaved.
+   */
   private static final int STEP_PART = 4;
 
-  /** {@code rows} are those that were written or removed, as users see them, if they were wanted. */
+  /**
+   * {@code rows} are those that were written or removed, as users see them, if they were wanted.
+   */
   public record Written(long rowCount, Batch rows) {}
 
   private final Map<RelationId, Draft> drafts = new LinkedHashMap<>();
@@ -64,10 +68,12 @@ private static final int FIRST_STEP_KEYS = 128;
   }
 
   /**
-   * Runs a write, or throws and changes nothing. Only a load of many rows may leave some, which a repeat of it finds as it wants them. New rows of a table with no key get their ids from
-   * {@code id}.
+   * Runs a write, or throws and changes nothing. Only a load of many rows may leave some, which a
+   * repeat of it finds as it wants them. New rows of a table with no key get their ids from {@code
+   * id}.
    */
-  public Written write(Relation.Table table, Mutation asBound, WriteId id, SavedRows saved, boolean returning) {
+  public Written write(
+      Relation.Table table, Mutation asBound, WriteId id, SavedRows saved, boolean returning) {
     share.grow(0);
     Mutation mutation = CheckedWrites.stored(table, asBound, id);
     Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table, memory));
@@ -86,17 +92,21 @@ private static final int FIRST_STEP_KEYS = 128;
     }
   }
 
-  private Written writeInSteps(Draft draft, Relation.Table table, Mutation mutation, SavedRows saved, boolean returning) {
+  private Written writeInSteps(
+      Draft draft, Relation.Table table, Mutation mutation, SavedRows saved, boolean returning) {
     Batch all = mutation.rows();
     long stepBytesMax = memory.transactionBytesMax() / STEP_PART;
     List<Batch> returned = new ArrayList<>(List.of(Batch.empty(table.types())));
     long rowCount = 0;
     // Keys alone do not tell how wide their rows are.
-int stepRows = mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete ? FIRST_STEP_KEYS : FIRST_STEP_ROWS;
+    int stepRows =
+        mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete
+            ? FIRST_STEP_KEYS
+            : FIRST_STEP_ROWS;
     try (ClientMemory.Share result = memory.open("this result")) {
       for (int from = 0; from < all.size(); ) {
         Batch most = all.slice(from, Math.min(all.size(), from + stepRows));
-int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
+        int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
         Mutation step = mutation.withRows(all.slice(from, to));
         Optional<Batch> before = entriesBefore(draft, table, step, saved, stepBytesMax);
         if (before.isEmpty()) {
@@ -122,7 +132,8 @@ int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
   }
 
   /** What the keys of a step hold, as {@link Entries}. Empty if that is too much for one step. */
-  private Optional<Batch> entriesBefore(Draft draft, Relation.Table table, Mutation step, SavedRows saved, long bytesMax) {
+  private Optional<Batch> entriesBefore(
+      Draft draft, Relation.Table table, Mutation step, SavedRows saved, long bytesMax) {
     boolean hasNewIds = table.key().isEmpty() && step instanceof Mutation.Put;
     // Joined values follow the columns, and must not be taken for one that has been added since.
     Batch rows = AddedColumns.first(step.rows(), RowIds.stored(table).fields().size());
@@ -132,7 +143,8 @@ int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
     try {
       found = saved.withKeysOf(Entries.missing(keys, own), draft.table());
     } catch (SqlException error) {
-      if (keys.size() > 1 && List.of(SqlState.LIMIT_EXCEEDED, SqlState.OUT_OF_MEMORY).contains(error.state())) {
+      if (keys.size() > 1
+          && List.of(SqlState.LIMIT_EXCEEDED, SqlState.OUT_OF_MEMORY).contains(error.state())) {
         return Optional.empty();
       }
       throw error;
@@ -144,7 +156,8 @@ int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
 
   /** Returns the rows that it wrote or removed, as users see them. */
   private Batch apply(Draft draft, Mutation step, Batch before) {
-    DryRun.Result result = DryRun.of(draft.table(), Entries.toChange(before).puts(), step, database.clockMicros());
+    DryRun.Result result =
+        DryRun.of(draft.table(), Entries.toChange(before).puts(), step, database.clockMicros());
     Batch changes = draft.put(entriesAfter(before, result.puts(), draft.stored()));
     if (keepsUndo) {
       undoLog.add(draft, changes);
@@ -154,7 +167,7 @@ int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
     return RowIds.hide(AddedColumns.first(touched, step.width()), draft.stored());
   }
 
-/** A key goes on expecting the row that was read when it was first changed. */
+  /** A key goes on expecting the row that was read when it was first changed. */
   private static Batch entriesAfter(Batch before, Batch puts, Relation.Table stored) {
     KnownRows known = new KnownRows(Entries.key(stored), before);
     Batch asNew = Entries.ofNew(puts);
@@ -167,9 +180,7 @@ int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
             Entries.of(CompareAndSet.of(again, earlier.expectations(), earlier.read()))));
   }
 
-  
-
-private void spill() {
+  private void spill() {
     if (drafts.values().stream().mapToLong(Draft::unsavedBytes).sum()
         > memory.transactionBytesMax()) {
       Collections.max(drafts.values(), Comparator.comparingLong(Draft::unsavedBytes)).spill();

@@ -44,10 +44,21 @@ public final class Frontend implements AutoCloseable {
     return message;
   }
 
-  /** Waits for the next message, and leaves it to be read. */
-  public char nextType() throws IOException {
-    ahead.addFirst(following());
-    return ahead.getFirst().type();
+  /**
+   * Whether a Sync is next, or is known to follow the Flush that is. It waits for one message only,
+   * since a client may wait for its answer after a Flush. All are left to be read.
+   */
+  public boolean isSyncNext() throws IOException {
+    Message next = following();
+    try {
+      if (next.type() == 'H' && arrivedBytes() > takenBytes) {
+        ahead.addFirst(following());
+        return ahead.getFirst().type() == 'S';
+      }
+      return next.type() == 'S';
+    } finally {
+      ahead.addFirst(next);
+    }
   }
 
   /** The length of all the messages that {@link #next} has given. */

@@ -70,7 +70,7 @@ public final class RowSearch {
   public Expr condition() {
     List<Expr> checked = new ArrayList<>();
     List<Expr> guards = new ArrayList<>();
-    guards.add(areAsRead(columns.stream().filter(symbols::isReadBySubquery).toList()));
+    guards.add(unchanged(columns.stream().filter(symbols::isReadBySubquery).toList()));
     for (Expr part : where) {
       if (scan.covers(part) || Symbols.in(part).stream().anyMatch(this::mayChange)) {
         checked.add(
@@ -78,10 +78,7 @@ public final class RowSearch {
                 leaf -> symbols.hasSubquery(leaf) ? unlessFailed(leaf, part, guards) : leaf));
       }
     }
-    guards.removeIf(Ops.TRUE::equals);
-    if (!guards.isEmpty()) {
-      checked.add(Calls.apply(Ops.UNCHANGED, Ops.and(guards)));
-    }
+    guards.stream().filter(guard -> !guard.equals(Ops.TRUE)).forEach(checked::add);
     return Ops.and(checked.stream().map(this::lower).toList());
   }
 
@@ -95,17 +92,20 @@ public final class RowSearch {
     }
     Expr fails = new Expr.Call(Ops.IS_ERROR, List.of(subquery), Type.BOOLEAN);
     guards.add(
-        Calls.apply(Ops.OR, Calls.apply(Ops.NOT, argument(fails)), areAsRead(Symbols.in(part))));
+        Calls.apply(Ops.OR, Calls.apply(Ops.NOT, argument(fails)), unchanged(Symbols.in(part))));
     return argument(
         Calls.apply(Ops.CASE, fails, new Expr.Literal(subquery.type(), null), subquery));
   }
 
-  private Expr areAsRead(Collection<Expr> read) {
-    return Ops.and(
-        read.stream()
-            .filter(this::mayChange)
-            .map(column -> Calls.apply(Ops.NOT_DISTINCT, column, argument(column)))
-            .toList());
+  /** True, or an error unless these columns are as they were read. */
+  private Expr unchanged(Collection<Expr> read) {
+    Expr same =
+        Ops.and(
+            read.stream()
+                .filter(this::mayChange)
+                .map(column -> Calls.apply(Ops.NOT_DISTINCT, column, argument(column)))
+                .toList());
+    return same.equals(Ops.TRUE) ? same : Calls.apply(Ops.UNCHANGED, same);
   }
 
   /** A symbol for what this was in the read. */
