@@ -37,7 +37,35 @@ So an earlier try has been committed, with its answers, or never will be.
 A commit that is too large for an epoch could not be finished by running its statements again: `INSERT ... SELECT` then reads what the first try has half moved. Comparing a hash of the rows would only have let such a repeat fail clearly.
 So the later parts are stored under names of their own before the first is saved. The store of outcomes is swept by counts of rows, so long outcomes are now cut into rows of 4 KiB.
 
+## What the first form got wrong
+
+| mistake | see |
+|---|---|
+| It dropped all claims of keys, though a commit in parts needs some | [a small write splits a large commit](bugs/small-write-splits-a-large-commit.md) |
+| It prepared a shard's pieces one by one, against a fixed time | [a large commit never ends](bugs/large-commit-never-ends-on-a-slow-disk.md) |
+| It left a transaction's definitions to a second step | [rows that move to a new table](bugs/rows-moved-to-a-new-table-are-lost.md) |
+
+## Costs
+
+One client on three nodes that share four cores, on a machine with a load of over 100. Each figure is the median of one run, and the builds took turns. So only the large differences mean anything.
+
+| | 89464723 | 6b4049dd |
+|---|---|---|
+| `INSERT` of one row | 14, 19 ms | 17, 14 ms |
+| `UPDATE` of one row, which now has a trial | 14, 15 ms | 22, 19 ms |
+| `INSERT` of 100 rows | 19, 16 ms | 26, 23 ms |
+| `COMMIT` of two tables | 32, 31 ms | 18, 19 ms |
+| `COPY` of 200,000 rows | 467, 687 ms | 873, 525 ms |
+
+Writes of several rows that share a key now take an epoch each. A tester's 24 clients, each sending five overlapping rows at a time, made 585 to 963 batches in 8 s, where they had made 1,712 to 5,739.
+While an attempt holds an epoch open, writes to shards that have closed it wait too. The Java client's puts take no step more, unless their table has far wider rows or held keys. Their rate was not measured.
+
+## What is left
+
+A write over the size is still saved in several versions, and a fault can stop it between them. Only a large commit holds its keys, so a race can split a large statement too.
+Closing that takes rows that are staged over many epochs, with stored locks.
+
 ## Tests
 
 `Bank` in the simulator sends racing commits across two tables, statements of two rows and plain updates, under every fault. Every version that is read must total zero, and the final balances must be those of the acknowledged transfers.
-A third of the usual writers' writes take this path too. `CommitTest` and `LargeWritesTest` cover SQL.
+With the shards naming no rivals, five of six seeds failed. A third of the usual writers' writes take this path too. `CommitTest` and `LargeWritesTest` cover SQL.
