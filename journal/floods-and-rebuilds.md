@@ -23,3 +23,8 @@ some joins, in some epochs, for some views. [Builds](../docs/builds.md#floods) h
 
 Two equal joins can now both take readers. A planner that is read from a recap offers the newest, so the live one has to offer the older again when that goes.
 Otherwise nodes would number operators differently.
+
+## Checks
+
+`CutAudit` compares what each copy of a shard has stored between two cuts. In 12 seeds of `KeptRowsTest` it found 0 to 52 stores in two copies, and none differed. Most operators there
+halt at some time, and those are left out. Eight ordinary seeds passed it too. It is not part of every seed, and has not been tried on the code that stored rows in place.

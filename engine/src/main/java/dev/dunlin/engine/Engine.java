@@ -132,7 +132,8 @@ public final class Engine {
             workerTimes.workers().stream()
                 .map(thread -> new WorkerThread(thread, environment.helpers()))
                 .toList(),
-            environment.memory());
+            environment.memory(),
+            environment.observer());
     shadows = new Shadows(environment, residents, new FromShadows());
     headroom = new Headroom(environment, residents);
   }

@@ -4,8 +4,10 @@ import dev.dunlin.checkpoint.Room;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.Offload;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.core.disk.Scratch;
+import dev.dunlin.segment.StateTree;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -82,5 +84,8 @@ public record Environment(
 
     /** The node has been drained or removed, and should stop. Called on the hub. */
     void removed();
+
+    /** What an owned shard or a shadow has stored between two cuts. Called on the hub. */
+    default void cut(ShardId shard, StateTree.Checkpoint delta) {}
   }
 }

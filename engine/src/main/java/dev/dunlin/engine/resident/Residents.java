@@ -8,6 +8,7 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.Format4Stages;
+import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Message;
@@ -65,6 +66,7 @@ public final class Residents {
   private final Loop hub;
   private final List<WorkerThread> threads;
   private final Memory memory;
+  private final Environment.Observer observer;
   private final CacheBudget cacheBudget;
   private final Loader loader;
   private final WarmReplicas warm;
@@ -85,7 +87,9 @@ public final class Residents {
       Archive archive,
       Loop hub,
       List<WorkerThread> threads,
-      Memory memory) {
+      Memory memory,
+      Environment.Observer observer) {
+    this.observer = observer;
     cacheBudget = new CacheBudget(memory::cacheBytes);
     this.memory = memory;
     this.ledger = ledger;
@@ -493,6 +497,7 @@ public final class Residents {
     @Override
     public void cut(ShardId shard, StateTree.Checkpoint checkpoint) {
       resident(shard).cut(checkpoint);
+      observer.cut(shard, checkpoint);
       if (listener != null) {
         listener.queueTurn();
       }

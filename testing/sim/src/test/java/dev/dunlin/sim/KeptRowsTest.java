@@ -9,6 +9,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sim.check.CutAudit;
 import dev.dunlin.sim.check.TinyLimits;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
@@ -41,6 +42,8 @@ class KeptRowsTest {
               "totals",
               "SELECT cur, sum(amount * rate) AS usd" + JOINED + " GROUP BY 1"));
 
+  private final CutAudit audit = new CutAudit();
+
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 8));
   }
@@ -49,6 +52,7 @@ class KeptRowsTest {
   void aBulkLoadWhileShardsSplitLeavesEveryRowInEveryView() {
     Payments shop = new Payments(Settings.DEFAULT, 1L << 30);
     Cluster cluster = shop.console.cluster;
+    cluster.watchCuts(audit::add);
     List<String> views = IntStream.range(0, 16).mapToObj(view -> "v" + view).toList();
     for (int view = 0; view < views.size(); view++) {
       shop.view(views.get(view), "SELECT id, amount FROM pay WHERE amount > " + -view);
@@ -68,6 +72,7 @@ class KeptRowsTest {
     for (String view : views) {
       assertThat(shop.count("SELECT id FROM " + view)).as(view).isEqualTo(rows);
     }
+    audit.compare();
   }
 
   @ParameterizedTest
@@ -77,6 +82,7 @@ class KeptRowsTest {
     Payments shop =
         new Payments(Settings.DEFAULT.withBuilds(new BuildSettings(50, 1, 200, 100)), 1L << 30);
     Cluster cluster = shop.console.cluster;
+    cluster.watchCuts(audit::add);
     shop.write("INSERT INTO fx VALUES (1, 1, 'one')");
     List.of("kept", "keyless", "converted", "above", "grouped", "totals")
         .forEach(view -> shop.view(view, VIEWS.get(view)));
@@ -110,6 +116,7 @@ class KeptRowsTest {
     }
     shop.console.awaitUntil(cluster::isHealthy);
     compare(shop, replicas);
+    audit.compare();
     assertThat(shop.find("converted").queryVersion()).isGreaterThan(1);
   }
 

@@ -3,11 +3,13 @@ package dev.dunlin.sim.world;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.segment.StateTree;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -46,6 +49,8 @@ public final class Cluster {
   private Consumer<Machine> watcher = _ -> {};
 
   /** Founds a cluster. Its nodes start one by one. */
+  BiConsumer<ShardId, StateTree.Checkpoint> cutWatcher = (_, _) -> {};
+
   public Cluster(Scheduler scheduler, Layout layout, SplittableRandom random) {
     this.scheduler = scheduler;
     this.layout = layout;
@@ -105,6 +110,11 @@ public final class Cluster {
 
   public Machine machine(Roster roster, NodeId node) {
     return machine(roster.member(node).orElseThrow().address());
+  }
+
+  /** {@code each} hears what any copy of a shard has stored between two cuts. */
+  public void watchCuts(BiConsumer<ShardId, StateTree.Checkpoint> each) {
+    cutWatcher = each;
   }
 
   /** {@code each} hears of the machines that there are, and of those to come. */

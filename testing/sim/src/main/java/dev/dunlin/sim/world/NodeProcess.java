@@ -16,6 +16,7 @@ import dev.dunlin.log.UnusableLogException;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -425,6 +426,11 @@ public final class NodeProcess {
             .filter(shard -> line.startsWith(Engine.reopens(shard)))
             .forEach(damagedShards::add);
       }
+    }
+
+    @Override
+    public void cut(ShardId shard, StateTree.Checkpoint delta) {
+      cluster.cutWatcher.accept(shard, delta);
     }
 
     @Override
