@@ -6,10 +6,12 @@
 
 **Cause.** `Entrance` founded as soon as all listed nodes were blank. The live cluster called them, but a node with no identity turned those calls away.
 
-**Fix.** A blank node that is called by a member of some cluster joins that cluster, and answers no founder from then on. The first founder waits 1.2 s once all are there, and then asks them all again.
+**Fix.** A blank founder that is called by a member of some cluster answers no other founder from then on. It joins that cluster if most of its list are members of it, and otherwise waits and says why. The first founder waits 1.2 s once all are there, and then asks them all again.
 A cluster calls its absent members every second.
 
-**Test.** `StartingTest.emptyFoundersJoinTheClusterThatCallsOneOfThem`.
+**Wrong guess.** At first any called node joined. An independent tester (a model) founded a new cluster with one address of another's dead member, and all three founders joined that other cluster.
+
+**Tests.** `StartingTest`: `emptyFoundersJoinTheClusterThatCallsOneOfThem` and `newFoundersAtADeadMembersAddressWaitUntilItIsRemoved`.
 
 **Cost.** A founding takes 1.2 s longer.
 

@@ -114,6 +114,11 @@ final class Doorway implements AutoCloseable {
     return Optional.ofNullable(memberCalling);
   }
 
+  /** The caller does not count this node as a member after all. */
+  void forgetCall() {
+    memberCalling = null;
+  }
+
   void introduceAs(Supplier<Answer> answer) {
     introduction = answer;
   }
@@ -243,7 +248,7 @@ final class Doorway implements AutoCloseable {
       }
       Services ready = services;
       if (memberCalling != null && introduction.get() instanceof Answer.Founder) {
-        // It has a cluster to join, and must not help to found another.
+        // A cluster has a member at this address, so it must not help to found another.
         answered = true;
         context.close();
         return;

@@ -92,12 +92,7 @@ final class Entrance {
     while (true) {
       missing.clear();
       heard.put(options.advertise(), own);
-      List<Address> due =
-          Stream.concat(
-                  doorway.memberCalling().stream(),
-                  toAsk().stream().filter(address -> !heard.containsKey(address)))
-              .distinct()
-              .toList();
+      List<Address> due = toAsk().stream().filter(address -> !heard.containsKey(address)).toList();
       List<FutureTask<Answer>> answers =
           due.stream()
               .map(address -> new FutureTask<>(() -> Inquiry.ask(address, question, tls, loop)))
@@ -125,6 +120,15 @@ final class Entrance {
           missing.put(address, Objects.requireNonNullElse(e.getMessage(), "no answer"));
         }
       }
+      Optional<Address> caller = doorway.memberCalling().filter(_ -> isFounder);
+      Optional<Roster> claimant = Optional.empty();
+      if (caller.isPresent()) {
+        claimant = rosterOf(caller.get(), tls, doorway);
+        if (claimant.filter(this::hasMostFounders).isPresent()) {
+          seeds = Stream.concat(caller.stream(), seeds.stream()).toList();
+          return identityIn(claimant.get());
+        }
+      }
       if (isFounder) {
         // One that is not in its own list only waits to join, as this node may.
         heard
@@ -150,8 +154,12 @@ final class Entrance {
         lastNotice = System.nanoTime();
         LOG.log(
             Level.INFO,
-            "waiting for one node of --join to have a cluster%s. No answer from: %s"
-                .formatted(isFounder ? ", or for all to be started and found one" : "", missing));
+            claimant.isPresent()
+                ? "waiting: the cluster of %s has a member at this address. To be that member, name a live one in --join. To found a new cluster here, `remove-node` it from that one first"
+                    .formatted(caller.orElseThrow())
+                : "waiting for one node of --join to have a cluster%s. No answer from: %s"
+                    .formatted(
+                        isFounder ? ", or for all to be started and found one" : "", missing));
       }
       // Asking everyone again each time would swamp a founding.
       heard.remove(informant());
@@ -159,6 +167,32 @@ final class Entrance {
       Thread.sleep(
           PAUSE.multipliedBy(Math.min(PAUSES_MAX, Math.ceilDiv(listed.size(), ALL_ASK_ALL_MAX))));
     }
+  }
+
+  /** The roster of a node that has called, if it answers and has a member at this address. */
+  private Optional<Roster> rosterOf(Address caller, Optional<Tls> tls, Doorway doorway)
+      throws InterruptedException {
+    String address = options.advertise().toString();
+    try {
+      if (Inquiry.ask(caller, new Greeting.Question(address), tls, doorway.loop())
+              instanceof Answer.Founded(Roster roster)
+          && roster.memberAt(address).isPresent()) {
+        return Optional.of(roster);
+      }
+      doorway.forgetCall();
+    } catch (IOException e) {
+      LOG.log(Level.DEBUG, "no answer from a member that has called", e);
+    }
+    return Optional.empty();
+  }
+
+  /** Otherwise these may be the founders of another cluster, at an address that is still in use. */
+  private boolean hasMostFounders(Roster roster) {
+    return 2
+            * listed.stream()
+                .filter(founder -> roster.memberAt(founder.toString()).isPresent())
+                .count()
+        > listed.size();
   }
 
   private List<Address> toAsk() {

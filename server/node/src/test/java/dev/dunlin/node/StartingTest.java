@@ -3,8 +3,10 @@ package dev.dunlin.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.membership.Membership;
 import dev.dunlin.overlay.Member;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -84,6 +87,39 @@ class StartingTest {
         }
         assertThat(founder.database().status().roster().cluster()).isEqualTo(cluster);
       }
+    } finally {
+      nodes.forEach(RunningNode::close);
+    }
+  }
+
+  @Test
+  void newFoundersAtADeadMembersAddressWaitUntilItIsRemoved() throws Exception {
+    List<Address> all = Address.freeLoopbackRange(6);
+    List<Address> founders = all.subList(3, 6);
+    List<RunningNode> nodes =
+        new ArrayList<>(startTogether("old", all.subList(0, 4), all.subList(0, 4)));
+    try {
+      Database old = nodes.getFirst().database();
+      while (!old.status().ready()) {
+        Thread.sleep(5);
+      }
+      NodeId dead = old.status().roster().memberAt(all.get(3).toString()).orElseThrow().id();
+      nodes.getLast().close();
+
+      CompletableFuture<List<RunningNode>> started =
+          CompletableFuture.supplyAsync(() -> startTogether("new", founders, founders));
+      Thread.sleep(3 * Membership.LISTEN_MILLIS);
+      while (old.status().roster().member(dead).isPresent() && !started.isDone()) {
+        old.remove(dead, false);
+        Thread.sleep(50);
+      }
+      nodes.addAll(started.get());
+      Database founded = nodes.getLast().database();
+      while (founded.status().roster().number() == 0) {
+        Thread.sleep(5);
+      }
+      assertThat(founded.status().roster().cluster()).isNotEqualTo(old.status().roster().cluster());
+      assertThat(old.status().roster().members()).hasSize(3);
     } finally {
       nodes.forEach(RunningNode::close);
     }
