@@ -8,6 +8,6 @@ Found by an independent tester (a model) of the first fixes to the upgrade.
 
 **Fix.** On a cluster that comes straight from format 4, `Format4Stages` has the planner place those views as that format did. Operators' stores are not converted.
 
-**Test.** `UpgradesTest`, with the fixture `format-4-in-steps`.
+**Test.** `UpgradesTest`, with the fixture `format-4-in-steps`. Its first two forms passed without the fix, since an earlier view had made the family that its aggregates took.
 
 **Cost and what else was tried.** The first fix took the old operators' state to be the only thing at stake, and only halted them. A cluster that 89464723 has already opened keeps that release's numbering, since its later records rest on it. If that upgrade swapped its tables, only a copy from before it can be opened rightly.

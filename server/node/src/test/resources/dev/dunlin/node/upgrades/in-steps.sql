@@ -16,9 +16,9 @@ CREATE MATERIALIZED VIEW shape_3_2 AS SELECT card, merchant::text, max(amount) A
 CREATE MATERIALIZED VIEW shape_4_0 AS SELECT merchant::text, card::text, count(*) AS n FROM claims WHERE id > 12 GROUP BY merchant::text, card::text
 CREATE MATERIALIZED VIEW shape_4_1 AS SELECT merchant::text, card::text, sum(amount) AS n FROM claims WHERE id > 13 GROUP BY merchant::text, card::text
 CREATE MATERIALIZED VIEW shape_4_2 AS SELECT merchant::text, card::text, max(amount) AS n FROM claims WHERE id > 14 GROUP BY merchant::text, card::text
-CREATE MATERIALIZED VIEW claimed AS SELECT merchant, count(*), sum(amount) FROM claims GROUP BY merchant
-CREATE MATERIALIZED VIEW sold AS SELECT merchant, count(*) FROM sales GROUP BY merchant
-CREATE MATERIALIZED VIEW spend AS SELECT merchant, sum(amount) FROM sales GROUP BY merchant
+CREATE MATERIALIZED VIEW claimed AS SELECT merchant, id % 2 AS a, id % 3 AS b, id % 5 AS c, count(*), sum(amount) FROM claims GROUP BY 1, 2, 3, 4
+CREATE MATERIALIZED VIEW sold AS SELECT merchant, id % 2 AS a, id % 3 AS b, id % 5 AS c, count(*) FROM sales GROUP BY 1, 2, 3, 4
+CREATE MATERIALIZED VIEW spend AS SELECT merchant, id % 2 AS a, id % 3 AS b, id % 5 AS c, sum(amount) FROM sales GROUP BY 1, 2, 3, 4
 CREATE TABLE logins (id INT PRIMARY KEY, card INT)
 INSERT INTO logins SELECT i, i % 3 FROM generate_series(1, 40) i
 CREATE MATERIALIZED VIEW per_card AS SELECT card, count(*) AS n FROM logins GROUP BY card
