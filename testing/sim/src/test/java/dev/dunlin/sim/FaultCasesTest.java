@@ -208,7 +208,7 @@ class FaultCasesTest {
       List<Member> awaited = stage.cluster.rosters().newest().awaited();
       assertThat(awaited).extracting(Member::address).containsExactly(group.getFirst().address());
       stage.cluster.retire(group.getFirst(), Cluster.Ending.POWER_OFF);
-      remove(stage, awaited.getFirst().id());
+      remove(stage, awaited.getFirst().id(), true);
     });
   }
 
@@ -254,7 +254,7 @@ class FaultCasesTest {
           stage.awaitServiceWithout(gone);
           assertThat(stage.scheduler.runUntil(stage.cluster.rosters()::isWhole, 60 * SECOND))
               .isTrue();
-          remove(stage, id);
+          remove(stage, id, false);
           destroyFirstToReport(stage, id);
         });
   }
@@ -306,8 +306,8 @@ class FaultCasesTest {
         });
   }
 
-  private static void remove(Stage stage, NodeId node) {
-    stage.cluster.processes().forEach(process -> process.database().remove(node, false));
+  private static void remove(Stage stage, NodeId node, boolean force) {
+    stage.cluster.processes().forEach(process -> process.database().remove(node, force));
   }
 
   /** What it has sent is lost with it, and a node that has left is switched off. */
@@ -332,7 +332,7 @@ class FaultCasesTest {
             stage.scheduler.runUntil(
                 () -> !rosters.newest().member(id).orElseThrow().isUp(), 10 * SECOND))
         .isTrue();
-    remove(stage, id);
+    remove(stage, id, false);
     stage.awaitServiceWithout(first.machine());
     stage.cluster.network().free(split);
   }
