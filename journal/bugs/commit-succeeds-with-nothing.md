@@ -8,6 +8,6 @@
 
 **Fix.** A name that a build has taken gives `42P07`, before any row is saved. A `COMMIT` is never run again.
 
-**Tests.** `TransactionalDefinitionsTest.aCommitFailsIfABuildHasTakenItsName`.
+**Tests.** `BuildsTest.aBuildShowsItsProgressAndIsCanceledInThreeWays`.
 
 **Cost.** None.

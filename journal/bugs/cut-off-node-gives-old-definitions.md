@@ -6,7 +6,7 @@
 
 **Cause.** None of these asks another node, and only three kinds of error were confirmed.
 
-**Fix.** Each first has the catalog confirmed by every shard's owner: system tables but for nodes and shards, statements that name a relation and ask no shard, subscriptions, and any error of binding that used the catalog. So does each `FETCH` and each `latest` or stale read, except by `admin`, whom no revoke can reach.
+**Fix.** Each first has the catalog confirmed by every shard's owner: system tables but for nodes and shards, statements that name a relation and ask no shard, subscriptions, any error of binding that used the catalog, and a `POST` with bad rows. So does each `FETCH` and each `latest` or stale read, except by `admin`, whom no revoke can reach.
 
 **Tests.** `CutOffNodeTest`.
 

@@ -49,6 +49,7 @@ public final class Merge implements RunStream {
   private final List<byte[]> output = new ArrayList<>();
   private long @Nullable [] stores;
   private int storesDone;
+  private boolean joinsWideRows;
   private @Nullable StoreMerge current;
 
   private final class StoreMerge {
@@ -108,6 +109,7 @@ public final class Merge implements RunStream {
       long rowCount = sources.rowCount();
       long blockCount = Math.max(rowCount / settings.blockRows(), length / settings.blockBytes());
       return sources.layout().sumCount() == 0
+          && !(joinsWideRows && length > rowCount * settings.blockBytes())
           && runs.size() <= MergePolicy.RUNS_OF_A_STORE_MAX
           && blockCount >= (long) APART_BLOCKS_MIN * runs.size()
           && visitCost * LIFE_FACTOR < rowCount
@@ -226,6 +228,15 @@ public final class Merge implements RunStream {
     for (Segment input : inputs) {
       buffered.add(input.withBytes(new ReadAhead(input)));
     }
+  }
+
+  /**
+   * Keeps no runs apart whose rows are each longer than a block. A step of a scan holds a block of
+   * every run, so with dozens of those it would hold dozens of such rows.
+   */
+  Merge joiningWideRows() {
+    joinsWideRows = true;
+    return this;
   }
 
   @Override

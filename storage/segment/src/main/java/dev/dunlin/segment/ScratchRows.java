@@ -88,7 +88,8 @@ public final class ScratchRows implements AutoCloseable {
       if (choice == null) {
         return;
       }
-      Merge merge = new Merge(manifest(cut), choice, _ -> true, _ -> true, SETTINGS);
+      Merge merge =
+          new Merge(manifest(cut), choice, _ -> true, _ -> true, SETTINGS).joiningWideRows();
       Writer writer = new Writer();
       while (!merge.isDone()) {
         if (!writer.write(merge.advance())) {

@@ -7,6 +7,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.disk.MemoryScratch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,25 @@ class ScratchRowsTest {
                 });
         assertThat(found).isEqualTo(expected);
       }
+    }
+  }
+
+  @Test
+  void aStepOfAScanTakesFewWideRows() {
+    List<Type> types = List.of(Type.BIGINT, Type.TEXT);
+    try (ScratchRows rows =
+        new ScratchRows(Layout.keyed(List.of(0)), new MemoryScratch(() -> false), 1 << 20)) {
+      for (long key = 0; key < 150; key++) {
+        rows.add(
+            new BatchBuilder(types, 1).add(1, key, "%08d".formatted(key).repeat(100_000)).build());
+        if (key % 5 == 4) {
+          rows.spill();
+        }
+      }
+      List<Integer> sizes = new ArrayList<>();
+      rows.latest().scan(Arc.WHOLE, some -> sizes.add(some.size()));
+      assertThat(sizes.stream().mapToInt(Integer::intValue).sum()).isEqualTo(150);
+      assertThat(sizes).allMatch(size -> size <= 12);
     }
   }
 }

@@ -61,6 +61,8 @@ class BuildsTest {
       assertThat(rows(author, STATE)).isEmpty();
 
       CompletableFuture<ServerErrorMessage> second = startBuild(create, other);
+      // A transaction cannot take the name of a build, and its COMMIT must say so.
+      assertThat(stateOf(other, "BEGIN; CREATE TABLE n AS SELECT 1; COMMIT")).isEqualTo("42P07");
       run(other, "DROP MATERIALIZED VIEW n");
       assertThat(second.get().getSQLState()).isEqualTo("57014");
 

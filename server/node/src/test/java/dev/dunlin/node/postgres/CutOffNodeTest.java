@@ -5,6 +5,10 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A node that cannot reach the others gives no answer that a newer definition could change. */
 @Timeout(120)
@@ -56,6 +61,23 @@ class CutOffNodeTest {
               }
             });
       }
+      asking.put(
+          "a row with an unknown column",
+          () -> {
+            HttpRequest post =
+                HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + CLUSTER.port(0) + "/v1/tables/t/rows"))
+                    .header("Content-Type", "application/x-ndjson")
+                    .POST(HttpRequest.BodyPublishers.ofString("{\"id\": 1, \"added\": 2}"))
+                    .build();
+            try (HttpClient http = HttpClient.newHttpClient()) {
+              return JsonMapper.shared()
+                  .readTree(http.send(post, HttpResponse.BodyHandlers.ofString()).body())
+                  .at("/error/code")
+                  .asString();
+            }
+          });
+
       CLUSTER.nodes().stop(1);
       CLUSTER.nodes().stop(2);
       Map<String, Future<String>> answers = new LinkedHashMap<>();

@@ -152,28 +152,6 @@ class TransactionalDefinitionsTest {
   }
 
   @Test
-  void aCommitFailsIfABuildHasTakenItsName() throws Exception {
-    run(db, "BEGIN; CREATE TABLE c AS SELECT 1 AS id");
-    Relation b = CLUSTER.catalog().find("b").orElseThrow();
-    Relation view =
-        new Relation.View(
-            Relation.UNASSIGNED,
-            "c",
-            b.fields(),
-            Optional.empty(),
-            Relation.View.Text.NONE,
-            b.scan());
-    CompletableFuture<Database.Defined> built =
-        CLUSTER.nodes().database(0).define(new Definition.Create(view, false));
-    while (CLUSTER.nodes().database(0).viewStates().isEmpty() && !built.isDone()) {
-      Thread.onSpinWait();
-    }
-    assertThat(stateOf(db, "COMMIT")).isEqualTo("42P07");
-    built.join();
-    run(db, "DROP MATERIALIZED VIEW c");
-  }
-
-  @Test
   void aViewIsReplacedAfterItsTableIsDropped() throws SQLException {
     run(db, "SET statement_timeout = '30s'");
     run(db, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a");

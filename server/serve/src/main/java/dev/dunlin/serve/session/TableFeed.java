@@ -2,9 +2,11 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.copy.NamedRows;
 import dev.dunlin.serve.copy.PartialRule;
@@ -57,6 +59,9 @@ public final class TableFeed {
         || !session.principal().permissions().holds(Privilege.DELETE, table)) {
       session.principal().checkMayPut(table, loaded.rows());
     }
+    if (!loaded.refusals().isEmpty()) {
+      confirmColumns();
+    }
     Writes writes = new Writes(session, new Reads(session));
     if (given.isPresent()) {
       loaded = new NamedWrite(writes, given.get(), request, table).asAtFirst(loaded);
@@ -78,5 +83,16 @@ public final class TableFeed {
     }
     long lines = refusals.stream().mapToLong(RowLoader.Refusal::line).reduce(0, Hashing::combine);
     return new WriteId(Long.toHexString(lines) + "/" + id.producer(), id.sequence());
+  }
+
+  /** A node that is cut off would call a row bad for naming a column that it has not heard of. */
+  private void confirmColumns() {
+    Relation now =
+        Catalogs.confirmed(session.database()).find(table.id()).orElseThrow(Violations::dropped);
+    if (now.fields().size() != table.fields().size()) {
+      throw new SqlException(
+              SqlState.UNAVAILABLE, "the table has gained a column, and no row was saved")
+          .withDetail("Send them again.");
+    }
   }
 }
