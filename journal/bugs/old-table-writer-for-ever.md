@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the write path.
 
 **Test.** `JavaClientTest.aWriterFromBeforeANewColumnLeavesItsValuesAlone`.
 
-**Cost and what else was tried.** None. The same script shows that a row which breaks a `CHECK` fails the rows gathered with it, and that is still so: they share one future, and later writes of their keys may have gone ahead of a second try.
+**Cost and what else was tried.** The first fix passed the turn and added the row in two steps, and a new tester (a model) got keys out of order by that. They now share one lock: see `anOldAndANewWriterKeepTheOrderOfEachThreadsCalls`. The same script shows that a row which breaks a `CHECK` fails the rows gathered with it, and that is still so: they share one future, and later writes of their keys may have gone ahead of a second try.

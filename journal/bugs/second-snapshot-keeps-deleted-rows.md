@@ -6,8 +6,8 @@ Found by an independent tester (a model) of the drivers and connectors.
 
 **Cause.** A snapshot's reads were plain upserts.
 
-**Fix.** A snapshot that begins while the table has rows stalls the source. It goes on once the table is empty, or by `start_offsets`.
+**Fix.** A snapshot that begins after the source's start stalls it. It goes on by `start_offsets`.
 
-**Test.** `DebeziumTest.anotherSnapshotWaitsUntilTheTableIsEmpty`.
+**Test.** `DebeziumTest.anotherSnapshotStallsTheSource`.
 
-**Cost and what else was tried.** An operator is needed, also for a blocking snapshot that was asked for, and for a second source whose first snapshot is not at its start. Emptying the table unasked would be wrong for a snapshot with a filter. A snapshot of one row has no mark, and is missed if the reader starts just before it.
+**Cost and what else was tried.** An operator is needed, also for a blocking snapshot that was asked for, and for a second source whose first snapshot is not at its start. Emptying the table unasked would be wrong for a snapshot with a filter. The first fix always advised emptying the table. A new tester (a model) lost rows by that with several partitions, and with a revision column, so those cases now get other advice. It also went on by itself once the table was empty, and after a crash asked for that again, when the shards had already passed the rows. Only the logged `ALTER` now lets it go on. It also forgot at each retry what had come before a snapshot with no mark, as one of a single row is. Such a snapshot is still missed if another node takes the source over just before it. `anotherSnapshotOfOneRowStallsAndAdvisesNoEmptyingThatWouldLoseRows` covers these.

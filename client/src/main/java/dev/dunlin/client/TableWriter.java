@@ -28,7 +28,9 @@ public final class TableWriter {
   private final Producer producer;
   private final RelationInfo table;
 
+  /** Also the lock for what has gathered. */
   private final TableWriters siblings;
+
   private final Executor afterLinger;
   private BatchBuilder gathered;
   private long characters;
@@ -92,29 +94,31 @@ public final class TableWriter {
   }
 
   /** Sends the rows that have gathered, without waiting for the answer. */
-  synchronized void send() {
-    if (gathered.size() == 0) {
-      return;
-    }
-    Batch rows = gathered.build();
-    CompletableFuture<Long> theirs = version;
-    gathered = new BatchBuilder(table.types(), 0);
-    characters = 0;
-    version = new CompletableFuture<>();
-    producer.alsoAwait(theirs);
-    try {
-      var _ =
-          producer
-              .write(table, rows, 1)
-              .whenComplete((saved, error) -> {
-                if (error == null) {
-                  theirs.complete(saved.version());
-                } else {
-                  theirs.completeExceptionally(error);
-                }
-              });
-    } catch (RuntimeException e) {
-      theirs.completeExceptionally(e);
+  void send() {
+    synchronized (siblings) {
+      if (gathered.size() == 0) {
+        return;
+      }
+      Batch rows = gathered.build();
+      CompletableFuture<Long> theirs = version;
+      gathered = new BatchBuilder(table.types(), 0);
+      characters = 0;
+      version = new CompletableFuture<>();
+      producer.alsoAwait(theirs);
+      try {
+        var _ =
+            producer
+                .write(table, rows, 1)
+                .whenComplete((saved, error) -> {
+                  if (error == null) {
+                    theirs.complete(saved.version());
+                  } else {
+                    theirs.completeExceptionally(error);
+                  }
+                });
+      } catch (RuntimeException e) {
+        theirs.completeExceptionally(e);
+      }
     }
   }
 
@@ -131,16 +135,20 @@ public final class TableWriter {
     }
   }
 
-  private synchronized boolean isGatheringSince(long nanos) {
-    return gathered.size() > 0 && firstRowAtNanos == nanos;
+  private boolean isGatheringSince(long nanos) {
+    synchronized (siblings) {
+      return gathered.size() > 0 && firstRowAtNanos == nanos;
+    }
   }
 
   private CompletableFuture<Long> add(int weight, @Nullable Object[] cells) {
-    siblings.passTo(this);
-    return gather(weight, cells);
+    synchronized (siblings) {
+      siblings.passTo(this);
+      return gather(weight, cells);
+    }
   }
 
-  private synchronized CompletableFuture<Long> gather(int weight, @Nullable Object[] cells) {
+  private CompletableFuture<Long> gather(int weight, @Nullable Object[] cells) {
     long length = 0;
     for (Object cell : cells) {
       length += cell instanceof String text ? text.length() : 0;

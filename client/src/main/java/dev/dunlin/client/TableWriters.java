@@ -11,20 +11,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableWriters {
   private final Map<RelationInfo, TableWriter> byShape = new ConcurrentHashMap<>();
-  private volatile @Nullable TableWriter gathering;
+  private @Nullable TableWriter gathering;
 
   TableWriter of(RelationInfo table, Producer producer, Duration linger) {
     return byShape.computeIfAbsent(table, _ -> new TableWriter(producer, table, linger, this));
   }
 
-  /** Call it with no writer's lock held. */
+  /** The caller holds this object's lock until it has added its row. */
   @SuppressWarnings("ReferenceEquality") // Writers have no other equality.
   void passTo(TableWriter writer) {
     if (gathering != writer) {
-      synchronized (this) {
-        send();
-        gathering = writer;
-      }
+      send();
+      gathering = writer;
     }
   }
 

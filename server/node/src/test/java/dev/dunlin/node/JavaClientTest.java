@@ -47,6 +47,8 @@ import java.util.Random;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +101,26 @@ class JavaClientTest {
       }
       assertThat(counts).containsExactlyInAnyOrder(0, 40);
     }
+  }
+
+  @Test
+  void anOldAndANewWriterKeepTheOrderOfEachThreadsCalls() throws Exception {
+    TableWriter old = client.table("accounts");
+    sql("ALTER TABLE accounts ADD COLUMN tier TEXT");
+    TableWriter wider = client.table("accounts");
+    try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
+      for (long first = 0; first < 4; first++) {
+        long offset = first;
+        threads.execute(() -> {
+          for (long id = offset; id < 1_200; id += 4) {
+            var _ = old.upsert(id, 1L);
+            var _ = wider.upsert(id, 2L, "x");
+          }
+        });
+      }
+    }
+    client.flush();
+    assertThat(sql("SELECT count(*) FROM accounts WHERE balance = 2")).containsExactly("1200");
   }
 
   @Test

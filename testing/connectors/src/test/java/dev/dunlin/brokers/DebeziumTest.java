@@ -3,7 +3,9 @@ package dev.dunlin.brokers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -158,7 +160,7 @@ class DebeziumTest {
   }
 
   @Test
-  void anotherSnapshotWaitsUntilTheTableIsEmpty(Rig rig) throws Exception {
+  void anotherSnapshotStallsTheSource(Rig rig) throws Exception {
     Feed feed = new Feed(rig, "resnapped", false, 1, 2, "");
     feed.event(1, "r", null, "{'id':1}");
     feed.event(2, "r", null, "{'id':2}");
@@ -170,7 +172,29 @@ class DebeziumTest {
         "SELECT state, next_offset, last_error LIKE '%another snapshot%' FROM dunlin.sources WHERE name = 'resnapped'",
         "stalled|3|t");
     rig.sql("TRUNCATE resnapped");
+    rig.sql("ALTER SOURCE resnapped SET (start_offsets = '0:3')");
     rig.awaitRows("SELECT id FROM resnapped ORDER BY id", "2", "3");
+  }
+
+  @Test
+  void anotherSnapshotOfOneRowStallsAndAdvisesNoEmptyingThatWouldLoseRows(Rig rig)
+      throws Exception {
+    Feed feed = new Feed(rig, "resent", false, 2, 2, "");
+    feed.event(1, "c", null, "{'id':1}");
+    rig.awaitRead("resent");
+    rig.send("resent", 0, "{'id':2}", "{'op':'r','after':{'id':2},'source':{'snapshot':'last'}}");
+    String stall =
+        "SELECT last_error_at FROM dunlin.sources WHERE name = 'resent' AND kafka_partition = 0 AND state = 'stalled' AND next_offset = 1";
+    Set<String> tries = new HashSet<>();
+    Rig.await(() -> tries.addAll(rig.sql(stall)) && tries.size() >= 3, true);
+    assertThat(
+            rig.sql(
+                "SELECT last_error FROM dunlin.sources WHERE name = 'resent' AND kafka_partition = 0"))
+        .singleElement()
+        .asString()
+        .contains("Do not empty");
+    rig.sql("ALTER SOURCE resent SET (start_offsets = '0:1')");
+    rig.awaitRows("SELECT id FROM resent ORDER BY id", "1", "2");
   }
 
   private record Feed(Rig rig, String name, boolean hasSchemas) {

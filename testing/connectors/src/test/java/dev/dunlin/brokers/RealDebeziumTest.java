@@ -93,6 +93,10 @@ class RealDebeziumTest {
         assertThat(rig.sql("SELECT reason FROM " + table + "_rejects")).as(table).isEmpty();
       }
       long second = sendChanges(rig, postgres, login, EXAMPLE, 101);
+      long third = sendChanges(rig, postgres, login, withPlaceholders(), 102);
+      assertThat(third - second)
+          .as("records that were sent a third time")
+          .isGreaterThanOrEqualTo(300);
       assertThat(second - first).as("records that were sent again").isGreaterThanOrEqualTo(300);
     }
   }

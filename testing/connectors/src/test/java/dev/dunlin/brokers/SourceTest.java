@@ -250,18 +250,17 @@ class SourceTest {
     for (String value :
         List.of(
             "{'id': 1, 'n': 1, 'note': 'kept'}",
-            "{'id': 1, 'n': -1, 'note': 'bad'}",
+            "{'id': 1, 'n': -1, 'note': 'none'}",
             "{'id': 1, 'n': 2}",
             "{'id': 2, 'n': 1}",
             "{'id': 2, 'n': 2}")) {
       rig.send("partial", 0, null, value);
     }
-    Map<String, String> firstRows =
-        Map.of("unsaid", "1|1|kept", "merge", "1|2|kept", "replace", "1|2|none");
+    Map<String, String> firstRows = Map.of("unsaid", "1|1|kept", "replace", "1|2|none");
     for (Map.Entry<String, String> mode : new TreeMap<>(firstRows).reversed().entrySet()) {
       String name = "partial_" + mode.getKey();
       rig.sql(
-          "CREATE TABLE %s (id INT PRIMARY KEY, n INT CHECK (n > 0), note TEXT DEFAULT 'none')"
+          "CREATE TABLE %s (id INT PRIMARY KEY, n INT CHECK (n > 0), note TEXT DEFAULT 'none', at TIMESTAMPTZ DEFAULT now())"
               .formatted(name));
       rig.sql(
           "CREATE SOURCE %s INTO %s WITH (%s%s)"
@@ -271,7 +270,7 @@ class SourceTest {
                   rig.options("partial"),
                   mode.getKey().equals("unsaid") ? "" : ", partial = '" + mode.getKey() + "'"));
       rig.awaitRows("SELECT next_offset FROM dunlin.sources WHERE name = '" + name + "'", "5");
-      assertThat(rig.sql("SELECT * FROM " + name + " ORDER BY id"))
+      assertThat(rig.sql("SELECT id, n, note FROM " + name + " ORDER BY id"))
           .containsExactly(mode.getValue(), "2|2|none");
     }
     assertThat(rig.sql("SELECT reason FROM partial_unsaid_rejects WHERE kafka_offset = 2"))

@@ -37,9 +37,11 @@ final class DebeziumDecoder {
   private final Map<Integer, Long> snapshotsAllowedThrough;
 
   /** For each partition, the offset of its last event that no snapshot goes on from. */
-  private final Map<Integer, Long> streamedOffsets = new HashMap<>();
+  private final Map<Integer, Long> streamedOffsets;
 
-  DebeziumDecoder(Connector source, Relation.Table table, RowMaker rows) {
+  DebeziumDecoder(
+      Connector source, Relation.Table table, RowMaker rows, Map<Integer, Long> streamedOffsets) {
+    this.streamedOffsets = streamedOffsets;
     this.table = table;
     this.rows = rows;
     key = new JsonRow(table.fields());
@@ -77,11 +79,6 @@ final class DebeziumDecoder {
           throw new SqlException(SqlState.INVALID_TEXT, "the record is not a Debezium change event")
               .withDetail("Its op must be c, r, u, d or t.");
     };
-  }
-
-  /** The snapshot that begins with this record may be read. */
-  void allowSnapshot(ConsumerRecord<byte[], byte[]> record) {
-    snapshotsAllowedThrough.put(record.partition(), record.offset());
   }
 
   /**

@@ -66,16 +66,16 @@ final class Decoder {
   private final JsonRow value;
   private final JsonRow key;
   private final JsonRow.Spelling plain;
-  final DebeziumDecoder events;
+  private final DebeziumDecoder events;
 
-  Decoder(Connector source, Relation.Table table) {
+  Decoder(Connector source, Relation.Table table, Map<Integer, Long> streamedOffsets) {
     this.table = table;
     format = source.format();
     rows = new RowMaker(source, table);
     value = new JsonRow(table.fields());
     key = new JsonRow(table.fields());
     plain = ConnectValues.ofPlainJson(source);
-    events = new DebeziumDecoder(source, table, rows);
+    events = new DebeziumDecoder(source, table, rows, streamedOffsets);
   }
 
   static byte[] requireKey(ConsumerRecord<byte[], byte[]> record) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.value.DateTimeParser;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
@@ -70,14 +71,20 @@ final class RowMaker {
     return stamped(cells, record);
   }
 
-  /** The columns that a record leaves out, if their stored values matter. */
+  /**
+   * The columns that a record leaves out, if their stored values matter. A default such as now()
+   * asks for a new value.
+   */
   List<Integer> omitted(JsonRow given) {
     if (replacesWholeRows) {
       return List.of();
     }
     List<Integer> omitted = new ArrayList<>(0);
     for (int c = 0; c < defaults.size(); c++) {
-      if (!given.has(c) && !isStamped(c) && !table.primaryKey().contains(c)) {
+      if (!given.has(c)
+          && !isStamped(c)
+          && !table.primaryKey().contains(c)
+          && table.defaults().get(c) instanceof Expr.Literal) {
         omitted.add(c);
       }
     }

@@ -8,6 +8,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.connect.Connector;
 import java.lang.System.Logger.Level;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +38,9 @@ final class Shift {
   final List<Integer> parts;
   final SourceBudget budget;
   final SinkBudget sinkBudget;
+
+  /** For {@link DebeziumDecoder}. A stall ends the reader, and the next must stall there too. */
+  final Map<Integer, Long> streamedOffsets = new HashMap<>();
 
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.Query;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Option;
@@ -14,7 +12,6 @@ import dev.dunlin.serve.kafka.Continuity.Position;
 import dev.dunlin.serve.session.Clocks;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -66,7 +63,7 @@ final class SourceReader {
     this.account = account;
     source = shift.connector;
     writes = new SourceWrites(shift);
-    decoder = new Decoder(source, writes.table());
+    decoder = new Decoder(source, writes.table(), shift.streamedOffsets);
     Map<Integer, Long> starts = Offsets.startsOf(source);
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
     for (int part : shift.parts) {
@@ -125,6 +122,10 @@ final class SourceReader {
       resume();
       return true;
     }
+    if (writes.isSettled() && gathered.equals(sent)) {
+      // Before a report says that the source is running again.
+      stop.ifPresent(this::checkMayPass);
+    }
     settle();
     if (writes.isTableAltered()) {
       return false;
@@ -133,11 +134,9 @@ final class SourceReader {
     writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions);
     sent = gathered;
     stop.ifPresent(at -> {
-      if (at.effect().truncates()) {
-        truncate(at.record());
-      } else {
-        beginSnapshot(at.record());
-      }
+      settle();
+      checkMayPass(at);
+      truncate(at.record());
     });
     if (Shift.nowMillis() >= lookAtMillis) {
       look();
@@ -223,8 +222,7 @@ final class SourceReader {
 
   /** No later row may be saved until no reader can start before the truncate. */
   private void truncate(ConsumerRecord<byte[], byte[]> record) {
-    settle();
-    writes.truncate(record, partitionCount);
+    writes.truncate(record);
     Taken taken = new Taken();
     taken.add(record);
     sent.put(record.partition(), advance(record.partition(), record.offset() + 1, taken));
@@ -233,21 +231,40 @@ final class SourceReader {
     seek();
   }
 
-  /** Rows that were deleted since the connector lost its place are in no event, and would stay. */
-  private void beginSnapshot(ConsumerRecord<byte[], byte[]> record) {
-    settle();
-    Relation.Table table = writes.table();
-    if (!shift.read(new Query(table.scan(), table.fields(), List.of(), 0, 1)).isEmpty()) {
+  /** Only a truncate may, and only if it means all the table's rows. */
+  private void checkMayPass(Stop stop) {
+    ConsumerRecord<byte[], byte[]> record = stop.record();
+    Optional<String> obstacle = writes.whyNotEmptied(partitionCount);
+    String skip =
+        "ALTER SOURCE %s SET (start_offsets = '%d:%d')"
+            .formatted(
+                source.name(),
+                record.partition(),
+                record.offset() + (stop.effect().truncates() ? 1 : 0));
+    if (stop.effect().truncates()) {
+      // A reject would leave the table with rows that the database no longer has, and go on.
+      if (obstacle.isPresent()) {
+        throw new SqlException(
+                SqlState.NOT_SUPPORTED,
+                "the truncate at offset %d of partition %d cannot be applied"
+                    .formatted(record.offset(), record.partition()))
+            .withDetail(obstacle.get() + " Delete the rows that it means, and go on with " + skip);
+      }
+    } else {
+      // Rows that were deleted since the connector lost its place are in no event, and would stay.
       throw new SqlException(
               SqlState.VERSION_TOO_OLD,
               "Debezium has begun another snapshot, which does not say which rows have gone")
           .withDetail(
-              "Empty the table, and the source goes on. To keep its rows, use ALTER SOURCE %s SET (start_offsets = '%d:%d')"
-                  .formatted(source.name(), record.partition(), record.offset()));
+              obstacle
+                      .map(why ->
+                          "Do not empty the table. "
+                              + why
+                              + " Delete only the rows that the database no longer has")
+                      .orElse("Empty the table")
+                  + ", and go on with "
+                  + skip);
     }
-    // The next reader must not start before the rows that were just deleted.
-    shift.reportNow();
-    decoder.events.allowSnapshot(record);
   }
 
   /** A poll says nothing of brokers that are down, or of partitions that were added. */

@@ -108,8 +108,7 @@ final class SourceWrites {
    * that was left behind deletes nothing new. It would find those rows for ever, but for its look
    * at the progress.
    */
-  void truncate(ConsumerRecord<byte[], byte[]> record, int partitionCount) {
-    checkTruncate(record, partitionCount);
+  void truncate(ConsumerRecord<byte[], byte[]> record) {
     long partition = SourceRows.partition(record, Offsets.rewindsOf(shift.connector));
     long offset = record.offset();
     ReadPace pace = new ReadPace(TRUNCATE_ROWS);
@@ -135,30 +134,24 @@ final class SourceWrites {
     }
   }
 
-  /** A reject would leave the table with rows that the database no longer has, and go on. */
-  private void checkTruncate(ConsumerRecord<byte[], byte[]> record, int partitionCount) {
-    String why;
+  /**
+   * Why deleting all the table's rows at one record would take some that must stay, if it would.
+   */
+  Optional<String> whyNotEmptied(int partitionCount) {
     if (partitionCount > 1) {
-      why =
-          "The topic has several partitions, and nothing says which of their records came before it.";
-    } else if (shift.database.catalog().connectors().all().stream()
+      return Optional.of(
+          "The topic has several partitions, and nothing says which of their records came before this one.");
+    }
+    if (shift.database.catalog().connectors().all().stream()
         .anyMatch(other ->
             other.kind() == Connector.Kind.SOURCE
                 && other.id() != shift.connector.id()
                 && other.relation().equals(table.name()))) {
-      why = "Other sources feed the table, and nothing says which rows are theirs.";
-    } else if (table.options().revision().isPresent()) {
-      why = "The table has a revision column.";
-    } else {
-      return;
+      return Optional.of("Other sources feed the table, and nothing says which rows are theirs.");
     }
-    throw new SqlException(
-            SqlState.NOT_SUPPORTED,
-            "the truncate at offset %d of partition %d cannot be applied"
-                .formatted(record.offset(), record.partition()))
-        .withDetail(
-            "%s Delete the rows that it means, and go on with ALTER SOURCE %s SET (start_offsets = '%d:%d')"
-                .formatted(why, shift.connector.name(), record.partition(), record.offset() + 1));
+    return table.options().revision().isPresent()
+        ? Optional.of("The table has a revision column, so its tombstones could beat later rows.")
+        : Optional.empty();
   }
 
   private void send(Relation.Table to, Mutation mutation) {

@@ -3,12 +3,10 @@ package dev.dunlin.serve.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.json.BadRows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,8 +34,6 @@ final class StoredRows {
   }
 
   private final Relation.Table table;
-  private final Omissions omissions;
-  private final long clockMicros;
 
   /** Null for a key that is known to have no row. */
   private final Map<List<@Nullable Object>, @Nullable Object @Nullable []> rows = new HashMap<>();
@@ -45,10 +41,8 @@ final class StoredRows {
   /** What was read, and each copy of a stored text in an event's row. */
   private long bytes;
 
-  StoredRows(Relation.Table table, Omissions omissions, long clockMicros) {
+  StoredRows(Relation.Table table) {
     this.table = table;
-    this.omissions = omissions;
-    this.clockMicros = clockMicros;
   }
 
   static List<@Nullable Object> keyOf(Relation.Table table, @Nullable Object[] row) {
@@ -106,7 +100,7 @@ final class StoredRows {
     if (stored != null) {
       fill(stored, effect.needs().unsent());
       if (!loses(stored)) {
-        settleOmissions(stored, effect.needs().omitted());
+        checkOmissions(stored, effect.needs().omitted());
         rows.put(keyOf(table, stored), stored);
       }
     }
@@ -149,31 +143,14 @@ final class StoredRows {
     keep(old, row, unsent);
   }
 
-  private void settleOmissions(@Nullable Object[] row, List<Integer> omitted) {
+  private void checkOmissions(@Nullable Object[] row, List<Integer> omitted) {
     @Nullable Object[] old = row(row);
-    if (omissions == Omissions.MERGE) {
-      if (old != null) {
-        keep(old, row, omitted);
-      }
-      // Later records would take values from a row that is never saved.
-      BatchBuilder one = new BatchBuilder(table.types(), 1);
-      one.add(1, row);
-      BadRows.find(
-          table,
-          one.build(),
-          clockMicros,
-          (_, error) -> {
-            throw error;
-          });
-      return;
-    }
     for (int c : omitted) {
       if (old != null && !Objects.equals(old[c], row[c])) {
         throw new SqlException(
                 SqlState.INVALID_PARAMETER,
                 "the record leaves this column out, and would wipe its stored value")
-            .withDetail(
-                "Set the source's option partial to merge, which keeps such values, or to replace.")
+            .withDetail("Send whole rows, or set the source's option partial to replace.")
             .withContext("column " + table.fields().get(c).name());
       }
     }

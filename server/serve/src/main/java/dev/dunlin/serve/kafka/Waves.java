@@ -9,8 +9,10 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -64,7 +66,7 @@ final class Waves {
     SourceRows ahead = new SourceRows(source, table);
     SourceRows rows = new SourceRows(source, table);
     if (needsStoredRows) {
-      takeWithStoredRows(ahead, rows, new StoredRows(table, Omissions.of(source), clockMicros));
+      takeWithStoredRows(ahead, rows, new StoredRows(table));
     } else {
       events.forEach(event -> add(event, rows));
       next = events.size();
@@ -75,20 +77,28 @@ final class Waves {
   }
 
   private void takeWithStoredRows(SourceRows ahead, SourceRows rows, StoredRows stored) {
-    Set<List<@Nullable Object>> touched = new HashSet<>();
+    // For each key, the columns that its last event has left out.
+    Map<List<@Nullable Object>, List<Integer>> touched = new HashMap<>();
     Set<List<@Nullable Object>> moved = new HashSet<>();
     int first = next;
     while (hasNext() && !stored.isFull()) {
       Decoder.Effect effect = events.get(next).effect();
       boolean isMove = isMove(next);
       List<List<@Nullable Object>> keys = keysOf(next);
-      if (next > first && keys.stream().anyMatch((isMove ? touched : moved)::contains)) {
+      List<Integer> omitted = effect.needs().omitted();
+      // An earlier row may yet be rejected or lose, so this one cannot be judged by its values.
+      boolean restsOnUnsaved =
+          !omitted.isEmpty()
+              && keys.stream().anyMatch(key -> !touched.getOrDefault(key, omitted).equals(omitted));
+      if (restsOnUnsaved
+          || (next > first
+              && keys.stream().anyMatch((isMove ? touched.keySet() : moved)::contains))) {
         return;
       }
       if (wantsRows(next) && !stored.knows(keys)) {
         stored.add(lookup, count -> wantedKeys(count, stored));
       }
-      touched.addAll(keys);
+      keys.forEach(key -> touched.put(key, omitted));
       if (isMove) {
         moved.addAll(keys);
         takeMove(effect, ahead, rows, stored);

@@ -115,7 +115,8 @@ class WavesTest {
   }
 
   private Waves waves(int from, int to, int eventsInRead) {
-    SourceBatch batch = new SourceBatch(new Decoder(SOURCE, TABLE), InstantSource.system());
+    SourceBatch batch =
+        new SourceBatch(new Decoder(SOURCE, TABLE, new TreeMap<>()), InstantSource.system());
     topic.subList(from, to).forEach(batch::add);
     return new Waves(SOURCE, TABLE, batch, true, keys -> find(keys, eventsInRead));
   }

@@ -27,7 +27,7 @@ public enum Option {
   START_OFFSETS(Use.SOURCE),
   DECIMALS(Use.SOURCE, "base64", "text"),
   TIMESTAMPS(Use.SOURCE),
-  PARTIAL(Use.SOURCE, "reject", "merge", "replace"),
+  PARTIAL(Use.SOURCE, "reject", "replace"),
   REWIND(Use.ALTERED_SOURCE),
   REWINDS(Use.LEARNED),
   TOPIC_ID(Use.LEARNED),
