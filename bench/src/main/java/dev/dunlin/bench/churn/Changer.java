@@ -54,7 +54,10 @@ public final class Changer implements AutoCloseable {
   private int number;
   private long skipped;
 
-  /** Starts at once. Half of the replaces are of {@code checked} views. */
+  /**
+   * Starts at once. Half of the replaces are of {@code checked} views. The first change replaces
+   * one that has a subscriber, so that even a short run checks a subscriber across a switch.
+   */
   public Changer(
       Churn churn,
       Workload workload,
@@ -73,6 +76,11 @@ public final class Changer implements AutoCloseable {
             .filter(_ -> churn.killGap().isPositive())
             .map(nodes -> new Killer(nodes, new Random(random.nextLong()), log));
     measuredFromNanos = System.nanoTime() + warmUp.toNanos();
+    var _ =
+        workload.queries().subscribed().stream()
+            .filter(checked::contains)
+            .findFirst()
+            .map(query -> replace(reword(query), 0));
     pacer.start();
   }
 
