@@ -98,6 +98,8 @@ class OldFoldersTest {
     List<Host> newcomers = grow(world, 3);
     world.hosts.getFirst().membership().drain(world.id(removed));
     world.await(5_000, () -> removed.isRemoved);
+    // So that no news of the removal is still on its way to that address.
+    world.run(2_000);
     newcomers.forEach(host -> host.pause(20_000));
     putBack(founders);
     world.run(19_000);

@@ -74,12 +74,16 @@ class FullDiskTest {
         "CREATE MATERIALIZED VIEW j AS SELECT t.k, t.v, c.name FROM t JOIN cards c ON c.id = t.card");
     assertThat(write("INSERT INTO cards VALUES (0, 'a'), (1, 'a'), (2, 'a'), (3, 'a')"))
         .isEqualTo(Console.DONE);
-    while (console.cluster.machines().getFirst().usedBytes() < 32 << 20) {
-      var _ = insert(", " + rowCount / ROWS_AT_ONCE % 4);
-      console.scheduler.runFor(SECOND / 2);
+    // In rounds, since merges give some room back.
+    for (int round = 0; round < 3; round++) {
+      while (console.cluster.machines().getFirst().usedBytes() < 32 << 20) {
+        var _ = insert(", " + rowCount / ROWS_AT_ONCE % 4);
+        console.scheduler.runFor(SECOND / 2);
+      }
+      console.scheduler.runFor(10 * SECOND);
     }
-    console.scheduler.runFor(10 * SECOND);
-    assertThat(write("UPDATE cards SET name = 'b' WHERE id IN (0, 1, 2, 3)"))
+    String name = "b".repeat(ROW_BYTES);
+    assertThat(write("UPDATE cards SET name = '" + name + "' WHERE id IN (0, 1, 2, 3)"))
         .isEqualTo(Console.DONE);
     console.scheduler.runFor(60 * SECOND);
     assertThat(console.countRows(database(), "SELECT k FROM t")).isEqualTo(rowCount);
