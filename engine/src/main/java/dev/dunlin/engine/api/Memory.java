@@ -71,6 +71,11 @@ public record Memory(
     return heapBytes / 128;
   }
 
+  /** One encoded write, which passes the bound on all if it is alone. */
+  public long oneWriteBytesMax() {
+    return heapBytes / 4;
+  }
+
   /** One write that is saved whole must fit in one epoch, with all that views make of it. */
   public long wholeWriteBytesMax() {
     return Math.min(64L << 20, heapBytes / 16);

@@ -148,9 +148,12 @@ final class PendingWrite {
         terms.isTrial()
             || wantsWhole
             || splits.stream().anyMatch(split -> split.needsTrial(desk.clockMicros));
+    long encodedBytes = 0;
+    for (Strand strand : unsettled) {
+      encodedBytes = strand.encode(desk, encodedBytes);
+    }
     bytes =
-        unsettled.stream().mapToLong(strand -> strand.encode(desk)).sum()
-            + terms.naming().map(given -> given.description().array().length).orElse(0);
+        encodedBytes + terms.naming().map(given -> given.description().array().length).orElse(0);
   }
 
   /** What its rows weigh on their shards, as far as trials have told. */

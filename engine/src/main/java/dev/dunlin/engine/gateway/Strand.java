@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
@@ -84,14 +86,23 @@ final class Strand {
     return new Strand(byKey, shard, byKey.inOrder(Arrays.stream(rows, doneCount, rows.length)), 0);
   }
 
-  /** Encodes all its pieces ahead of time, and says how many bytes they take. */
-  long encode(Desk desk) {
-    long bytes = 0;
+  /**
+   * Encodes all its pieces ahead of time, and adds their bytes to those of the write's other
+   * strands. Rows may share one long value, such as a default, of which each piece then has a copy.
+   */
+  long encode(Desk desk, long bytesBefore) {
+    long bytes = bytesBefore;
     Strand ahead = copy();
     do {
       Piece piece = ahead.next(desk);
       pieces.put(ahead.from, piece);
       bytes += piece.command().array().length;
+      if (bytes > desk.memory.oneWriteBytesMax()) {
+        throw new SqlException(
+                SqlState.LIMIT_EXCEEDED,
+                "the write's rows take over %d MB".formatted(desk.memory.oneWriteBytesMax() >> 20))
+            .withDetail("Nothing was saved. Write fewer rows at a time.");
+      }
       var _ = ahead.advance(piece.to());
     } while (!ahead.isDone());
     return bytes;

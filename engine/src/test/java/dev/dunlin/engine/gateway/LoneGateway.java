@@ -103,8 +103,13 @@ final class LoneGateway implements Cluster, Loop {
   }
 
   CompletableFuture<Database.Saved> start(Mutation mutation, boolean returning, Caller caller) {
+    return start(TABLE, mutation, returning, caller);
+  }
+
+  CompletableFuture<Database.Saved> start(
+      Relation.Table table, Mutation mutation, boolean returning, Caller caller) {
     CompletableFuture<Database.Saved> result = new CompletableFuture<>();
-    Database.Write write = new Database.Write(Optional.empty(), TABLE, mutation, returning);
+    Database.Write write = new Database.Write(Optional.empty(), table, mutation, returning);
     writes.start(
         new PendingWrite(SplitWrite.of(write, new WriteId("p", 1)), false, caller, desk, result));
     return result;

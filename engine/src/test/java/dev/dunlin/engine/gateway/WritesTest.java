@@ -1,9 +1,14 @@
 package dev.dunlin.engine.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
@@ -13,11 +18,13 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WritesTest {
@@ -66,6 +73,23 @@ class WritesTest {
     answerAll();
     assertThat(((SqlException) result.exceptionNow()).state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
     assertThat(logged).isEmpty();
+  }
+
+  @Test
+  void rowsThatShareOneLongValueAreRefusedBeforeTheirCopiesFillTheHeap() {
+    Relation.Table forms =
+        new Relation.Table(
+            new RelationId(2),
+            "forms",
+            List.of(new Field("k", Type.BIGINT, false), new Field("body", Type.TEXT, false)),
+            List.of(0),
+            List.of(new Expr.Literal(Type.BIGINT, null), new Expr.Literal(Type.TEXT, null)));
+    String body = "x".repeat(1 << 20);
+    BatchBuilder rows = new BatchBuilder(forms.types(), 300);
+    LongStream.range(0, 300).forEach(key -> rows.add(1, key, body));
+    assertThatThrownBy(() ->
+            gateway.start(forms, new Mutation.Insert(rows.build(), false), false, STAYING).isDone())
+        .hasFieldOrPropertyWithValue("state", SqlState.LIMIT_EXCEEDED);
   }
 
   @Test
