@@ -3,7 +3,7 @@
 import struct
 import time
 
-from rig.faults import serve
+from rig.servers import serve
 
 API_VERSIONS, METADATA, UNSUPPORTED_VERSION = 18, 3, 35
 

@@ -12,7 +12,7 @@ def test(cluster, debezium):
         "ALTER TABLE deals ALTER terms SET STORAGE EXTERNAL",
         "INSERT INTO deals SELECT g, '2027-01-01', repeat('old', 5000) FROM generate_series(1, 2) g",
     )
-    debezium.start("deals", settings="post.processors=\n")
+    debezium.start("deals", settings="reselect.reselect.unavailable.values=false\n")
     debezium.follow("deals", "id INT PRIMARY KEY, due DATE, terms TEXT")
     assert until(lambda: debezium.agrees("SELECT count(*) FROM deals"), 60)
     # Row 2 is the control: its first update can be read.

@@ -22,8 +22,7 @@ class Cluster(ExitStack):
         self.launcher, self.folder, self.port = launcher, folder, port
         self.founders, self.options, self.heap = 3, (), "256m"
         self.processes = {}
-        # For some nodes: words before the launcher, and options of their own.
-        self.prefixes, self.own_options = {}, {}
+        self.own_options = {}
 
     def __exit__(self, *failure):
         super().__exit__(*failure)
@@ -59,7 +58,7 @@ class Cluster(ExitStack):
         founders = ",".join(map(self.address, range(self.founders)))
         java = f"-Xmx{self.heap} -XX:ActiveProcessorCount=2"
         for node in nodes:
-            command = [*self.prefixes.get(node, ()), self.launcher, "node", "--dir", self.data(node), "--cores", "1"]
+            command = [self.launcher, "node", "--dir", self.data(node), "--cores", "1"]
             command += ["--listen", self.address(node), "--join", founders]
             command += [*self.options, *self.own_options.get(node, ())]
             environment = os.environ | {"DUNLIN_JAVA_OPTIONS": java, "DUNLIN_CACHE": "off"}
@@ -98,7 +97,8 @@ class Cluster(ExitStack):
         )
 
     def await_whole(self):
-        assert until(self.is_whole, 180), f"the cluster did not get whole. Exit codes: {self.stopped()}"
+        assert until(lambda: self.stopped() or self.is_whole(), 180), "the cluster did not get whole"
+        assert not self.stopped()
 
     def groups(self, node=0):
         """The owner and the other two replicas of each shard."""
@@ -133,12 +133,12 @@ class Cluster(ExitStack):
         for first in range(0, rows, step):
             self.must(f"INSERT INTO {table} SELECT {values} FROM generate_series({first}, {first + step - 1}) i")
 
-    def http(self, path, body=None, node=0, kind="application/x-ndjson", headers=None):
+    def http(self, path, body=None, node=0, kind="application/x-ndjson"):
         """The status and the text of the answer. The status is 0 if there was none."""
         with closing(http.client.HTTPConnection(self.address(node), timeout=90)) as link:
             try:
                 method = "GET" if body is None else "POST"
-                link.request(method, path, body and body.encode(), {"Content-Type": kind, **(headers or {})})
+                link.request(method, path, body and body.encode(), {"Content-Type": kind})
                 answer = link.getresponse()
                 return answer.status, answer.read().decode()
             except (OSError, http.client.HTTPException) as error:

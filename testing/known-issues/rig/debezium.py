@@ -35,8 +35,8 @@ class Debezium:
     def _session(self):
         return Session(port=self.port, user="postgres", dbname="postgres")
 
-    def start(self, *tables, settings="", flush_millis=200):
-        """Starts Connect, and gives its process once these tables have topics. `settings` override the example's."""
+    def start(self, *tables, settings=""):
+        """Starts Connect, and waits until these tables have topics. `settings` override the example's."""
         worker, connector = (self.cluster.folder / f"{name}.properties" for name in ("worker", "connector"))
         connector.write_text((ROOT / "examples/debezium/postgres.properties").read_text() + settings)
         worker.write_text(f"""
@@ -45,7 +45,7 @@ class Debezium:
             plugin.path={BUILT}/plugins
             plugin.discovery=service_load
             offset.storage.file.filename={self.cluster.folder}/connect.offsets
-            offset.flush.interval.ms={flush_millis}
+            offset.flush.interval.ms=200
             key.converter=org.apache.kafka.connect.json.JsonConverter
             value.converter=org.apache.kafka.connect.json.JsonConverter
             config.providers=env
@@ -53,10 +53,9 @@ class Debezium:
         """)
         login = {"PGHOST": "127.0.0.1", "PGPORT": str(self.port), "PGDATABASE": "postgres", "PGUSER": "postgres"}
         command = java(self.cluster, "org.apache.kafka.connect.cli.ConnectStandalone", worker, connector)
-        process = self.cluster.launch(command, env=os.environ | login | {"PGPASSWORD": "none"})
+        self.cluster.launch(command, env=os.environ | login | {"PGPASSWORD": "none"})
         topics = {f"shop.public.{table}" for table in tables}
         assert until(lambda: topics <= set(self.kafka.topics()), 180), "Debezium made no topics"
-        return process
 
     def follow(self, table, columns):
         """Makes Dunlin's copy of a table."""

@@ -51,12 +51,15 @@ class Kafka:
         self.admin.create_partitions([NewPartitions(topic, partitions)])[topic].result()
 
     def send(self, topic, key, value, partition=0):
-        """Sends the key and the value as JSON. No value makes a tombstone."""
-        producer, errors = Producer(self.client), []
-        value = value and json.dumps(value)
-        producer.produce(topic, value, json.dumps(key), partition, on_delivery=lambda error, _: errors.append(error))
+        self.send_all(topic, {json.dumps(key): value}, partition)
+
+    def send_all(self, topic, values_by_key, partition=0):
+        """Sends each value as JSON. None makes a tombstone."""
+        producer, errors = Producer(self.client, on_delivery=lambda error, _: errors.append(error)), []
+        for key, value in values_by_key.items():
+            producer.produce(topic, value and json.dumps(value), key, partition)
         producer.flush(60)
-        assert errors == [None]
+        assert errors == [None] * len(values_by_key)
 
     def read(self, topic, isolation="read_committed"):
         """All records that the topic has now."""
