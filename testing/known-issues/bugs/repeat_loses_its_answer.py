@@ -11,6 +11,6 @@ def test(cluster):
     cluster.load("docs", "i, 0, ''", 3000, 3000)
     first = sorted(cluster.must(WRITE))
     cluster.must(*(f"UPDATE docs SET body = repeat('x', 12000) WHERE id % 10 = {part}" for part in range(10)))
-    answer = cluster.insist(WRITE)
-    expect(answer.error != "54000", f"the repeat gets {answer}")
+    answer = cluster.insist(WRITE, seconds=10)
+    expect(answer.error not in ("40003", "54000"), f"the repeat gets {answer}")
     assert sorted(answer.rows) == first
