@@ -476,6 +476,11 @@ final class Writes {
 
   private SqlException returnsTooMuch(PendingWrite write) {
     long bytesMax = desk.memory.answerBytesMax() / 2;
+    if (write.splits.stream().anyMatch(split -> split.request().id().isPresent())) {
+      // A trial weighs the rows as they are now, and does not tell of an earlier try.
+      return Violations.unknownOutcome("this node has no room for the rows of its RETURNING")
+          .withDetail("This try saved nothing, but an earlier one under its name may have.");
+    }
     return write.returnedBytes() > bytesMax
         ? new SqlException(
                 SqlState.LIMIT_EXCEEDED,

@@ -108,8 +108,11 @@ final class LoneGateway implements Cluster, Loop {
 
   CompletableFuture<Database.Saved> start(
       Relation.Table table, Mutation mutation, boolean returning, Caller caller) {
+    return start(new Database.Write(Optional.empty(), table, mutation, returning), caller);
+  }
+
+  CompletableFuture<Database.Saved> start(Database.Write write, Caller caller) {
     CompletableFuture<Database.Saved> result = new CompletableFuture<>();
-    Database.Write write = new Database.Write(Optional.empty(), table, mutation, returning);
     writes.start(
         new PendingWrite(SplitWrite.of(write, new WriteId("p", 1)), false, caller, desk, result));
     return result;

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.WriteId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,6 +73,17 @@ class WritesTest {
         gateway.start(new Mutation.Delete(LoneGateway.keys(ROWS), Ops.TRUE), true, STAYING);
     answerAll();
     assertThat(((SqlException) result.exceptionNow()).state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
+    assertThat(logged).isEmpty();
+  }
+
+  @Test
+  void aNamedWriteThatWouldReturnTooMuchIsNotToldThatNothingWasSaved() {
+    rowBytes = 1 << 20;
+    Mutation delete = new Mutation.Delete(LoneGateway.keys(ROWS), Ops.TRUE);
+    CompletableFuture<Database.Saved> result =
+        gateway.start(new Database.Write(Optional.of(new WriteId("p", 1)), LoneGateway.TABLE, delete, true), STAYING);
+    answerAll();
+    assertThat(((SqlException) result.exceptionNow()).state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
     assertThat(logged).isEmpty();
   }
 

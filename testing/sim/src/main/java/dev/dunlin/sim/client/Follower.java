@@ -55,16 +55,19 @@ final class Follower {
           Invariant.VERSIONS_ONLY_GO_UP.require(
               changes.version() >= versionMin,
               () -> "%s began at %s, below %s".formatted(this, changes.version(), versionMin));
-          if (users.tryVisit(visit.process()).isEmpty()) {
-            // Nothing tells which query versions these changes may name.
-            subscription.close();
-            resume();
-            return;
-          }
           transcript.add(changes);
-          users.within(pauseMicros, () -> goOn(visit, subscription));
+          withCatalog(visit, () -> users.within(pauseMicros, () -> goOn(visit, subscription)));
         },
         error -> failed(visit, error));
+  }
+
+  /** The checks need a catalog that is as new as the answer, and its node may have lost its own. */
+  private void withCatalog(Users.Visit visit, Runnable next) {
+    if (users.tryVisit(visit.process()).isPresent()) {
+      next.run();
+    } else {
+      users.revisit(_ -> next.run());
+    }
   }
 
   private void goOn(Users.Visit visit, Subscription subscription) {
@@ -81,12 +84,12 @@ final class Follower {
 
   private void failed(Users.Visit visit, SqlException error) {
     if (error.state().equals(SqlState.DATATYPE_MISMATCH)) {
-      if (users.tryVisit(visit.process()).isEmpty()) {
-        resume();
-        return;
-      }
-      users.checker.queries().columnsChanged(relation, catalog, error);
-      hasEnded = true;
+      withCatalog(
+          visit,
+          () -> {
+            users.checker.queries().columnsChanged(relation, catalog, error);
+            hasEnded = true;
+          });
       return;
     }
     Invariant.SUBSCRIPTIONS_RESUME.require(

@@ -48,9 +48,9 @@ public final class Cluster {
   private long cacheBytesMax = Long.MAX_VALUE;
   private Consumer<Machine> watcher = _ -> {};
 
-  /** Founds a cluster. Its nodes start one by one. */
   BiConsumer<ShardId, StateTree.Checkpoint> cutWatcher = (_, _) -> {};
 
+  /** Founds a cluster. Its nodes start one by one. */
   public Cluster(Scheduler scheduler, Layout layout, SplittableRandom random) {
     this.scheduler = scheduler;
     this.layout = layout;
