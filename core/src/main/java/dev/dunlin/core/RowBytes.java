@@ -1,6 +1,9 @@
 package dev.dunlin.core;
 
 import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Weighs rows with their texts, which {@link Batch#estimatedBytes} leaves out. */
@@ -50,6 +53,20 @@ public final class RowBytes {
           longest = Math.max(longest, length(cell));
         }
         bytes += longest;
+      }
+    }
+    return bytes;
+  }
+
+  /** As {@link #of}, but a value that several cells share counts once. */
+  public static long unshared(Batch rows) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    long bytes = rows.estimatedBytes();
+    for (Column column : rows.columns()) {
+      if (column instanceof ObjectColumn objects) {
+        for (Object cell : objects.values()) {
+          bytes += cell != null && seen.add(cell) ? length(cell) : 0;
+        }
       }
     }
     return bytes;

@@ -71,7 +71,7 @@ public record Memory(
     return heapBytes / 128;
   }
 
-  /** One encoded write, which passes the bound on all if it is alone. */
+  /** What one encoded write may take beyond its rows. It passes the bound on all if it is alone. */
   public long oneWriteBytesMax() {
     return heapBytes / 4;
   }

@@ -92,15 +92,22 @@ final class Strand {
    */
   long encode(Desk desk, long bytesBefore) {
     long bytes = bytesBefore;
+    long bytesMax = desk.memory.oneWriteBytesMax();
+    boolean countsOwnRows = false;
     Strand ahead = copy();
     do {
       Piece piece = ahead.next(desk);
       pieces.put(ahead.from, piece);
       bytes += piece.command().array().length;
-      if (bytes > desk.memory.oneWriteBytesMax()) {
+      if (bytes > bytesMax && !countsOwnRows) {
+        // The node has had room for the rows themselves. Only their copies are news.
+        bytesMax += RowBytes.unshared(write.request().mutation().rows());
+        countsOwnRows = true;
+      }
+      if (bytes > bytesMax) {
         throw new SqlException(
                 SqlState.LIMIT_EXCEEDED,
-                "the write's rows take over %d MB".formatted(desk.memory.oneWriteBytesMax() >> 20))
+                "the write's rows take over %d MB".formatted(bytesMax >> 20))
             .withDetail("Nothing was saved. Write fewer rows at a time.");
       }
       var _ = ahead.advance(piece.to());

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.WriteId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
@@ -81,7 +81,9 @@ class WritesTest {
     rowBytes = 1 << 20;
     Mutation delete = new Mutation.Delete(LoneGateway.keys(ROWS), Ops.TRUE);
     CompletableFuture<Database.Saved> result =
-        gateway.start(new Database.Write(Optional.of(new WriteId("p", 1)), LoneGateway.TABLE, delete, true), STAYING);
+        gateway.start(
+            new Database.Write(Optional.of(new WriteId("p", 1)), LoneGateway.TABLE, delete, true),
+            STAYING);
     answerAll();
     assertThat(((SqlException) result.exceptionNow()).state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
     assertThat(logged).isEmpty();
