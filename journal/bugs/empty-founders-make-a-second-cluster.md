@@ -13,6 +13,6 @@ A cluster calls its absent members every second.
 
 **Tests.** `StartingTest`: `emptyFoundersJoinTheClusterThatCallsOneOfThem` and `newFoundersAtADeadMembersAddressWaitUntilItIsRemoved`.
 
-**Cost.** A founding takes 1.2 s longer.
+**Cost.** A founding takes 2.4 s longer. The first wait was 1.2 s, for a call that comes each second. On a busy machine the founders of `StartingTest` once founded a cluster unheard, and a late call is the likely cause.
 
 **Left.** Blank founders that no member can reach are in the same state as at a first start. Only an explicit order to found could tell the two apart.

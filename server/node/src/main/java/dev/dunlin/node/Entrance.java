@@ -138,7 +138,8 @@ final class Entrance {
         if (heard.size() == listed.size() && listed.getFirst().equals(options.advertise())) {
           if (!haveListened) {
             // Founders that have all lost their folders look just like new ones.
-            Thread.sleep(Membership.LISTEN_MILLIS);
+            // The time of two calls, since a busy cluster may be late with one.
+            Thread.sleep(2 * Membership.LISTEN_MILLIS);
             haveListened = true;
             heard.clear();
             continue;
