@@ -13,6 +13,6 @@ A cluster calls its absent members every second.
 
 **Tests.** `StartingTest`: `emptyFoundersJoinTheClusterThatCallsOneOfThem` and `newFoundersAtADeadMembersAddressWaitUntilItIsRemoved`.
 
-**Cost.** A founding takes 2.4 s longer. The first wait was 1.2 s, for a call that comes each second. On a busy machine the founders of `StartingTest` once founded a cluster unheard, and a late call is the likely cause.
+**Cost.** A founding takes 2.4 s longer. The first wait was 1.2 s, for a call that comes each second. That was doubled on a wrong guess, when the founders of `StartingTest` founded a cluster unheard. A trace showed the cause: a node that was closing still took its peers' new calls and never answered them, which held up their links for 6 s. It now stops listening first. A peer whose call hangs for another reason is still unheard for that long.
 
 **Left.** Blank founders that no member can reach are in the same state as at a first start. Only an explicit order to found could tell the two apart.

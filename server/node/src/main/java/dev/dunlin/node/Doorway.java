@@ -49,6 +49,7 @@ final class Doorway implements AutoCloseable {
   private final Optional<Tls> tls;
   private volatile Supplier<Answer> introduction;
   private long refusalLoggedNanos = System.nanoTime() - REFUSAL_LOG_NANOS;
+  private final Channel listener;
   private volatile @Nullable Services services;
   private volatile @Nullable Address memberCalling;
 
@@ -102,7 +103,16 @@ final class Doorway implements AutoCloseable {
               .formatted(address, Objects.toString(bound.cause().getMessage(), "unknown host")),
           bound.cause());
     }
+    listener = bound.channel();
     tls.ifPresent(own -> loop.scheduleAtFixedRate(own::warnOfExpiry, 0, 1, TimeUnit.DAYS));
+  }
+
+  /**
+   * A node that stops does this before it ends its links. Their peers call again at once, and a
+   * call that nobody is left to answer would hold up all their later ones.
+   */
+  void stopListening() {
+    listener.close().awaitUninterruptibly();
   }
 
   EventLoop loop() {

@@ -233,6 +233,7 @@ public final class RunningNode implements AutoCloseable {
     doorway.dateConnectionsBy(database()::tenure);
     doorway.serve(links, new ClientServer(monitor, memory, scratch, admin, options.hosts())::serve);
     keep(new ConnectorHost(monitor.database()));
+    keep(doorway::stopListening);
   }
 
   private Roster newestRoster(Identity identity) {
