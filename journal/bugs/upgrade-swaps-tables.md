@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the first fixes to the upgrade.
 
 **Test.** `UpgradesTest`, with the fixture `format-4-in-steps`. Its first two forms passed without the fix, since an earlier view had made the family that its aggregates took.
 
-**Cost and what else was tried.** The first fix took the old operators' state to be the only thing at stake, and only halted them. A cluster that 89464723 has already opened keeps that release's numbering, since its later records rest on it. If that upgrade swapped its tables, only a copy from before it can be opened rightly.
+**Cost and what else was tried.** The first fix took the old operators' state to be the only thing at stake, and only halted them. A cluster that 89464723 has already opened keeps that release's numbering, since its later records rest on it. If that upgrade swapped its tables, [the start refuses it](start-serves-mixed-tables.md).

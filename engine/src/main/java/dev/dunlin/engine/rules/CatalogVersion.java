@@ -147,6 +147,10 @@ public final class CatalogVersion implements Catalog {
     return id.number() <= lastNumber && !byId.containsKey(id);
   }
 
+  int lastNumber() {
+    return lastNumber;
+  }
+
   /** The relation as it would be known if it were the next to be created. */
   public Relation numbered(Relation relation) {
     RelationId id = new RelationId(lastNumber + 1);

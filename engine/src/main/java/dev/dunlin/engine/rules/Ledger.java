@@ -33,6 +33,9 @@ public final class Ledger {
   /** The store of the notices that hold only for one cut. */
   private static final long PASSING_STORE = 0;
 
+  /** The store of the lasting notices until the first recap. */
+  static final long FIRST_LASTING_STORE = PASSING_STORE + 1;
+
   /** Other stores have their kind in the top byte. */
   private static final long NOTICE_STORES = 1L << 56;
 
@@ -265,7 +268,7 @@ public final class Ledger {
   }
 
   private static long lastingStore(Rules rules) {
-    return PASSING_STORE + 1 + rules.recapped();
+    return FIRST_LASTING_STORE + rules.recapped();
   }
 
   private void noteRecap(long epoch, Bytes recap) {

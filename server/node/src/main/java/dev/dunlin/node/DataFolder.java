@@ -143,6 +143,9 @@ public final class DataFolder implements Closeable {
       }
 
       Identity identity = Identity.read(new WireReader(body));
+      if (version == 5) {
+        Format5Check.run(path, checkpoints());
+      }
       if (version < FORMAT_VERSION) {
         // Before any other file changes, so that the older release never opens a mixed folder.
         writeIdentity(identity);

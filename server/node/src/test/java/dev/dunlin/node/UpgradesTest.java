@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,27 @@ final class UpgradesTest {
           Statement sql = connection.createStatement()) {
         checkViews(sql, name);
       }
+    }
+  }
+
+  /** The table credits was mixed up too, and has been made again. */
+  @Test
+  void tablesThatTheLastUpgradeMixedUpAreRefusedUntilAccepted()
+      throws IOException, InterruptedException {
+    ReleasedFolders.unzip("upgrades/mixed-tables.zip", directory);
+    byte[] identity = Files.readAllBytes(directory.resolve("identity"));
+    try (DataFolder folder = DataFolder.open(directory)) {
+      assertThatThrownBy(folder::readIdentity)
+          .isInstanceOf(NodeException.class)
+          .hasMessageContaining("each other's rows: debits, disputes.");
+      assertThat(directory.resolve("identity")).hasBinaryContent(identity);
+      System.setProperty(Format5Check.ACCEPT_PROPERTY, "true");
+      try {
+        assertThat(folder.readIdentity()).isPresent();
+      } finally {
+        System.clearProperty(Format5Check.ACCEPT_PROPERTY);
+      }
+      assertThat(folder.readIdentity()).isPresent();
     }
   }
 

@@ -13,7 +13,6 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.EncodedRun;
 import dev.dunlin.segment.Manifest;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -209,36 +207,16 @@ public final class Checkpoints {
     loadFiles();
     Reading<?> reading =
         new Reading<>(
-            shard, cut, tiling -> Optional.of(rowsOf(shard, cut, tiling, stores)), reader);
+            shard,
+            cut,
+            tiling -> Optional.of(StoredRows.of(host, shard, cut, tiling, stores)),
+            reader);
     nearestReplica(shard).ifPresentOrElse(replica -> replica.read(reading), reader::gone);
   }
 
   /** A half that is yet to be split off reads the files of the whole. */
   private Optional<Replica> nearestReplica(ShardId shard) {
     return shard.lineage().stream().map(replicas::get).filter(Objects::nonNull).findFirst();
-  }
-
-  private SortedMap<Long, List<Batch>> rowsOf(
-      ShardId shard, long cut, List<Delta> tiling, LongPredicate stores) {
-    SortedMap<Long, List<Batch>> rows = new TreeMap<>();
-    BiConsumer<Long, Batch> keep =
-        (store, some) -> rows.computeIfAbsent(store, _ -> new ArrayList<>()).add(some);
-    tiling.stream()
-        .filter(delta -> delta.span().isFormat4())
-        .forEach(delta -> Format4.read(host, delta, stores, keep));
-    Manifest manifest =
-        host.open.open(
-            shard, cut, tiling.stream().filter(delta -> !delta.span().isFormat4()).toList());
-    try {
-      for (long store : manifest.stores()) {
-        if (stores.test(store)) {
-          manifest.scan(store, host.settings.segments(), some -> keep.accept(store, some));
-        }
-      }
-    } finally {
-      manifest.release().run();
-    }
-    return rows;
   }
 
   private void loadFiles() {

@@ -118,6 +118,28 @@ def fill(cluster, launcher, brokers):
     wait_for(f"SELECT count(*) > {shards} FROM dunlin.shards")
 
 
+def make_mixed(launcher_4, launcher_5):
+    """One folder of a cluster whose tables the first upgrade has mixed up, and that has gone on."""
+    with tempfile.TemporaryDirectory() as scratch:
+        cluster = Cluster(Path(scratch))
+        try:
+            cluster.start(launcher_4, FOUNDERS, "--build-slices", "3")
+            run_script("in-steps.sql")
+            sql("CREATE TABLE disputes (id INT PRIMARY KEY, amount INT)")
+            sql("DROP MATERIALIZED VIEW per_card CASCADE")
+            time.sleep(10)
+            cluster.kill()
+            cluster.start(launcher_5, FOUNDERS)
+            if sql("TABLE disputes") != "7|-5\n":
+                sys.exit("the tables are not mixed up")
+            sql("CREATE MATERIALIZED VIEW later AS SELECT count(*) FROM logins")
+            sql("DROP TABLE credits", "CREATE TABLE credits (id INT PRIMARY KEY, amount INT)")
+            time.sleep(10)
+        finally:
+            cluster.kill()
+        shutil.make_archive(HERE / "mixed-tables", "zip", cluster.folder / "node-0")
+
+
 def main(launcher_4, launcher_5, brokers):
     four, five = (launcher_4, "format-4.sql"), (launcher_5, "format-5.sql")
     fixtures = {
@@ -129,6 +151,8 @@ def main(launcher_4, launcher_5, brokers):
     for name, releases in fixtures.items():
         if not (HERE / f"{name}.zip").exists():
             make(name, releases, brokers)
+    if not (HERE / "mixed-tables.zip").exists():
+        make_mixed(launcher_4, launcher_5)
 
 
 if __name__ == "__main__":

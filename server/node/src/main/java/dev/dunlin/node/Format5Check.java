@@ -1,0 +1,38 @@
+package dev.dunlin.node;
+
+import dev.dunlin.checkpoint.StoredRows;
+import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.rules.MisnumberedTables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Refuses a folder whose tables format 5 mixed up in its own upgrade. It runs before anything in
+ * the folder has changed, so that release can still open it.
+ */
+final class Format5Check {
+  static final String ACCEPT_PROPERTY = "dunlin.acceptMixedTables";
+
+  private Format5Check() {}
+
+  static void run(Path folder, Path checkpoints) throws IOException {
+    if (Boolean.getBoolean(ACCEPT_PROPERTY)) {
+      return;
+    }
+    CompletableFuture<List<String>> found = new CompletableFuture<>();
+    Guard guard = new Guard(found::completeExceptionally);
+    try (LoopThread loop = new LoopThread("upgrade", guard);
+        FileDisk disk = new FileDisk(checkpoints, loop, guard)) {
+      loop.execute(() ->
+          found.complete(MisnumberedTables.in(StoredRows.peek(disk, loop, Ledger::isOfNotices))));
+      List<String> tables = found.join();
+      if (!tables.isEmpty()) {
+        throw new NodeException(
+            "the last release mixed up tables when it upgraded %s from format 4, so these may be empty or hold each other's rows: %s. The folder is unchanged. Put back copies of all folders from before that upgrade, and start this version on them. Or start all nodes once with -D%s=true in DUNLIN_JAVA_OPTIONS, and load those tables again"
+                .formatted(folder, String.join(", ", tables), ACCEPT_PROPERTY));
+      }
+    }
+  }
+}

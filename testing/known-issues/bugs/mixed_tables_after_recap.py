@@ -1,0 +1,35 @@
+"""Tables that 89464723 mixed up in its upgrade must be put right or refused, also once it has made a recap."""
+
+import signal
+import time
+
+from rig import expect, until
+from rig.jvm import ROOT
+from rig.releases import released_launcher
+
+DEFINITIONS = ROOT / "server/node/src/test/resources/dev/dunlin/node/upgrades/in-steps.sql"
+
+
+def stop(cluster):
+    time.sleep(8)  # for checkpoints
+    cluster.kill(0, 1, 2, how=signal.SIGTERM)
+
+
+def test(cluster):
+    current, cluster.launcher = cluster.launcher, released_launcher("5bce8da")
+    cluster.found(3, "--build-slices", "3")
+    cluster.must(*DEFINITIONS.read_text().splitlines()[1:])
+    cluster.must("CREATE TABLE disputes (id INT PRIMARY KEY, amount INT)")
+    cluster.must("DROP MATERIALIZED VIEW per_card CASCADE")
+    stop(cluster)
+    cluster.launcher = released_launcher("89464723")
+    cluster.start(0, 1, 2)
+    cluster.must(f"CREATE VIEW long_enough_for_a_recap AS SELECT '{'x' * 300_000}' AS x")
+    cluster.must(*(f"INSERT INTO logins VALUES ({key}, 1)" for key in range(100, 400)))
+    stop(cluster)
+    cluster.launcher = current
+    cluster.start(0, 1, 2)
+    until(lambda: cluster.stopped() or cluster.is_whole(), 180)
+    if "mixed up tables" not in cluster.log(0):
+        rows = cluster.must("TABLE debits")
+        expect(rows == [(7, -5)], f"debits has the rows {rows}")
