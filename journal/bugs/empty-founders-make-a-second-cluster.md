@@ -6,13 +6,13 @@
 
 **Cause.** `Entrance` founded as soon as all listed nodes were blank. The live cluster called them, but a node with no identity turned those calls away.
 
-**Fix.** A blank founder that is called by a member of some cluster answers no other founder from then on. It joins that cluster if most of its list are members of it, and otherwise waits and says why. The first founder waits 1.2 s once all are there, and then asks them all again.
-A cluster calls its absent members every second.
+**Fix.** A cluster is founded only on an order: the file `found` in one founder's folder, which `dunlin found` makes and the founding uses up. A blank founder that a cluster calls joins it, if most of its list are members. [The options](../founding-order.md).
 
-**Wrong guess.** At first any called node joined. An independent tester (a model) founded a new cluster with one address of another's dead member, and all three founders joined that other cluster.
+**First fix, which was not enough.** The first founder listened for such calls for 2.4 s. Founders that no member could reach still made a second cluster, since they are in the same state as at a first start.
 
-**Tests.** `StartingTest`: `emptyFoundersJoinTheClusterThatCallsOneOfThem` and `newFoundersAtADeadMembersAddressWaitUntilItIsRemoved`.
+**Wrong guesses.** At first any called node joined. An independent tester (a model) founded a new cluster with one address of another's dead member, and all three founders joined that other cluster.
+The listening time was doubled when the founders of `StartingTest` founded a cluster unheard. A trace showed another cause: a node that was closing still took its peers' new calls and never answered them. It now stops listening first.
 
-**Cost.** A founding takes 2.4 s longer. The first wait was 1.2 s, for a call that comes each second. That was doubled on a wrong guess, when the founders of `StartingTest` founded a cluster unheard. A trace showed the cause: a node that was closing still took its peers' new calls and never answered them, which held up their links for 6 s. It now stops listening first. A peer whose call hangs for another reason is still unheard for that long.
+**Tests.** `StartingTest`: `emptyFoundersWaitForAnOrderAndUseItUp`, `emptyFoundersJoinTheClusterThatCallsOneOfThem` and `newFoundersAtADeadMembersAddressDoNotJoinItsCluster`.
 
-**Left.** Blank founders that no member can reach are in the same state as at a first start. Only an explicit order to found could tell the two apart.
+**Cost.** One more step for whoever founds a cluster by hand, and a flag in the founders' answer on the wire. The wait of 2.4 s is gone.

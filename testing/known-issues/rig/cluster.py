@@ -23,6 +23,7 @@ class Cluster(ExitStack):
         self.founders, self.options, self.heap = 3, (), "256m"
         self.processes = {}
         self.own_options = {}
+        self.is_ordered = False
 
     def __exit__(self, *failure):
         super().__exit__(*failure)
@@ -56,6 +57,11 @@ class Cluster(ExitStack):
 
     def start(self, *nodes):
         founders = ",".join(map(self.address, range(self.founders)))
+        if not self.is_ordered:
+            # What `dunlin found` does. Earlier releases lack that command, and ignore the file.
+            self.data(0).mkdir(exist_ok=True)
+            (self.data(0) / "found").touch()
+            self.is_ordered = True
         java = f"-Xmx{self.heap} -XX:ActiveProcessorCount=2"
         for node in nodes:
             command = [self.launcher, "node", "--dir", self.data(node), "--cores", "1"]

@@ -44,7 +44,7 @@ public final class Membership {
    * A cluster calls its absent members more often than this. So nodes that cannot know whether they
    * have a later cluster listen for so long before they go on without it.
    */
-  public static final long LISTEN_MILLIS = 1_200;
+  static final long LISTEN_MILLIS = 1_200;
 
   private static final long TICK_MILLIS = 50;
   private static final long ASK_MILLIS = 100;

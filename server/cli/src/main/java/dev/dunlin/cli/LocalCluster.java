@@ -5,6 +5,7 @@ import dev.dunlin.client.NodeInfo;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.DataFolder;
 import dev.dunlin.node.DurableFiles;
+import dev.dunlin.node.FoundingOrder;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -170,6 +171,10 @@ public final class LocalCluster {
     settings.write(directory.resolve(SETTINGS_FILE));
     Map<NodeProcess, Process> launched = new LinkedHashMap<>();
     boolean isFounded = nodes.stream().anyMatch(node -> DataFolder.isFounded(node.folder()));
+    // A cluster that has lost all these folders may live on in nodes that were joined by hand.
+    if (!isFounded && nodes.stream().noneMatch(NodeProcess::hasJoined)) {
+      FoundingOrder.give(nodes.getFirst().folder());
+    }
     try {
       for (NodeProcess node : missing) {
         // A node that is not in its own list can only join, and never founds a second cluster.

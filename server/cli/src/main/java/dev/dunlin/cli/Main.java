@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       RotateCommand.class,
       ClusterCommand.class,
+      FoundCommand.class,
       NodeCommand.class,
       WarmCommand.class,
       DrainCommand.class,

@@ -31,7 +31,7 @@ final class NodeCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "HOST:PORT",
       description =
-          "For a new folder: any live member. To found a cluster: all its nodes, at least 3.")
+          "For a new folder: any live member. To found a cluster: all its nodes, at least 3, and see `dunlin found`.")
   private List<Address> join = new ArrayList<>();
 
   @Option(

@@ -106,6 +106,11 @@ public final class NodeProcess {
     process().ifPresent(ProcessHandle::destroyForcibly);
   }
 
+  /** Whether it is known to have been a member, whatever its folder holds now. */
+  boolean hasJoined() {
+    return Files.exists(joinedFile);
+  }
+
   /** Whether it is known to have been drained or removed. */
   public boolean hasLeft() {
     return Files.exists(leftFile) || DataFolder.hasLeft(folder);
@@ -117,7 +122,7 @@ public final class NodeProcess {
   void note(NodeInfo witness) throws IOException {
     if (witness.members().contains(address().toString())) {
       Files.write(joinedFile, new byte[0]);
-    } else if (Files.exists(joinedFile) && process().isEmpty()) {
+    } else if (hasJoined() && process().isEmpty()) {
       Files.write(leftFile, new byte[0]);
     }
   }

@@ -13,6 +13,7 @@ import dev.dunlin.client.Login;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.Credentials;
+import dev.dunlin.node.FoundingOrder;
 import dev.dunlin.node.NodeOptions;
 import dev.dunlin.node.RunningNode;
 import java.io.IOException;
@@ -75,6 +76,7 @@ final class Rehearsal {
   private void play() throws IOException, InterruptedException, ExecutionException {
     new Credentials(credentials).create(Instant.now(), Duration.ofDays(1));
     System.setProperty(Login.FOLDER_PROPERTY, credentials.toString());
+    FoundingOrder.give(folderOf(addresses.getFirst()));
     List<FutureTask<RunningNode>> nodes = addresses.stream().map(this::start).toList();
     for (FutureTask<RunningNode> node : nodes) {
       awaitReady(node.get());
@@ -104,7 +106,7 @@ final class Rehearsal {
   private FutureTask<RunningNode> start(Address address) {
     NodeOptions options =
         new NodeOptions(
-            folder.resolve("node-" + address.port()),
+            folderOf(address),
             address,
             address,
             addresses,
@@ -121,6 +123,10 @@ final class Rehearsal {
     FutureTask<RunningNode> node = new FutureTask<>(() -> RunningNode.start(options));
     Thread.ofPlatform().daemon().start(node);
     return node;
+  }
+
+  private Path folderOf(Address address) {
+    return folder.resolve("node-" + address.port());
   }
 
   private static void awaitReady(RunningNode node) throws InterruptedException {

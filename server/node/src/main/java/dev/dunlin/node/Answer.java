@@ -21,8 +21,13 @@ sealed interface Answer {
   /** So many messages have come on the link. */
   record Received(long messages) implements Answer {}
 
-  /** The node is waiting to hear from all of these founders. */
-  record Founder(List<String> founders, Layout layout, String machine, String zone)
+  /**
+   * The node is waiting to hear from all of these founders.
+   *
+   * @param isOrdered whether its folder has a {@link FoundingOrder}
+   */
+  record Founder(
+      List<String> founders, Layout layout, String machine, String zone, boolean isOrdered)
       implements Answer {}
 
   /** The node has a cluster, and this is the newest roster that it knows. */
@@ -42,7 +47,8 @@ sealed interface Answer {
               .writeInt(founder.layout().gridWidth())
               .writeBoolean(founder.layout().standby())
               .writeString(founder.machine())
-              .writeString(founder.zone());
+              .writeString(founder.zone())
+              .writeBoolean(founder.isOrdered());
       case Founded founded -> RosterCodec.write(founded.roster(), out.writeString("founded"));
     }
     return ByteBuffer.allocate(Integer.BYTES + out.size())
@@ -62,7 +68,8 @@ sealed interface Answer {
               in.readList(WireReader::readString),
               new Layout(in.readInt(), in.readInt(), in.readBoolean()),
               in.readString(),
-              in.readString());
+              in.readString(),
+              in.readBoolean());
       case "founded" -> new Founded(RosterCodec.read(in));
       default -> throw new MalformedException("the answer is not a Dunlin node's");
     };

@@ -257,12 +257,6 @@ final class Doorway implements AutoCloseable {
         return;
       }
       Services ready = services;
-      if (memberCalling != null && introduction.get() instanceof Answer.Founder) {
-        // A cluster has a member at this address, so it must not help to found another.
-        answered = true;
-        context.close();
-        return;
-      }
       if (!(greeting instanceof Greeting.Link link) || ready == null) {
         answerAndClose(context, introduction.get());
         return;

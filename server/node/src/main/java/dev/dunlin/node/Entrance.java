@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
-import dev.dunlin.membership.Membership;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
@@ -33,9 +32,8 @@ import java.util.stream.Stream;
  * in alike.
  *
  * <p>Otherwise the founder with the lowest address makes the first roster, once every founder has
- * said that it has none, and has listened for long enough to be called by a cluster that counts it
- * as a member. It names the cluster at random, so that an earlier cluster at the same addresses can
- * never be taken for this one.
+ * said that it has none, and one of them has a {@link FoundingOrder}. It names the cluster at
+ * random, so that an earlier cluster at the same addresses can never be taken for this one.
  */
 final class Entrance {
   private static final System.Logger LOG = System.getLogger(Entrance.class.getName());
@@ -50,7 +48,6 @@ final class Entrance {
 
   private final NodeOptions options;
   private final List<Address> listed;
-  private final Answer.Founder own;
   private final RandomGenerator random = new SecureRandom();
   private List<Address> seeds;
 
@@ -62,17 +59,20 @@ final class Entrance {
       // Or the whole cluster would call the same few.
       Collections.shuffle(seeds, random);
     }
-    own =
-        new Answer.Founder(
-            listed.stream().map(Address::toString).toList(),
-            options.layout(),
-            options.machine().orElse(options.advertise().host()),
-            options.zone().orElse(""));
   }
 
   /** What this node answers until it has an identity. */
   Answer.Founder introduction() {
-    return own;
+    return new Answer.Founder(
+        listed.stream().map(Address::toString).toList(),
+        options.layout(),
+        machine(),
+        options.zone().orElse(""),
+        FoundingOrder.isGiven(options.directory()));
+  }
+
+  private String machine() {
+    return options.machine().orElse(options.advertise().host());
   }
 
   /** Whom to ask about the cluster, the likeliest first. */
@@ -83,7 +83,6 @@ final class Entrance {
   /** Waits for as long as it takes. */
   Identity enter(Optional<Tls> tls, Doorway doorway) throws InterruptedException {
     EventLoop loop = doorway.loop();
-    boolean haveListened = false;
     Greeting.Question question = new Greeting.Question(options.advertise().toString());
     Map<Address, Answer.Founder> heard = new HashMap<>();
     Map<Address, String> missing = new TreeMap<>();
@@ -91,6 +90,8 @@ final class Entrance {
     long lastNotice = System.nanoTime();
     while (true) {
       missing.clear();
+      Answer.Founder own = introduction();
+      doorway.introduceAs(() -> own);
       heard.put(options.advertise(), own);
       List<Address> due = toAsk().stream().filter(address -> !heard.containsKey(address)).toList();
       List<FutureTask<Answer>> answers =
@@ -121,46 +122,29 @@ final class Entrance {
         }
       }
       Optional<Address> caller = doorway.memberCalling().filter(_ -> isFounder);
-      Optional<Roster> claimant = Optional.empty();
-      if (caller.isPresent()) {
-        claimant = rosterOf(caller.get(), tls, doorway);
-        if (claimant.filter(this::hasMostFounders).isPresent()) {
-          seeds = Stream.concat(caller.stream(), seeds.stream()).toList();
-          return identityIn(claimant.get());
-        }
+      Optional<Roster> claimant =
+          caller.isPresent() ? rosterOf(caller.get(), tls, doorway) : Optional.empty();
+      if (claimant.filter(this::hasMostFounders).isPresent()) {
+        seeds = Stream.concat(caller.stream(), seeds.stream()).toList();
+        return identityIn(claimant.get());
       }
       if (isFounder) {
         // One that is not in its own list only waits to join, as this node may.
         heard
             .entrySet()
             .removeIf(other -> !other.getValue().founders().contains(other.getKey().toString()));
-        checkAgreement(heard, missing.isEmpty());
+        checkAgreement(own, heard, missing.isEmpty());
         if (heard.size() == listed.size() && listed.getFirst().equals(options.advertise())) {
-          if (!haveListened) {
-            // Founders that have all lost their folders look just like new ones.
-            // The time of two calls, since a busy cluster may be late with one.
-            Thread.sleep(2 * Membership.LISTEN_MILLIS);
-            haveListened = true;
-            heard.clear();
-            continue;
-          }
-          if (doorway.memberCalling().isEmpty()) {
+          if (heard.values().stream().anyMatch(Answer.Founder::isOrdered)) {
             return identityIn(found(heard));
           }
-        } else {
-          haveListened = false;
+          // Any of them may get the order.
+          heard.clear();
         }
       }
       if (System.nanoTime() - lastNotice > NOTICE_EVERY.toNanos()) {
         lastNotice = System.nanoTime();
-        LOG.log(
-            Level.INFO,
-            claimant.isPresent()
-                ? "waiting: the cluster of %s has a member at this address. To be that member, name a live one in --join. To found a new cluster here, `remove-node` it from that one first"
-                    .formatted(caller.orElseThrow())
-                : "waiting for one node of --join to have a cluster%s. No answer from: %s"
-                    .formatted(
-                        isFounder ? ", or for all to be started and found one" : "", missing));
+        LOG.log(Level.INFO, whyWaiting(isFounder, missing));
       }
       // Asking everyone again each time would swamp a founding.
       heard.remove(informant());
@@ -168,6 +152,14 @@ final class Entrance {
       Thread.sleep(
           PAUSE.multipliedBy(Math.min(PAUSES_MAX, Math.ceilDiv(listed.size(), ALL_ASK_ALL_MAX))));
     }
+  }
+
+  private static String whyWaiting(boolean isFounder, Map<Address, String> missing) {
+    return "waiting for one node of --join to have a cluster."
+        + (isFounder
+            ? " If this node had one, name a live member of it in --join. A new one is founded once all run, and `dunlin found --dir D` has been run for one."
+            : "")
+        + (missing.isEmpty() ? "" : " No answer from: " + missing);
   }
 
   /** The roster of a node that has called, if it answers and has a member at this address. */
@@ -236,7 +228,8 @@ final class Entrance {
     }
   }
 
-  private void checkAgreement(Map<Address, Answer.Founder> heard, boolean allAnswered) {
+  private void checkAgreement(
+      Answer.Founder own, Map<Address, Answer.Founder> heard, boolean allAnswered) {
     if (allAnswered && listed.size() < Founding.GROUP_SIZE) {
       throw new NodeException(
           "a new folder needs --join: any live member of a cluster, or all the nodes that found one, which are at least 3, with this node's %s among them"
@@ -263,7 +256,7 @@ final class Entrance {
       NodeId id = new NodeId(members.size());
       members.add(new Member(id, address.toString(), founder.machine(), founder.zone()));
     }
-    Layout layout = own.layout();
+    Layout layout = options.layout();
     Roster roster =
         Founding.roster(members, layout.shardsPerNode(), layout.gridWidth(), layout.standby());
     return new Roster(
@@ -282,8 +275,8 @@ final class Entrance {
     Optional<Member> member = roster.memberAt(address);
     return new Identity(
         address,
-        options.machine().or(() -> member.map(Member::machine)).orElse(own.machine()),
-        options.zone().or(() -> member.map(Member::zone)).orElse(own.zone()),
+        options.machine().or(() -> member.map(Member::machine)).orElse(machine()),
+        options.zone().or(() -> member.map(Member::zone)).orElse(""),
         roster);
   }
 }

@@ -183,6 +183,7 @@ public final class RunningNode implements AutoCloseable {
       entrance.checkOptions(identity);
       folder.writeIdentity(identity);
     }
+    FoundingOrder.useUp(options.directory());
     doorway.introduceAs(() -> new Answer.Founded(newestRoster(identity)));
     LOG.log(
         Level.INFO,

@@ -3,10 +3,8 @@ package dev.dunlin.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.membership.Membership;
 import dev.dunlin.overlay.Member;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +30,7 @@ class StartingTest {
   @Test
   void foundersLearnEachOthersZonesWhateverTheOrderOfTheirLists() throws Exception {
     List<Address> all = Address.freeLoopbackRange(3);
+    FoundingOrder.give(directory.resolve("n1"));
     List<Future<RunningNode>> starts = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < 3; i++) {
@@ -72,7 +73,7 @@ class StartingTest {
     List<Address> founders = all.subList(0, 3);
     List<RunningNode> nodes = new ArrayList<>();
     try {
-      nodes.addAll(startTogether("first", all, all));
+      nodes.addAll(found("first", all));
       long cluster = nodes.getFirst().database().status().roster().cluster();
       Database witness = nodes.getLast().database();
       while (!witness.status().ready()) {
@@ -80,7 +81,7 @@ class StartingTest {
       }
       nodes.subList(0, 3).forEach(RunningNode::close);
 
-      nodes.addAll(startTogether("second", founders, founders));
+      nodes.addAll(startTogether("second", founders));
       for (RunningNode founder : nodes.subList(7, 10)) {
         while (founder.database().status().roster().number() == 0) {
           Thread.sleep(5);
@@ -93,36 +94,52 @@ class StartingTest {
   }
 
   @Test
-  void newFoundersAtADeadMembersAddressWaitUntilItIsRemoved() throws Exception {
+  void newFoundersAtADeadMembersAddressDoNotJoinItsCluster() throws Exception {
     List<Address> all = Address.freeLoopbackRange(6);
     List<Address> founders = all.subList(3, 6);
-    List<RunningNode> nodes =
-        new ArrayList<>(startTogether("old", all.subList(0, 4), all.subList(0, 4)));
+    List<RunningNode> nodes = new ArrayList<>(found("old", all.subList(0, 4)));
     try {
       Database old = nodes.getFirst().database();
       while (!old.status().ready()) {
         Thread.sleep(5);
       }
-      NodeId dead = old.status().roster().memberAt(all.get(3).toString()).orElseThrow().id();
       nodes.getLast().close();
 
       CompletableFuture<List<RunningNode>> started =
-          CompletableFuture.supplyAsync(() -> startTogether("new", founders, founders));
-      Thread.sleep(3 * Membership.LISTEN_MILLIS);
-      while (old.status().roster().member(dead).isPresent() && !started.isDone()) {
-        old.remove(dead, false);
-        Thread.sleep(50);
-      }
+          CompletableFuture.supplyAsync(() -> startTogether("new", founders));
+      assertStillWaiting(started);
+      FoundingOrder.give(folder("new", founders.getFirst()));
       nodes.addAll(started.get());
       Database founded = nodes.getLast().database();
       while (founded.status().roster().number() == 0) {
         Thread.sleep(5);
       }
       assertThat(founded.status().roster().cluster()).isNotEqualTo(old.status().roster().cluster());
-      assertThat(old.status().roster().members()).hasSize(3);
+      assertThat(old.status().roster().members()).hasSize(4);
     } finally {
       nodes.forEach(RunningNode::close);
     }
+  }
+
+  @Test
+  void emptyFoundersWaitForAnOrderAndUseItUp() throws Exception {
+    List<Address> all = Address.freeLoopbackRange(3);
+    Path last = folder("n", all.getLast());
+    CompletableFuture<List<RunningNode>> started =
+        CompletableFuture.supplyAsync(() -> startTogether("n", all));
+    try {
+      assertStillWaiting(started);
+    } finally {
+      FoundingOrder.give(last);
+      started.get().forEach(RunningNode::close);
+    }
+    assertThat(FoundingOrder.isGiven(last)).isFalse();
+    assertThatThrownBy(() -> FoundingOrder.give(last)).hasMessageContaining("a cluster already");
+  }
+
+  /** For the time of several calls by a cluster to its absent members. */
+  private static void assertStillWaiting(Future<?> started) {
+    assertThatThrownBy(() -> started.get(4, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
   }
 
   @Test
@@ -134,7 +151,7 @@ class StartingTest {
         new Doorway(
             all.get(1),
             Optional.empty(),
-            new Answer.Founder(own.founders(), new Layout(9, 32, false), "", ""))) {
+            new Answer.Founder(own.founders(), new Layout(9, 32, false), "", "", false))) {
       assertRefused(options, "has --shards-per-node 9");
       assertRefused(options("n", all.getFirst(), all, ""), "give every founder the same list");
     }
@@ -208,12 +225,21 @@ class StartingTest {
         Settings.DEFAULT);
   }
 
-  private List<RunningNode> startTogether(String folders, List<Address> some, List<Address> join) {
+  private Path folder(String folders, Address address) {
+    return directory.resolve(folders + address.port());
+  }
+
+  private List<RunningNode> found(String folders, List<Address> founders) throws IOException {
+    FoundingOrder.give(folder(folders, founders.getFirst()));
+    return startTogether(folders, founders);
+  }
+
+  private List<RunningNode> startTogether(String folders, List<Address> founders) {
     List<Future<RunningNode>> starts = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Address address : some) {
+      for (Address address : founders) {
         starts.add(
-            threads.submit(() -> start(options(folders + address.port(), address, join, ""))));
+            threads.submit(() -> start(options(folders + address.port(), address, founders, ""))));
       }
     }
     return starts.stream().map(Future::resultNow).toList();

@@ -4,6 +4,7 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.build.BuildSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -75,12 +76,12 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public static TestCluster start(Path directory, int count, BuildSettings builds) {
-    return start(
+    return found(
         new TestCluster(directory, count, new Layout(3, Layout.GRID_WIDTH_DEFAULT, false), builds));
   }
 
   public static TestCluster start(Path directory, int count, Layout layout) {
-    return start(new TestCluster(directory, count, layout, BuildSettings.DEFAULT));
+    return found(new TestCluster(directory, count, layout, BuildSettings.DEFAULT));
   }
 
   public static TestCluster start(Path directory, int count, Path credentials) {
@@ -91,6 +92,15 @@ public final class TestCluster implements AutoCloseable {
             new Layout(3, Layout.GRID_WIDTH_DEFAULT, false),
             BuildSettings.DEFAULT);
     cluster.credentials = Optional.of(credentials);
+    return found(cluster);
+  }
+
+  private static TestCluster found(TestCluster cluster) {
+    try {
+      FoundingOrder.give(cluster.options(0).directory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return start(cluster);
   }
 

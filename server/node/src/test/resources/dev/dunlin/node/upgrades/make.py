@@ -61,6 +61,10 @@ class Cluster:
     def start(self, launcher, count, *options):
         founders = ",".join(f"127.0.0.1:{PORT + node}" for node in range(FOUNDERS))
         environment = dict(os.environ, DUNLIN_JAVA_OPTIONS="-Xmx600m", DUNLIN_CACHE="off")
+        if not (self.folder / "node-0").exists():
+            # What `dunlin found` does. Earlier releases lack that command, and ignore the file.
+            (self.folder / "node-0").mkdir()
+            (self.folder / "node-0" / "found").touch()
         for node in range(len(self.processes), count):
             command = [launcher, "node", "--dir", self.folder / f"node-{node}", "--cores", "1", "--join", founders]
             command += ["--listen", f"127.0.0.1:{PORT + node}", "--shards-per-node", "3", *options]

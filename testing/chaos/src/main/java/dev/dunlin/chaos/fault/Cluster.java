@@ -70,6 +70,10 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts the founders, and waits until they take writes. */
   public void found() throws IOException, InterruptedException {
+    Optional<String> refusal = launcher.command("found", "--dir=" + launcher.folder(0));
+    if (refusal.isPresent()) {
+      throw new BenchException("the cluster did not start: " + refusal.get());
+    }
     IntStream.range(0, founders).forEach(members::add);
     for (int node : members) {
       start(node, members());
@@ -129,9 +133,7 @@ public final class Cluster implements AutoCloseable {
     return "127.0.0.1:" + (launcher.firstPort() + node);
   }
 
-  /**
-   * Starts a member again, or a new node. Its --join names only other nodes, so it cannot found.
-   */
+  /** Starts a member again, or a new node. */
   void start(int node) throws IOException {
     members.add(node);
     start(node, members.stream().filter(other -> other != node).toList());
