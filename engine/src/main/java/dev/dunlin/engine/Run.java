@@ -66,7 +66,9 @@ final class Run implements Cluster, Residents.Listener {
   private final Requests requests;
   private final Foreman foreman;
   private final boolean ownsFirstShard;
+  private final Environment environment;
   private boolean hasLoggedUpgrade;
+  private boolean hasLoggedRenumber;
   private boolean turnQueued;
   private long wakeAtMillis = Long.MAX_VALUE;
   private boolean abandoned;
@@ -82,6 +84,7 @@ final class Run implements Cluster, Residents.Listener {
       Gateway.Events gateway,
       BiConsumer<String, MalformedException> hangUp) {
     this.hangUp = hangUp;
+    this.environment = environment;
     network = environment.network();
     memory = environment.memory();
     this.seat = seat;
@@ -320,6 +323,18 @@ final class Run implements Cluster, Residents.Listener {
     return false;
   }
 
+  /** Says whether versions are past those of any lost history, and otherwise calls for that. */
+  private boolean settleNumbering() {
+    if (!Renumbering.isDue(seat.roster, rules().catalog().numbering())) {
+      return true;
+    }
+    if (ownsFirstShard && !hasLoggedRenumber) {
+      hasLoggedRenumber = true;
+      log(Renumbering.notice(seat.roster, rules().catalog(), versionWithAllSaved(), environment));
+    }
+    return false;
+  }
+
   private void turn() {
     turnQueued = false;
     if (abandoned) {
@@ -327,7 +342,7 @@ final class Run implements Cluster, Residents.Listener {
     }
     long due = epochs.advance();
     requests.advance();
-    if (epochs.isLive() && settleLevel()) {
+    if (epochs.isLive() && settleLevel() && settleNumbering()) {
       if (foreman.areViewsValid()) {
         gateway.advanced(this);
       }

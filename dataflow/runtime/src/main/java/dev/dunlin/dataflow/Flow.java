@@ -297,7 +297,7 @@ final class Flow implements ShardFlow {
       // A suspended view is read at no version, so nothing keeps its rows once its operator is
       // gone.
       if (viewPlan.suspension().isPresent() && !operators.containsKey(viewPlan.tail().source())) {
-        throw Violations.notKept(version);
+        throw Violations.notKept();
       }
       return steps.advance(rows);
     });

@@ -10,6 +10,7 @@ import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.User;
@@ -141,6 +142,11 @@ public interface Database {
   List<String> explain(RelationId view);
 
   NodeStatus status();
+
+  /** How versions have skipped, as far as this node knows. It is there in an outage too. */
+  default Numbering knownNumbering() {
+    return Numbering.PLAIN;
+  }
 
   /** Replaces the numbers that this node gives to any that asks for {@link #notes}. */
   void post(LongColumn note);

@@ -25,7 +25,7 @@ import java.util.random.RandomGenerator;
  * @param helpers take the workers' long chores, such as encoding a checkpoint, in any order
  * @param queries runs the last steps of one-off queries, in any order
  * @param offload takes the hub's work on rows
- * @param calendar the time of day, which only retention reads
+ * @param calendar the time of day, for retention, and for the versions after a cold start
  * @param cpuMillisPerCore the CPU time of the process so far, over the number of its cores
  */
 public record Environment(

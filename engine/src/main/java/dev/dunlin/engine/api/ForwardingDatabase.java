@@ -8,6 +8,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import java.util.List;
@@ -138,6 +139,11 @@ public abstract class ForwardingDatabase implements Database {
   @Override
   public NodeStatus status() {
     return inner.status();
+  }
+
+  @Override
+  public Numbering knownNumbering() {
+    return inner.knownNumbering();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Numbering;
 
 /**
  * A version that a client says it has seen. No client can have seen one past the version with every
@@ -18,18 +19,24 @@ final class Claim {
 
   /** Whether the cluster has come that far. Throws once it is sure that no cluster has. */
   boolean isReached(Cluster cluster) {
-    if (version <= cluster.versionWithAllSaved()) {
+    Numbering numbering = cluster.rules().catalog().numbering();
+    if (version <= numbering.versionOf(cluster.versionWithAllSaved())) {
       return true;
     }
     if (cluster.finished() >= provenBy) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER,
           "version %d does not exist yet: the cluster is at %d"
-              .formatted(version, cluster.finished()));
+              .formatted(version, numbering.versionOf(cluster.finished())));
     }
     provenBy = Math.min(provenBy, cluster.versionWithAllSaved() + 1);
     cluster.want(provenBy);
     return false;
+  }
+
+  /** The first epoch that is no earlier than the version. */
+  long epoch(Numbering numbering) {
+    return numbering.firstEpochFrom(version);
   }
 
   /** What was proven under one roster says nothing of the next. */

@@ -179,7 +179,10 @@ final class Definitions {
       gathers.ask(
           version,
           new Question.Rows(List.of()),
-          _ -> entry.result().complete(new Database.Defined(version, changed)),
+          _ ->
+              entry
+                  .result()
+                  .complete(new Database.Defined(desk.numbering().versionOf(version), changed)),
           _ -> entry.result().completeExceptionally(unknown()));
     }
   }

@@ -6,11 +6,13 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Ring;
+import dev.dunlin.plan.Numbering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +51,7 @@ final class Desk {
   /** The cluster's time of day, as last heard. Any thread may read it. */
   volatile long clockMicros;
 
+  private volatile Numbering numbering = Numbering.PLAIN;
   private long lostAtMillis;
   private @Nullable Rules rules;
   private final List<Runnable> smallTasks = new ArrayList<>();
@@ -161,6 +164,15 @@ final class Desk {
 
   void setRules(Rules newest) {
     rules = newest;
+    numbering = newest.catalog().numbering();
+  }
+
+  /**
+   * A gateway counts in epochs, and changes them to clients' versions and back as they cross the
+   * {@link Database}. Any thread may call.
+   */
+  Numbering numbering() {
+    return numbering;
   }
 
   static SqlException outOfMemory(String consequence) {

@@ -39,6 +39,7 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -200,7 +201,7 @@ public final class Gateway implements Database {
       checkRoomForWrite();
       Batch rows = write.mutation().rows();
       if (write.hasNothingToLog()) {
-        result.complete(new Saved(finished, 0, new LongColumn(new long[0]), rows));
+        result.complete(new Saved(finishedVersion(), 0, new LongColumn(new long[0]), rows));
         return;
       }
       WriteId id = write.id().orElseGet(this::name);
@@ -326,7 +327,7 @@ public final class Gateway implements Database {
       Query query, long versionMin, boolean latest, boolean anySize) {
     return request(result -> {
       if (Rels.relations(query.rows()).isEmpty()) {
-        long version = Math.max(finished, versionMin);
+        long version = Math.max(finishedVersion(), versionMin);
         Supplier<Answer> answer =
             () ->
                 new Answer(
@@ -380,7 +381,7 @@ public final class Gateway implements Database {
         known.node(),
         known.roster(),
         live,
-        finished,
+        finishedVersion(),
         known.silent(),
         membership.isInTouch(),
         isShortOfRoom);
@@ -417,6 +418,11 @@ public final class Gateway implements Database {
   @Override
   public CompletableFuture<Map<NodeId, List<Activity>>> sessions(OptionalLong toCancel) {
     return request(result -> desk.hub.execute(() -> lookout.sessions(toCancel, result)));
+  }
+
+  @Override
+  public Numbering knownNumbering() {
+    return desk.numbering();
   }
 
   @Override
@@ -465,8 +471,12 @@ public final class Gateway implements Database {
     return present;
   }
 
+  private long finishedVersion() {
+    return desk.numbering().versionOf(finished);
+  }
+
   private WriteId name() {
-    return new WriteId(WriteId.dated(producer, finished), sequences.incrementAndGet());
+    return new WriteId(WriteId.dated(producer, finishedVersion()), sequences.incrementAndGet());
   }
 
   private Rules rules() {

@@ -168,7 +168,7 @@ final class Gathers {
     for (long ticket : List.copyOf(open.keySet())) {
       Gather gather = open.get(ticket);
       if (gather != null && !gather.partsReceived.isEmpty()) {
-        failed(ticket, Violations.notKept(gather.version));
+        failed(ticket, Violations.notKept());
       } else if (gather != null) {
         gather.answers.keySet().removeIf(shard -> !desk.place().ring().has(shard));
         send(ticket, gather);

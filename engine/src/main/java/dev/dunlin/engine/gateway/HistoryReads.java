@@ -73,7 +73,7 @@ final class HistoryReads {
       ChangeRange range = ranges.get(place);
       List<Tagged> changes = byPlace.get(place);
       if (changes.stream().anyMatch(part -> part.tag() == ChangeRange.NOT_KEPT)) {
-        failed(List.of(range), Violations.notKept(range.after()));
+        failed(List.of(range), Violations.notKept());
       } else {
         takeReaders(range).forEach(reader -> reader.done().accept(changes));
       }

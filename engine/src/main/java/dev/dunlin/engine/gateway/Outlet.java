@@ -283,7 +283,7 @@ final class Outlet implements Subscription {
         new SqlException(
                 SqlState.VERSION_TOO_OLD,
                 "\"%s\" was suspended at version %d, and lacks its changes from there"
-                    .formatted(relation.name(), version.number()))
+                    .formatted(relation.name(), versionOf(version)))
             .withDetail("Subscribe again, and start from a new snapshot.");
     desk.hub.execute(() -> desk.hub.schedule(isPast ? 0 : REASON_WAIT_MILLIS, () -> end(gap)));
   }
@@ -292,7 +292,11 @@ final class Outlet implements Subscription {
     if (version.number() >= fetchedThrough) {
       fetchedBytes = 0;
     }
-    return new Changes(version.number(), version.queryVersion(), List.of(), noRows, true);
+    return new Changes(versionOf(version), version.queryVersion(), List.of(), noRows, true);
+  }
+
+  private long versionOf(Version version) {
+    return desk.numbering().versionOf(version.number());
   }
 
   private void closeSpool() {
@@ -307,7 +311,7 @@ final class Outlet implements Subscription {
       if (version.cause() != Cause.SWITCH) {
         throw Marks.exception(Marks.halted());
       }
-      SqlException reason = differenceTooLarge(version.number());
+      SqlException reason = differenceTooLarge(versionOf(version));
       cutOff(reason);
       throw reason;
     }
@@ -319,7 +323,7 @@ final class Outlet implements Subscription {
     return nextPart(
         new ChangePairing(
             relation,
-            version.number(),
+            versionOf(version),
             version.queryVersion(),
             fitted,
             version.removal(),
@@ -337,7 +341,7 @@ final class Outlet implements Subscription {
   private synchronized Changes nextPart(ChangePairing pairing) {
     Changes part = pairing.next();
     begun = pairing.isDone() ? null : pairing;
-    if ((part.complete() && part.version() >= fetchedThrough)
+    if ((part.complete() && part.version() >= desk.numbering().versionOf(fetchedThrough))
         || (begun == null && versions.isEmpty())) {
       fetchedBytes = 0;
     }

@@ -17,6 +17,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -76,6 +77,7 @@ final class PendingWrite {
   final boolean needsTrial;
 
   private final Caller caller;
+  private final Desk desk;
 
   Phase phase = Phase.QUEUED;
 
@@ -133,6 +135,7 @@ final class PendingWrite {
     this.terms = terms;
     this.onlyDeletes = onlyDeletes;
     this.result = result;
+    this.desk = desk;
     Ring ring = desk.place().ring();
     unsettled = new ArrayList<>();
     for (SplitWrite split : splits) {
@@ -289,11 +292,13 @@ final class PendingWrite {
   }
 
   private Database.Saved saved() {
-    List<Database.Saved> each = tallies.values().stream().map(Tally::saved).toList();
+    Numbering numbering = desk.numbering();
+    List<Database.Saved> each =
+        tallies.values().stream().map(tally -> tally.saved(numbering)).toList();
     return each.size() == 1
         ? each.getFirst()
         : new Database.Saved(
-            wonEpoch,
+            numbering.versionOf(wonEpoch),
             each.stream().mapToLong(Database.Saved::rowCount).sum(),
             new LongColumn(new long[0]),
             Batch.empty(List.of()));

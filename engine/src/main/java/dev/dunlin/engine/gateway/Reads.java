@@ -84,7 +84,6 @@ final class Reads {
         long startedAtMillis,
         CompletableFuture<Database.Answer> result) {
       this.query = query;
-      this.versionMin = versionMin;
       claim = new Claim(versionMin);
       this.latest = latest;
       this.anySize = anySize;
@@ -280,7 +279,9 @@ final class Reads {
     if (still.version() < read.versionMin && hasWaited) {
       throw unreachable(
           "Some shard lacks three replicas, so the cluster stays at version %d, and this read needs %d."
-              .formatted(still.version(), read.versionMin));
+              .formatted(
+                  catalog.numbering().versionOf(still.version()),
+                  catalog.numbering().versionOf(read.versionMin)));
     }
     if (still.version() < read.versionMin || !gathers.hasRoom()) {
       return false;
@@ -303,7 +304,8 @@ final class Reads {
 
   private static void raiseFloor(Read read, CatalogVersion catalog) {
     // The query may read a column that earlier versions lack.
-    read.versionMin = Math.max(read.versionMin, catalog.tableDates().lastAltered());
+    read.versionMin =
+        Math.max(read.claim.epoch(catalog.numbering()), catalog.tableDates().lastAltered());
     for (RelationId relation : Rels.relations(read.query.rows())) {
       read.versionMin = Math.max(read.versionMin, catalog.firstVersion(relation));
     }
@@ -313,7 +315,8 @@ final class Reads {
     return Desk.unavailable().withDetail(why);
   }
 
-  private void ask(Read read, long version, boolean stale, Rules rules) {
+  private void ask(Read read, long epoch, boolean stale, Rules rules) {
+    long version = rules.catalog().numbering().versionOf(epoch);
     SplitQuery split = split(read.query, version, rules.catalog()::require);
     Optional<LongColumn> homes = Lookup.homes(split.fragments(), rules);
     Consumer<List<Tagged>> done =
@@ -336,8 +339,8 @@ final class Reads {
         read,
         read.anySize && !stale && split.canFinishInParts()
             ? gathers.askInParts(
-                version, split.fragments(), homes, part -> putAway(read, split, part), done, failed)
-            : gathers.ask(version, new Question.Rows(split.fragments()), homes, done, failed));
+                epoch, split.fragments(), homes, part -> putAway(read, split, part), done, failed)
+            : gathers.ask(epoch, new Question.Rows(split.fragments()), homes, done, failed));
   }
 
   private static boolean areFew(List<Tagged> parts) {

@@ -85,7 +85,10 @@ final class Registrations {
       case Outcome.Committed first ->
           pending
               .answer()
-              .accept(Optional.of(new Database.Receipt(first.position(), first.description())));
+              .accept(
+                  Optional.of(
+                      new Database.Receipt(
+                          desk.numbering().versionOf(first.position()), first.description())));
       case Outcome.Passed _ -> pending.answer().accept(Optional.empty());
       case Outcome.Rejected rejected -> pending.result().completeExceptionally(rejected.error());
       case Outcome.Applied _, Outcome.Prepared _, Outcome.Postponed _ ->

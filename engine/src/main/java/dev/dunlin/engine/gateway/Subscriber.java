@@ -67,7 +67,10 @@ final class Subscriber {
 
   private QueryVersions queryVersions;
 
-  /** The last version that the outlet was given, or that the client says it has. */
+  /** The version that the client says it has, until it has been given another. */
+  private OptionalLong after;
+
+  /** The last epoch that the outlet was given, or that of {@link #after}. */
   private long given;
 
   private long pageVersions = FIRST_PAGE_VERSIONS;
@@ -111,6 +114,7 @@ final class Subscriber {
     outlet = new Outlet(relation, desk);
     this.gathers = gathers;
     queryVersions = QueryVersions.first(relation, 0);
+    this.after = after;
     given = after.isPresent() ? Math.max(0, after.getAsLong()) : NO_VERSION;
     claim = new Claim(Math.max(given, versionMin));
   }
@@ -122,7 +126,7 @@ final class Subscriber {
     this.feedVersion = feedVersion;
     label(versions);
     Cluster cluster = desk.cluster();
-    if (cluster == null) {
+    if (!findResumePoint() || cluster == null) {
       return;
     }
     if (!cluster.equals(startedIn)) {
@@ -165,7 +169,7 @@ final class Subscriber {
     CatalogVersion catalog = desk.rules().catalog();
     Optional<QueryVersions> versions =
         catalog.successorOf(relation.origin()).map(catalog::queryVersions);
-    if (given == NO_VERSION || versions.isEmpty()) {
+    if (given == NO_VERSION || versions.isEmpty() || !findResumePoint()) {
       return false;
     }
     long last = versions.get().endOf(relation.origin()).orElseThrow() - 1;
@@ -175,6 +179,23 @@ final class Subscriber {
     isReplaced = true;
     leaveFeed();
     attach(last, versions.get());
+    return true;
+  }
+
+  /**
+   * Says false, and ends the subscription, if the client's version is of another history. It looks
+   * anew each time, since this node may be yet to hear that versions have skipped.
+   */
+  private boolean findResumePoint() {
+    if (after.isEmpty()) {
+      return true;
+    }
+    OptionalLong epoch = desk.numbering().epochOf(Math.max(0, after.getAsLong()));
+    if (epoch.isEmpty()) {
+      drop(Violations.ofLostHistory(after.getAsLong()));
+      return false;
+    }
+    given = epoch.getAsLong();
     return true;
   }
 
@@ -422,10 +443,11 @@ final class Subscriber {
     }
     if (!then.origin().equals(relation.origin())) {
       throw Violations.columnsChanged(
-          relation.name(), queryVersions.endOf(then.origin()).orElseThrow());
+          relation.name(),
+          desk.numbering().versionOf(queryVersions.endOf(then.origin()).orElseThrow()));
     }
     if (then.firstVersion() > given) {
-      throw Violations.notKept(given);
+      throw Violations.notKept();
     }
   }
 
@@ -467,6 +489,7 @@ final class Subscriber {
   private void give(long version, @Nullable List<Tagged> rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
     given = version;
+    after = OptionalLong.empty();
     outlet.add(version, queryVersions.at(version).number(), causeOf(version), rows, bytes);
   }
 

@@ -7,6 +7,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
@@ -69,15 +70,15 @@ final class Tally {
         AddedColumns.fit(rows.withColumns(Lists.concat(ids, rows.columns())), table), table);
   }
 
-  Database.Saved saved() {
+  Database.Saved saved(Numbering numbering) {
     Relation.Table table = split.request().table();
     split
         .firstRows()
         .ifPresent(first -> Arrays.setAll(positions, row -> positions[(int) first.values()[row]]));
     return new Database.Saved(
-        hasSavedRows ? version : idleVersion,
+        numbering.versionOf(hasSavedRows ? version : idleVersion),
         rowCount,
-        new LongColumn(positions),
+        new LongColumn(Arrays.stream(positions).map(numbering::versionOf).toArray()),
         returned.isEmpty()
             ? RowIds.hide(Batch.empty(table.types()), table)
             : Batch.concat(returned));

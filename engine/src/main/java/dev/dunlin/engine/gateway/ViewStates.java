@@ -28,7 +28,11 @@ final class ViewStates {
         boolean lived = last >= rules.catalog().firstVersion(view.id());
         states.add(
             new ViewState.Suspended(
-                view, suspension.reason(), lived ? OptionalLong.of(last) : OptionalLong.empty()));
+                view,
+                suspension.reason(),
+                lived
+                    ? OptionalLong.of(rules.catalog().numbering().versionOf(last))
+                    : OptionalLong.empty()));
       }
     }
     for (ViewChange change : rules.building()) {

@@ -124,10 +124,13 @@ final class ViewSubscription implements Subscription {
   private void readOldRows(CompletableFuture<Changes> next, Throwable reason) {
     Rules rules = desk.rules();
     Suspension halt = ViewStates.floodedWithRows(view.origin(), rules).orElse(null);
+    OptionalLong givenEpoch =
+        given == NO_VERSION ? OptionalLong.empty() : desk.numbering().epochOf(given);
     // Versions with no changes may have been passed over.
     if (halt == null
-        || given == NO_VERSION
-        || (given != halt.lastVersion() && !subscriber.outlet.hasHaltedAfter(halt.lastVersion()))
+        || givenEpoch.isEmpty()
+        || (givenEpoch.getAsLong() != halt.lastVersion()
+            && !subscriber.outlet.hasHaltedAfter(halt.lastVersion()))
         || isClosed) {
       fail(next, reason);
       return;

@@ -42,6 +42,7 @@ public sealed interface Command {
   byte CLAIM = 41;
   byte PREPARE = 42;
   byte DECIDE = 43;
+  byte RENUMBER = 59;
   byte UPGRADE = 60;
 
   /** Never logged. A replay gives it to the writes that format 4 logged. */
@@ -250,6 +251,13 @@ public sealed interface Command {
   /** Raises the level. One that is no higher than the present one does nothing. */
   record Upgrade(Level level) implements Notice {}
 
+  /**
+   * Has versions skip ahead, from the next epoch on.
+   *
+   * @param lastSharedEpoch if the logs are known to have lost what came after it, they skip there
+   */
+  record Renumber(long roster, long lastSharedEpoch, long firstVersion) implements Notice {}
+
   /** What one node wants of a relation's changes. */
   record Watch(NodeId node, long ticket, RelationId relation, Interest interest)
       implements Notice {}
@@ -358,6 +366,11 @@ public sealed interface Command {
       case Cut _ -> out.writeByte(CUT);
       case Recap _ -> out.writeByte(RECAP);
       case Upgrade upgrade -> upgrade.level().write(out.writeByte(UPGRADE));
+      case Renumber renumber ->
+          out.writeByte(RENUMBER)
+              .writeLong(renumber.roster())
+              .writeLong(renumber.lastSharedEpoch())
+              .writeLong(renumber.firstVersion());
       case Build build -> build.order().write(out.writeByte(BUILD));
       case Tick tick ->
           out.writeByte(TICK)
@@ -452,6 +465,7 @@ public sealed interface Command {
       case CUT -> new Cut();
       case RECAP -> new Recap();
       case UPGRADE -> new Upgrade(Level.read(in));
+      case RENUMBER -> new Renumber(in.readLong(), in.readLong(), in.readLong());
       case BUILD -> new Build(BuildOrder.read(in));
       case TICK, FORMAT_4_TICK ->
           new Tick(

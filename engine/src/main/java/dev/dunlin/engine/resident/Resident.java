@@ -106,7 +106,7 @@ public final class Resident {
     } else if (Command.isForget(command)) {
       Command.Forget forget = (Command.Forget) Command.decode(command);
 
-      worker.forgetOutcomes(forget);
+      worker.forgetOutcomes(forget, rules);
     }
   }
 

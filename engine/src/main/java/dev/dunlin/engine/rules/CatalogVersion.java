@@ -7,6 +7,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -31,7 +32,8 @@ public final class CatalogVersion implements Catalog {
           TableDates.NONE,
           Access.NONE,
           Connectors.NONE,
-          Level.V5);
+          Level.V5,
+          Numbering.PLAIN);
 
   private record Entry(Relation relation, QueryVersions versions) {}
 
@@ -47,6 +49,7 @@ public final class CatalogVersion implements Catalog {
   private final Access access;
   private final Connectors connectors;
   private final Level level;
+  private final Numbering numbering;
 
   private CatalogVersion(
       Map<RelationId, Entry> byId,
@@ -55,8 +58,10 @@ public final class CatalogVersion implements Catalog {
       TableDates tableDates,
       Access access,
       Connectors connectors,
-      Level level) {
+      Level level,
+      Numbering numbering) {
     this.level = level;
+    this.numbering = numbering;
     this.connectors = connectors;
     this.access = access;
     this.byId = byId;
@@ -89,7 +94,8 @@ public final class CatalogVersion implements Catalog {
   public SqlException whyEnded(RelationId origin) {
     return successorOf(origin)
         .map(next ->
-            Violations.columnsChanged(next.name(), queryVersions(next).endOf(origin).orElseThrow()))
+            Violations.columnsChanged(
+                next.name(), numbering.versionOf(queryVersions(next).endOf(origin).orElseThrow())))
         .orElseGet(Violations::dropped);
   }
 
@@ -112,6 +118,16 @@ public final class CatalogVersion implements Catalog {
   @Override
   public Level level() {
     return level;
+  }
+
+  @Override
+  public Numbering numbering() {
+    return numbering;
+  }
+
+  /** Whether no relation has ever been made. */
+  public boolean isUnused() {
+    return lastNumber == 0;
   }
 
   @Override
@@ -173,7 +189,8 @@ public final class CatalogVersion implements Catalog {
             tableDates,
             access,
             connectors,
-            level);
+            level,
+            numbering);
     relations()
         .forEach(relation ->
             next.put(
@@ -196,7 +213,7 @@ public final class CatalogVersion implements Catalog {
         });
   }
 
-  static CatalogVersion read(WireReader in, Level level) {
+  static CatalogVersion read(WireReader in, Level level, Numbering numbering) {
     CatalogVersion catalog =
         new CatalogVersion(
             new LinkedHashMap<>(),
@@ -205,7 +222,8 @@ public final class CatalogVersion implements Catalog {
             TableDates.read(in),
             Access.read(in),
             Connectors.read(in),
-            level);
+            level,
+            numbering);
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
     return catalog;
@@ -220,7 +238,8 @@ public final class CatalogVersion implements Catalog {
         tableDates,
         access,
         connectors,
-        level);
+        level,
+        numbering);
   }
 
   /** With a relation, which if it is a later query version takes the place of the last. */
@@ -247,19 +266,28 @@ public final class CatalogVersion implements Catalog {
   }
 
   CatalogVersion with(Level newer) {
-    return new CatalogVersion(byId, byName, lastNumber, tableDates, access, connectors, newer);
+    return new CatalogVersion(
+        byId, byName, lastNumber, tableDates, access, connectors, newer, numbering);
+  }
+
+  CatalogVersion with(Numbering next) {
+    return new CatalogVersion(
+        byId, byName, lastNumber, tableDates, access, connectors, level, next);
   }
 
   CatalogVersion with(Access other) {
-    return new CatalogVersion(byId, byName, lastNumber, tableDates, other, connectors, level);
+    return new CatalogVersion(
+        byId, byName, lastNumber, tableDates, other, connectors, level, numbering);
   }
 
   CatalogVersion with(Connectors others) {
-    return new CatalogVersion(byId, byName, lastNumber, tableDates, access, others, level);
+    return new CatalogVersion(
+        byId, byName, lastNumber, tableDates, access, others, level, numbering);
   }
 
   private CatalogVersion with(TableDates dates) {
-    return new CatalogVersion(byId, byName, lastNumber, dates, access, connectors, level);
+    return new CatalogVersion(
+        byId, byName, lastNumber, dates, access, connectors, level, numbering);
   }
 
   CatalogVersion without(Collection<Relation> dropped) {
@@ -271,7 +299,8 @@ public final class CatalogVersion implements Catalog {
             tableDates,
             access,
             connectors,
-            level);
+            level,
+            numbering);
     TableDates dates = tableDates;
     for (Relation relation : dropped) {
       next.byId.remove(relation.id());

@@ -13,6 +13,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.OldChecks;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -109,7 +110,7 @@ public final class Rulebook {
     WireWriter out = new WireWriter();
     if (catalog.level() != Level.V5) {
       catalog.level().write(out.writeInt(HAS_LEVEL));
-      out.writeLong(upgraded);
+      catalog.numbering().write(out.writeLong(upgraded));
     }
     planner.write(out);
     viewChanges.write(out);
@@ -123,15 +124,17 @@ public final class Rulebook {
   void resume(Bytes recap, long version) {
     WireReader in = new WireReader(recap.array());
     Level level = Level.V5;
+    Numbering numbering = Numbering.PLAIN;
     if (in.fork().readInt() == HAS_LEVEL) {
       var _ = in.readInt();
       level = Level.read(in);
       upgraded = in.readLong();
+      numbering = Numbering.read(in);
     }
     planner = SharedPlanner.read(in);
     viewChanges = new ViewChanges(planner, listener);
     viewChanges.read(in);
-    catalog = CatalogVersion.read(in, level);
+    catalog = CatalogVersion.read(in, level, numbering);
     ticketsSeen.clear();
     ticketsSeen.putAll(in.readMap(WireReader::readLong, WireReader::readLong));
     recapped = version;
@@ -171,6 +174,7 @@ public final class Rulebook {
         recapped = version;
       }
       case Command.Upgrade(Level level) -> upgrade(level, version);
+      case Command.Renumber renumber -> renumber(renumber, version);
       case Command.Watch watch ->
           interests.set(watch.relation(), watch.node(), watch.interest(), version);
     }
@@ -188,6 +192,15 @@ public final class Rulebook {
       }
       recapped = version;
       upgraded = version;
+    }
+  }
+
+  private void renumber(Command.Renumber notice, long epoch) {
+    if (notice.roster() > catalog.numbering().roster()) {
+      long firstEpoch = Math.min(epoch - 1, notice.lastSharedEpoch()) + 1;
+      catalog =
+          catalog.with(
+              catalog.numbering().skipping(notice.roster(), firstEpoch, notice.firstVersion()));
     }
   }
 

@@ -161,7 +161,7 @@ final class Answers {
     // A suspended view has only one version, and keeps it.
     long oldest = flow.isSuspended(relation) ? 0 : forgottenBefore;
     if (version < Math.max(oldest, catalog.firstVersion(relation))) {
-      throw Violations.notKept(version);
+      throw Violations.notKept();
     }
   }
 

@@ -11,6 +11,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StateTree;
 import java.util.Arrays;
@@ -87,17 +88,17 @@ final class Forgotten {
   }
 
   /**
-   * Takes a write that was settled in an epoch. If it was dated later, it was rejected for that.
+   * Takes a write that was settled in a version. If it was dated later, it was rejected for that.
    */
-  void add(WriteId id, long epoch) {
+  void add(WriteId id, long version) {
     long date = id.date().orElse(UNDATED);
-    if (date <= epoch && !mayIncludeInMemory(id)) {
+    if (date <= version && !mayIncludeInMemory(id)) {
       raise(date, hash(id), id.sequence());
     }
   }
 
   /** Dated producers get a quarter as much room again. */
-  void limitTo(Command.Forget forget, long epoch) {
+  void limitTo(Command.Forget forget, long epoch, Numbering numbering) {
     int producersMax = forget.producersMax();
     LongLongHashMap leaving = new LongLongHashMap();
     LongLongHashMap undated = table(UNDATED);
@@ -112,7 +113,7 @@ final class Forgotten {
     long room = producersMax / 4;
     for (long date : List.copyOf(byDate.tailMap(0L, true).reversed().keySet())) {
       room -= DATE_COST + table(date).size();
-      if (room < 0 && forget.spills() && date > epoch - RECENT_VERSIONS) {
+      if (room < 0 && forget.spills() && date > numbering.versionOf(epoch - RECENT_VERSIONS)) {
         spill(date, leaving);
       } else if (room < 0) {
         raise(FLOORS, DATE_FLOOR, date);

@@ -17,6 +17,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
@@ -178,7 +179,7 @@ final class Producers {
   }
 
   /** Nodes differ in how long they remember, so it acts only on a logged record. */
-  void forget(Command.Forget forget, long epoch) {
+  void forget(Command.Forget forget, long epoch, Numbering numbering) {
     flush(epoch);
     for (Batch old :
         sweep.take(
@@ -188,11 +189,11 @@ final class Producers {
       for (int row = 0; row < old.size(); row++) {
         forgotten.add(
             new WriteId((String) requireNonNull(old.column(1).cell(row)), longs(old, 2)[row]),
-            longs(old, 0)[row]);
+            numbering.versionOf(longs(old, 0)[row]));
       }
       stored.add(epoch, old.negate());
     }
-    forgotten.limitTo(forget, epoch);
+    forgotten.limitTo(forget, epoch, numbering);
     forgotten.flush(epoch);
   }
 

@@ -297,8 +297,8 @@ public final class ShardWorker {
   }
 
   /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
-  public void forgetOutcomes(Command.Forget forget) {
-    turns.submit(() -> tables.forgetOutcomes(forget, openEpoch));
+  public void forgetOutcomes(Command.Forget forget, Rules rules) {
+    turns.submit(() -> tables.forgetOutcomes(forget, openEpoch, rules.catalog().numbering()));
   }
 
   /** No subscriber need resume from before this version. */

@@ -20,6 +20,7 @@ import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -147,7 +148,7 @@ final class Tables {
     }
     if (command instanceof Command.Claim claim) {
       return orRejected(() -> {
-        requireReached(claim.id(), epoch);
+        requireReached(claim.id(), epoch, catalog);
         producers.claim(claim.id(), claim.token(), epoch);
         requireClaim(claim.id(), claim.token());
         return Outcome.Passed.NO_ROWS;
@@ -157,7 +158,7 @@ final class Tables {
         switch (command) {
           case Command.Register register ->
               orRejected(() -> {
-                requireReached(register.id(), epoch);
+                requireReached(register.id(), epoch, catalog);
                 return new Outcome.Registered(register.description());
               });
           case Command.Write write when write.report() == Command.Report.EARLIER_OUTCOME ->
@@ -179,7 +180,7 @@ final class Tables {
       return earlier;
     }
     return orRejected(() -> {
-      requireReached(prepare.id(), prepare.epoch());
+      requireReached(prepare.id(), prepare.epoch(), catalog);
       if (prepare.piece() instanceof Command.Write write) {
         KeyByKey piece = new KeyByKey(table(write.table(), catalog), write, clockMicros);
         return new Outcome.Prepared(
@@ -221,7 +222,7 @@ final class Tables {
   private Outcome applyNew(Command.Write write, long epoch, CatalogVersion catalog) {
     Table table;
     try {
-      requireReached(write.id(), epoch);
+      requireReached(write.id(), epoch, catalog);
       table = table(write.table(), catalog);
     } catch (RuntimeException failure) {
       return new Outcome.Rejected(SqlException.of(failure));
@@ -239,8 +240,8 @@ final class Tables {
     return new KeyByKey(table, write, clockMicros).apply(shard, epoch);
   }
 
-  private static void requireReached(WriteId id, long epoch) {
-    if (id.date().orElse(0) > epoch) {
+  private static void requireReached(WriteId id, long epoch, CatalogVersion catalog) {
+    if (id.date().orElse(0) > catalog.numbering().versionOf(epoch)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER,
           "the producer %s is dated with a version that does not exist yet"
@@ -321,8 +322,8 @@ final class Tables {
     }
   }
 
-  void forgetOutcomes(Command.Forget forget, long epoch) {
-    prepared.inTurn(forget, () -> producers.forget(forget, epoch));
+  void forgetOutcomes(Command.Forget forget, long epoch, Numbering numbering) {
+    prepared.inTurn(forget, () -> producers.forget(forget, epoch, numbering));
   }
 
   /** The shard has kept changes of an epoch for subscribers. */

@@ -95,7 +95,7 @@ final class Incarnation implements ShardWorker.Hub {
     if (inputsTaken < writes.size()) {
       byte[] command = writes.get(inputsTaken++);
       if (Command.decode(command) instanceof Command.Forget forget) {
-        worker.forgetOutcomes(forget);
+        worker.forgetOutcomes(forget, rules(epoch));
       } else {
         worker.apply(command, epoch, rules(epoch), false);
       }

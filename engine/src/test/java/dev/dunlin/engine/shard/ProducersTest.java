@@ -8,6 +8,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.plan.Numbering;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +92,7 @@ class ProducersTest {
       producers.remember(new WriteId("p" + producer, 1), 0, epoch, applied(Command.Write.END));
     }
     Command old = Command.decode(new Command.Forget(epoch, 8, Arc.WHOLE, false).encode());
-    producers.forget((Command.Forget) old, epoch);
+    producers.forget((Command.Forget) old, epoch, Numbering.PLAIN);
     assertTooOld(producers.earlier(new WriteId("new", 1), 0));
   }
 
@@ -142,7 +143,7 @@ class ProducersTest {
   }
 
   private void forgetThrough(long through) {
-    producers.forget(new Command.Forget(through, PRODUCERS_MAX, Arc.WHOLE), epoch);
+    producers.forget(new Command.Forget(through, PRODUCERS_MAX, Arc.WHOLE), epoch, Numbering.PLAIN);
   }
 
   private static void assertTooOld(Outcome outcome) {

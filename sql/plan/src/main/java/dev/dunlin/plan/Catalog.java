@@ -21,6 +21,11 @@ public interface Catalog {
     return Level.NEWEST;
   }
 
+  /** The positions that a catalog gives are epochs. This makes clients' versions of them. */
+  default Numbering numbering() {
+    return Numbering.PLAIN;
+  }
+
   /** The users and their grants. */
   default Access access() {
     return Access.NONE;

@@ -141,9 +141,16 @@ public final class Violations {
         .withDetail("Subscribe again, and start from the new snapshot.");
   }
 
-  public static SqlException notKept(long version) {
+  public static SqlException notKept() {
+    return new SqlException(SqlState.VERSION_TOO_OLD, "that version is no longer kept");
+  }
+
+  public static SqlException ofLostHistory(long version) {
     return new SqlException(
-        SqlState.VERSION_TOO_OLD, "version %d is no longer kept".formatted(version));
+            SqlState.VERSION_TOO_OLD,
+            "version %d is not in this cluster's history".formatted(version))
+        .withDetail(
+            "The cluster may have been put back from a backup. Subscribe again, and start from a snapshot.");
   }
 
   private static void checkRows(Relation.Table table, TableOptions.Check constraint, Batch rows) {

@@ -7,6 +7,7 @@ import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.sim.client.Workload;
+import dev.dunlin.sim.model.ViewHistory;
 import dev.dunlin.sim.model.ViewShape;
 import dev.dunlin.sim.model.ViewSpec;
 import dev.dunlin.sim.model.Wording;
@@ -156,7 +157,7 @@ class ChurnTest {
 
     private static QueryVersions.Entry live(NodeProcess process) {
       Catalog catalog = process.database().catalog();
-      return catalog.queryVersions(catalog.find(SPEND.name()).orElseThrow()).live();
+      return ViewHistory.saidBy(catalog, catalog.find(SPEND.name()).orElseThrow()).live();
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.connect.Connector;
 import java.lang.System.Logger.Level;
@@ -224,19 +225,26 @@ final class Shift {
     }
   }
 
+  /** How many versions there have been since this one, without those that were skipped. */
+  long versionsSince(long version) {
+    Numbering numbering = database.knownNumbering();
+    return Math.max(
+        0,
+        numbering.firstEpochFrom(database.status().version()) - numbering.firstEpochFrom(version));
+  }
+
   private void stall(String cause) {
     if (!cause.equals(trouble)) {
       LOG.log(Level.WARNING, "%s has stalled, and will try again: %s".formatted(connector, cause));
     }
     trouble = cause;
     pauseMillis = Math.clamp(2 * pauseMillis, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
-    long version = database.status().version();
     // How far a topic has gone on is not known.
     progress.replaceAll((_, row) ->
         row.stalledBy(
             cause,
             connector.kind() == Connector.Kind.SINK
-                ? Long.valueOf(Math.max(0, version - row.position()))
+                ? Long.valueOf(versionsSince(row.position()))
                 : null));
     reporting = send();
   }

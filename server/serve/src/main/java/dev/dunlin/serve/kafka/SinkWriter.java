@@ -315,7 +315,7 @@ final class SinkWriter {
     isOpen = false;
     committedAtMillis = Shift.nowMillis();
     if (hadRecords) {
-      shift.reached(0, version, null, Math.max(0, shift.database.status().version() - version));
+      shift.reached(0, version, null, shift.versionsSince(version));
     } else {
       shift.reached(0, shift.position(0), null, 0);
     }

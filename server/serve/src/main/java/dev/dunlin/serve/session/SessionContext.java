@@ -8,6 +8,7 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
@@ -81,6 +82,11 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public Connectors connectors() {
     return fetched().connectors();
+  }
+
+  @Override
+  public Numbering numbering() {
+    return fetched().numbering();
   }
 
   @Override

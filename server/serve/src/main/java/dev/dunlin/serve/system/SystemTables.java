@@ -13,6 +13,7 @@ import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -189,6 +190,7 @@ public record SystemTables(
   private Listing queryVersions() {
     Listing rows =
         new Listing("name, query_version:INTEGER, first_version:BIGINT, last_version:BIGINT, sql");
+    Numbering numbering = catalog.get().numbering();
     for (Relation relation : catalog.get().relations()) {
       if (relation instanceof Relation.View) {
         List<QueryVersions.Entry> entries = catalog.get().queryVersions(relation).entries();
@@ -197,8 +199,10 @@ public record SystemTables(
           rows.add(
               relation.name(),
               entry.number(),
-              entry.firstVersion(),
-              place + 1 < entries.size() ? entries.get(place + 1).firstVersion() - 1 : null,
+              numbering.versionOf(entry.firstVersion()),
+              place + 1 < entries.size()
+                  ? numbering.versionOf(entries.get(place + 1).firstVersion() - 1)
+                  : null,
               entry.sql().orElse(null));
         }
       }

@@ -2,6 +2,7 @@ package dev.dunlin.serve.transaction;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
@@ -43,6 +44,11 @@ public class MappedCatalog implements Catalog {
   @Override
   public Connectors connectors() {
     return whole.connectors();
+  }
+
+  @Override
+  public Numbering numbering() {
+    return whole.numbering();
   }
 
   @Override

@@ -86,8 +86,10 @@ public final class Permissions {
     Access.Rights rights = catalog.access().rights(relation.name());
     if (!user.has(Power.READ_ALL)
         && Stream.of(user.id(), Access.PUBLIC)
-            .noneMatch(
-                id -> rights.letsRead(id) && rights.readsFrom().getOrDefault(id, 0L) <= version)) {
+            .noneMatch(id ->
+                rights.letsRead(id)
+                    && catalog.numbering().versionOf(rights.readsFrom().getOrDefault(id, 0L))
+                        <= version)) {
       throw new SqlException(
               SqlState.VERSION_TOO_OLD,
               "version %d is from before this user could read \"%s\""

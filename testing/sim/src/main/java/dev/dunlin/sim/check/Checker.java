@@ -7,6 +7,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.model.Model;
 import dev.dunlin.sim.model.Row;
@@ -50,6 +51,7 @@ public final class Checker {
   private long versionSaved;
   private List<Machine> holdersOfLastSaved = List.of();
   private long versionSeen;
+  private Numbering numbering = Numbering.PLAIN;
 
   public Checker(Cluster cluster) {
     this.cluster = cluster;
@@ -116,6 +118,15 @@ public final class Checker {
     return versionSeen;
   }
 
+  /** The newest that any node has had. */
+  Numbering numbering() {
+    for (NodeProcess process : cluster.processes()) {
+      Numbering known = process.database().knownNumbering();
+      numbering = known.roster() > numbering.roster() ? known : numbering;
+    }
+    return numbering;
+  }
+
   /** The machines that had synced the last row to be acknowledged. */
   public List<Machine> holdersOfLastSaved() {
     return holdersOfLastSaved;
@@ -141,7 +152,9 @@ public final class Checker {
       holdersOfLastSaved =
           disks.keySet().stream()
               .filter(machine ->
-                  requireNonNull(disks.get(machine)).rowsOf(id, position).stream()
+                  requireNonNull(disks.get(machine))
+                      .rowsOf(id, numbering().epochOf(position).orElseThrow())
+                      .stream()
                       .flatMap(rows -> Row.allOf(rows, table.types()).stream())
                       .anyMatch(logged -> logged.pick(table.primaryKey()).equals(key)))
               .toList();

@@ -33,7 +33,7 @@ public final class QueryChanges {
     }
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.View view) {
-        QueryVersions said = catalog.queryVersions(view);
+        QueryVersions said = ViewHistory.saidBy(catalog, view);
         ViewHistory history = model.history(view, catalog);
         Invariant.ONE_POSITION_FOR_EACH_QUERY_VERSION.require(
             history.merge(said),
@@ -101,7 +101,7 @@ public final class QueryChanges {
   private QueryVersions versionsOf(Relation relation, Catalog catalog) {
     return relation instanceof Relation.View view
         ? model.history(view, catalog).versions()
-        : catalog.queryVersions(relation);
+        : ViewHistory.saidBy(catalog, relation);
   }
 
   private static void requireSwitchesOfInputs(Relation.View view, Catalog catalog) {

@@ -3,6 +3,7 @@ package dev.dunlin.sim.check;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.model.Row;
 import dev.dunlin.sim.model.ViewShape;
@@ -71,6 +72,7 @@ public final class Transcript {
       return;
     }
     Map<Row, Integer> held = new LinkedHashMap<>();
+    Numbering numbering = checker.numbering();
     long next = versions.getFirst().number();
     if (!hasSnapshot) {
       Optional<List<Row>> start = checker.model().rows(relation, catalog, next++);
@@ -83,11 +85,14 @@ public final class Transcript {
       if (!isLabelled(version)) {
         return;
       }
-      while (next < version.number()) {
-        compare(held, next++);
+      for (long epoch = numbering.firstEpochFrom(next);
+          numbering.versionOf(epoch) < version.number();
+          epoch++) {
+        compare(held, numbering.versionOf(epoch));
       }
       version.changes().forEach(change -> apply(held, change, version.number()));
-      compare(held, next++);
+      compare(held, version.number());
+      next = version.number() + 1;
     }
   }
 

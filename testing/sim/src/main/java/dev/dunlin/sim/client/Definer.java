@@ -7,6 +7,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sim.model.TableShape;
+import dev.dunlin.sim.model.ViewHistory;
 import dev.dunlin.sim.model.ViewShape;
 import dev.dunlin.sim.model.ViewSpec;
 import dev.dunlin.sim.model.Wording;
@@ -129,7 +130,7 @@ final class Definer {
                         catalog
                             .find(step.name())
                             .map(view ->
-                                catalog.queryVersions(view).live().firstVersion() >= version)
+                                ViewHistory.saidBy(catalog, view).live().firstVersion() >= version)
                             .orElse(Users.mayBeDropped(step.name(), true));
                     case Definition.Drop _ ->
                         before.find(step.name()).flatMap(old -> catalog.find(old.id())).isEmpty();

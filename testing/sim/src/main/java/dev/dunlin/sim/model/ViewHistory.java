@@ -1,6 +1,8 @@
 package dev.dunlin.sim.model;
 
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
+import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +17,20 @@ public final class ViewHistory {
     boolean agrees = said.subList(0, common).equals(entries.subList(0, common));
     entries.addAll(said.subList(common, said.size()));
     return agrees;
+  }
+
+  /** What a catalog says of a relation, with versions in place of its epochs. */
+  public static QueryVersions saidBy(Catalog catalog, Relation relation) {
+    return new QueryVersions(
+        catalog.queryVersions(relation).entries().stream()
+            .map(entry ->
+                new QueryVersions.Entry(
+                    entry.number(),
+                    entry.id(),
+                    entry.origin(),
+                    catalog.numbering().versionOf(entry.firstVersion()),
+                    entry.sql()))
+            .toList());
   }
 
   public QueryVersions versions() {

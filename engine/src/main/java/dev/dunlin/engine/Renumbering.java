@@ -1,0 +1,63 @@
+package dev.dunlin.engine;
+
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.overlay.Descent;
+import dev.dunlin.overlay.Histories;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.plan.Numbering;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** Says when and how far the {@linkplain Numbering versions} must skip ahead. */
+final class Renumbering {
+  /** So wide that two histories which both skip at random hardly ever share a version. */
+  private static final long RANDOM_GAP_MAX = 1L << 36;
+
+  private Renumbering() {}
+
+  /**
+   * Whether the cluster may have lost its latest epochs since versions last skipped. All rosters of
+   * a routing term give the same answer.
+   */
+  static boolean isDue(Roster roster, Numbering numbering) {
+    long lastRevival =
+        roster.descent().revivals().stream()
+            .mapToLong(Descent.Revival::roster)
+            .filter(number -> number <= roster.routing())
+            .max()
+            .orElse(roster.descent().since());
+    return numbering.roster() < Math.max(lastRevival, roster.histories().firstRoster());
+  }
+
+  static Command.Renumber notice(
+      Roster roster, CatalogVersion catalog, long epoch, Environment environment) {
+    Numbering numbering = catalog.numbering();
+    boolean isFirst = numbering.equals(Numbering.PLAIN);
+    // Clients of an earlier release know the epochs after its forks by their plain numbers.
+    long lastSharedEpoch =
+        roster.histories().forks().stream()
+            .filter(fork -> !isFirst && fork.roster() > numbering.roster())
+            .mapToLong(Histories.Fork::commonEpoch)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return new Command.Renumber(
+        roster.routing(),
+        lastSharedEpoch,
+        isFirst && catalog.isUnused() ? 0 : firstVersion(numbering.versionOf(epoch), environment));
+  }
+
+  /**
+   * The time in microseconds is past every version of a lost history, since that began earlier and
+   * made fewer than one each microsecond. It will not do if this clock, or an earlier one, is
+   * wrong.
+   */
+  private static long firstVersion(long present, Environment environment) {
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, environment.calendar().instant());
+    return micros > present + Timestamps.SECOND
+        ? micros
+        : present + environment.random().nextLong(Timestamps.SECOND, RANDOM_GAP_MAX);
+  }
+}

@@ -1,0 +1,31 @@
+# Versions that skip
+
+## The problem
+
+A cluster that is put back from stopped copies has the same disks and messages as one that restarts. After a restart `AFTER` must go on, and after a restore it must fail for versions that were lost.
+`AFTER`, `Last-Event-ID`, `min_version` and a sink's bookmark carry one number and nothing else.
+
+## Options
+
+| option | outcome |
+|---|---|
+| A token of the history beside each version | Not built. Every released client sends the bare number, and would stay wrong |
+| A command that tells the cluster that it was restored | Not built. An operator who forgets it gets wrong answers |
+| Notice a restore by the files' inode numbers | Not built. A snapshot of a volume keeps them, and the versions would still have to skip |
+| Let the epochs themselves skip | Not built. The log, the barriers, the checkpoints and the handshake all rest on consecutive epochs |
+| Map epochs to versions at the gateway, and log each skip | Built, as `Numbering` |
+
+## How it works
+
+The roster already marks each vote that had to trust restarted members, each salvage and each fork of the logs. After any of these, the first shard's owner logs `Renumber`, and no gateway serves until it governs.
+The next version is the time in microseconds, which is past all of a lost history: that began earlier, and made fewer than one version in each microsecond. If the clock is not past the present version, the gap is random.
+
+A skip starts with the epoch after its notice. Starting it where the cluster resumed would be tighter, but a subscriber on a node that stayed up gets those epochs before the notice, and could then not resume.
+Only after a fork does it start earlier, at the fork, since the epochs in between were lost and are used again.
+
+Catalogs and shards count in epochs. The dates in writes' names are versions, so shards map their epochs to compare them.
+
+## What it leaves
+
+- The few epochs between a restart and its notice have the same versions in both histories. No client's write is in them, but an expiry could differ.
+- A cluster that is founded anew starts at version 1 again. Skipping there too would give every cluster versions of 16 digits.

@@ -1,0 +1,35 @@
+package dev.dunlin.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class NumberingTest {
+  private static final Numbering TWICE = Numbering.PLAIN.skipping(4, 3, 100).skipping(9, 5, 200);
+
+  @Test
+  void versionsSkipAndMapBack() {
+    assertThat(LongStream.range(0, 7).map(TWICE::versionOf))
+        .containsExactly(0L, 1L, 2L, 100L, 101L, 200L, 201L);
+    for (long epoch = 0; epoch < 7; epoch++) {
+      assertThat(TWICE.epochOf(TWICE.versionOf(epoch))).hasValue(epoch);
+    }
+  }
+
+  @Test
+  void aSkippedVersionHasNoEpochAndIsPassedByTheNext() {
+    assertThat(LongStream.of(3, 99, 102, 199).mapToObj(TWICE::epochOf))
+        .allSatisfy(epoch -> assertThat(epoch).isEmpty());
+    assertThat(LongStream.of(3, 99, 102, 199).map(TWICE::firstEpochFrom))
+        .containsExactly(3L, 3L, 5L, 5L);
+  }
+
+  @Test
+  void aForkTakesBackTheVersionsAfterIt() {
+    Numbering forked = TWICE.skipping(12, 4, 300);
+    assertThat(LongStream.range(3, 6).map(forked::versionOf)).containsExactly(100L, 300L, 301L);
+    assertThat(forked.epochOf(101)).isEmpty();
+    assertThat(forked.epochOf(200)).isEmpty();
+  }
+}
