@@ -10,6 +10,7 @@ import dev.dunlin.plan.Rels;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Makes errors in conditions and keys show. Operators drop a row whose condition is not true, and
@@ -18,6 +19,9 @@ import java.util.function.Function;
  * puts it into the row's cells. It is retracted like any other row once its cause is corrected.
  */
 public final class Faults {
+  /** The plan version from which no error comes of a row that a plain view leaves out. */
+  private static final int HIDES_ROWS_SINCE = 6;
+
   private Faults() {}
 
   /**
@@ -32,7 +36,13 @@ public final class Faults {
 
   /** A view's query, by the rules of its plan version. */
   public static Rel carry(Relation.View view, Function<RelationId, Relation> relations) {
-    return carry(view.query(), relations, view.key(), view.planVersion());
+    boolean hidesRows = view.planVersion() >= HIDES_ROWS_SINCE && !view.plainViews().isEmpty();
+    return carry(
+        view.query(),
+        relations,
+        view.key(),
+        view.planVersion(),
+        hidesRows ? FilterPushdown::holdingFailures : FilterPushdown::apply);
   }
 
   /**
@@ -41,7 +51,7 @@ public final class Faults {
    */
   public static Rel carry(
       Rel rel, Function<RelationId, Relation> relations, Optional<List<Integer>> key) {
-    return carry(rel, relations, key, Relation.View.PLAN_VERSION);
+    return carry(rel, relations, key, Relation.View.PLAN_VERSION, FilterPushdown::holdingFailures);
   }
 
   /** Whether any row of a view can hold an error. When unsure, this says yes. */
@@ -53,7 +63,8 @@ public final class Faults {
       Rel rel,
       Function<RelationId, Relation> relations,
       Optional<List<Integer>> key,
-      int planVersion) {
+      int planVersion,
+      UnaryOperator<Rel> pushdown) {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
     // A shortcut's projections would keep filters above it too.
     Rel shorter = new TimeShortcuts(planVersion).apply(rel);
@@ -63,7 +74,7 @@ public final class Faults {
                     .map(relations)
                     .allMatch(Relation.Table.class::isInstance)
             ? rel
-            : FilterPushdown.apply(shorter);
+            : pushdown.apply(shorter);
     Rel rewritten = new FaultCarrier(relations, planVersion).rewrite(ready, key);
     return rewritten.equals(rel) ? rel : rewritten;
   }

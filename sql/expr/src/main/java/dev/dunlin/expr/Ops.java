@@ -93,6 +93,19 @@ public final class Ops {
     };
   }
 
+  /** Whether a condition is true or an error. It is never an error itself. */
+  public static Expr trueOrError(Expr condition) {
+    Expr isError = new Expr.Call(IS_ERROR, List.of(condition), Type.BOOLEAN);
+    return new Expr.Call(OR, List.of(condition, isError), Type.BOOLEAN);
+  }
+
+  /** Whether {@link #trueOrError} has made it. */
+  public static boolean isTrueOrError(Expr expression) {
+    return expression instanceof Expr.Call call
+        && call.function().equals(OR)
+        && call.equals(trueOrError(call.arguments().getFirst()));
+  }
+
   /** One reference to each column of a row of these types. */
   public static List<Expr> identity(List<Type> types) {
     return IntStream.range(0, types.size())

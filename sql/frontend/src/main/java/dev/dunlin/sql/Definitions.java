@@ -97,7 +97,9 @@ final class Definitions {
   static Relation.View view(
       String name, List<String> columns, Rel rows, Relation.View.Text text, Binding binding) {
     Rel limited = CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols());
-    Rel query = new EarlyFilters(binding.catalog()).apply(limited, binding.symbols());
+    Rel query =
+        new EarlyFilters(binding.catalog())
+            .apply(limited, !text.plainViews().isEmpty(), binding.symbols());
 
     return new Relation.View(
         Relation.UNASSIGNED,

@@ -34,11 +34,6 @@ public final class ErrorExprs {
     return test(Ops.IS_ERROR, List.of(value));
   }
 
-  /** Whether a condition is true or an error. */
-  static Expr trueOrError(Expr condition) {
-    return test(Ops.OR, List.of(condition, isError(condition)));
-  }
-
   /** An aggregate that is an error for as long as any of its rows has one in {@code argument}. */
   public static AggregateCall count(Expr argument) {
     return new AggregateCall(AggregateCall.Kind.COUNT, argument, false, Ops.TRUE, Type.BIGINT);

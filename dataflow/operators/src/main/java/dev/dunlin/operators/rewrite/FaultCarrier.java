@@ -150,14 +150,14 @@ public final class FaultCarrier {
     uncounted.andNot(input.faults());
     if (uncounted.isEmpty() && !Failures.mayFail(doubtful)) {
       // Any error here is a fault that the row has already.
-      return input.withRel(new Rel.Filter(rows, ErrorExprs.trueOrError(doubtful)));
+      return input.withRel(new Rel.Filter(rows, Ops.trueOrError(doubtful)));
     }
     List<Expr> columns = new ArrayList<>(input.columns());
     Expr outcome = new Expr.Input(columns.size(), Type.BOOLEAN);
     BitSet faults = with(input.faults(), columns.size());
     BitSet fallible = with(input.fallible(), columns.size());
     columns.add(doubtful);
-    Rel kept = new Rel.Filter(new Rel.Project(rows, columns), ErrorExprs.trueOrError(outcome));
+    Rel kept = new Rel.Filter(new Rel.Project(rows, columns), Ops.trueOrError(outcome));
     return new Carried(kept, input.width(), faults, fallible, input.groupKeys());
   }
 

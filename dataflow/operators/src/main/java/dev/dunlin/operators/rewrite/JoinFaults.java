@@ -50,7 +50,7 @@ final class JoinFaults {
     if (guards.isEmpty() || !side.risks(key)) {
       return key;
     }
-    Expr passes = ErrorExprs.trueOrError(Ops.and(guards));
+    Expr passes = Ops.trueOrError(Ops.and(guards));
     return new Expr.Call(
         Ops.CASE, List.of(passes, key, new Expr.Literal(key.type(), null)), key.type());
   }
@@ -136,7 +136,7 @@ final class JoinFaults {
       (unfiltered.risks(widened(conjunct, left)) ? risky : conjuncts).add(conjunct);
     }
     if (!risky.isEmpty()) {
-      conjuncts.add(ErrorExprs.trueOrError(Ops.and(risky)));
+      conjuncts.add(Ops.trueOrError(Ops.and(risky)));
     }
     JoinKind kind = join.kind();
     if (rightSide.keyMayFail()) {

@@ -51,7 +51,7 @@ final class KeyedErrors {
     }
     Expr matches = Ops.and(pins);
     return best(
-        new Rel.Filter(view, ErrorExprs.trueOrError(matches)),
+        new Rel.Filter(view, Ops.trueOrError(matches)),
         Rel.RankKind.RANK,
         List.of(),
         new SortKey(ErrorExprs.isError(matches), false, false));

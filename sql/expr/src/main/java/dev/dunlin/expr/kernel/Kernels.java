@@ -46,7 +46,7 @@ public final class Kernels {
     return switch (call.function()) {
       case Ops.AND -> new Junction(true, compileAll(arguments));
       case Ops.OR ->
-          isTrueOrError(arguments)
+          Ops.isTrueOrError(call)
               ? Conditionals.trueOrError(compile(arguments.getFirst()))
               : new Junction(false, compileAll(arguments));
       case Ops.NOT -> new ColumnTest.InRange(compile(arguments.getFirst()), 0, 0, true);
@@ -71,14 +71,6 @@ public final class Kernels {
           Boxed.strict(call, row -> Conversions.canonical(call.type(), row.cell(0)));
       default -> FunctionTable.overloadOf(call).compile(call);
     };
-  }
-
-  /** A view's filter that may fail has this form, and its condition need be computed only once. */
-  private static boolean isTrueOrError(List<Expr> parts) {
-    return parts.size() == 2
-        && parts.getLast() instanceof Expr.Call test
-        && test.function().equals(Ops.IS_ERROR)
-        && test.arguments().getFirst().equals(parts.getFirst());
   }
 
   /** A function that was folded into a constant, or makes no text of its own, needs no limit. */

@@ -20,8 +20,8 @@ import java.util.function.UnaryOperator;
  */
 public record EarlyFilters(Catalog catalog) {
   /** A plan with the same rows. It is the same plan if no such join has a filtered input. */
-  public Rel apply(Rel rel, Symbols symbols) {
-    Rel pushed = FilterPushdown.apply(rel);
+  public Rel apply(Rel rel, boolean readsPlainView, Symbols symbols) {
+    Rel pushed = readsPlainView ? FilterPushdown.holdingFailures(rel) : FilterPushdown.apply(rel);
     if (!hasFilteredInput(pushed)) {
       return rel;
     }
