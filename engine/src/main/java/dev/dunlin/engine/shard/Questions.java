@@ -28,6 +28,7 @@ final class Questions {
   private final BiConsumer<NodeId, Message.Reply> reply;
   private final LongReads reads;
   private final BiFunction<List<RelationId>, Long, Optional<Rules>> rulesIfReadable;
+  private final CatchUps catchUps = new CatchUps();
   private final List<Waiting> waiting = new ArrayList<>();
   private long finished;
   private @Nullable Rules finishedRules;
@@ -55,8 +56,9 @@ final class Questions {
     finishedRules = rules;
   }
 
-  /** Returns the version before which it has let go. A long read holds that back. */
-  long forgetBefore(long version) {
+  /** Returns the version before which it has let go. Long reads and catch-ups hold that back. */
+  long forgetBefore(long horizon) {
+    long version = catchUps.oldestKept(horizon);
     long unread = reads.oldestUnscanned(version);
     answers.forgetBefore(version, unread);
     return unread;
@@ -96,6 +98,7 @@ final class Questions {
 
   void failReadsBefore(long version) {
     reads.failBefore(version);
+    catchUps.giveUpBefore(version);
   }
 
   void dropAll() {
@@ -135,7 +138,11 @@ final class Questions {
 
   private void answer(Message.Ask ask, Rules rules, Allowance allowance) {
     if (!(ask.question() instanceof Question.Rows rows)) {
-      reply.accept(ask.gateway(), answers.answer(ask, rules, allowance));
+      Message.Reply answer = answers.answer(ask, rules, allowance);
+      if (ask.question() instanceof Question.Difference && answer instanceof Message.Answered) {
+        catchUps.keep(ask.version());
+      }
+      reply.accept(ask.gateway(), answer);
       return;
     }
     LongRead read;
