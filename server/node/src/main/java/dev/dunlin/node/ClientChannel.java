@@ -1,5 +1,7 @@
 package dev.dunlin.node;
 
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.serve.ClientConnection;
@@ -92,6 +94,11 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   @Override
   public Optional<byte[]> certificateHash() {
     return certificateHash;
+  }
+
+  @Override
+  public InetAddress host() {
+    return channel.remoteAddress() instanceof InetSocketAddress caller ? caller.getAddress() : ClientConnection.super.host();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dunlin.serve;
 
+import java.net.InetAddress;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import java.io.Closeable;
@@ -15,6 +16,10 @@ public interface ClientConnection extends Closeable {
   InputStream input();
 
   OutputStream output();
+
+  default InetAddress host() {
+    return InetAddress.getLoopbackAddress();
+  }
 
   /** With TLS, the hash of the node's certificate, to which a login is bound. */
   default Optional<byte[]> certificateHash() {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.http;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -118,6 +119,7 @@ public final class HttpServer {
     private final Database database;
     private final boolean hasTls;
     private Seats.@Nullable Seat seat;
+    private String[] provenLogin = {};
 
     Visit(ClientConnection connection, Database database) {
       this.database = database;
@@ -198,7 +200,12 @@ public final class HttpServer {
         throw new SqlException(
             SqlState.INVALID_PASSWORD, "give a user and a password, by Basic authentication");
       }
-      return logins.withPassword(login[0], login[1]);
+      Principal principal =
+          Arrays.equals(login, provenLogin)
+              ? logins.withPasswordAgain(login[0], connection.host(), login[1])
+              : logins.withPassword(login[0], connection.host(), login[1]);
+      provenLogin = login;
+      return principal;
     }
 
     /** The user and the password, or fewer than two parts if the request has no such login. */

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.login;
 
+import java.util.function.BooleanSupplier;
+import java.net.InetAddress;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
@@ -13,14 +15,17 @@ public final class Logins {
   private final Database database;
   private final Optional<Verifier> admin;
   private final Proofs proofs = new Proofs();
+  private final Guesses guesses = new Guesses(Guesses.Clock.REAL);
 
   /** Who a client says that it is. A name that is no user's has a verifier that nothing fits. */
   final class Claim {
     private final String name;
+    private final InetAddress host;
     private final Optional<User> user;
     final Verifier verifier;
 
-    private Claim(String name) {
+    private Claim(String name, InetAddress host) {
+      this.host = host;
       this.name = name;
       boolean isAdmin = name.equals(User.ADMIN.name());
       user = isAdmin ? Optional.of(User.ADMIN) : database.catalog().access().user(name);
@@ -32,7 +37,14 @@ public final class Logins {
                   .orElseGet(() -> admin.orElseThrow().decoyFor(name));
     }
 
-    Principal settle(boolean isProven) {
+    Principal judge(BooleanSupplier fits) {
+      return settle(
+          name.equals(User.ADMIN.name())
+              ? guesses.judgeAtOnce(host, name, fits)
+              : guesses.judge(host, name, fits));
+    }
+
+    private Principal settle(boolean isProven) {
       if (!isProven || user.isEmpty()) {
         if (!name.equals(User.ADMIN.name()) && !database.status().ready()) {
           throw new SqlException(
@@ -81,8 +93,8 @@ public final class Logins {
   }
 
   /** Starts SCRAM on a TLS connection, with the client's first message. */
-  public ScramExchange begin(String name, String mechanism, String first, byte[] certificateHash) {
-    return new ScramExchange(new Claim(name), mechanism, first, certificateHash);
+  public ScramExchange begin(String name, InetAddress host, String mechanism, String first, byte[] certificateHash) {
+    return new ScramExchange(new Claim(name, host), mechanism, first, certificateHash);
   }
 
   public boolean needsPassword() {
@@ -90,8 +102,14 @@ public final class Logins {
   }
 
   /** For a protocol that sends the password itself, inside TLS, with every request. */
-  public Principal withPassword(String name, String password) {
-    Claim claim = new Claim(name);
-    return claim.settle(proofs.check(name, claim.verifier, password));
+  public Principal withPassword(String name, InetAddress host, String password) {
+    Claim claim = new Claim(name, host);
+    return claim.judge(() -> proofs.check(name, host, claim.verifier, password));
+  }
+
+  /** For a password that has been right on the same connection. It is no guess, and need not wait. */
+  public Principal withPasswordAgain(String name, InetAddress host, String password) {
+    Claim claim = new Claim(name, host);
+    return claim.settle(proofs.check(name, host, claim.verifier, password));
   }
 }

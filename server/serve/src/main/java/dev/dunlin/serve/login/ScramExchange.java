@@ -70,7 +70,7 @@ public final class ScramExchange {
     String signed = clientFirst + "," + challenge() + "," + parts.group(1);
     byte[] proof = Base64.getDecoder().decode(parts.group(4));
     Principal principal =
-        claim.settle(
+        claim.judge(() ->
             ScramFunctions.verifyClientProof(
                 Verifier.MECHANISM, proof, verifier.storedKey, signed));
     byte[] signature =
