@@ -1,7 +1,5 @@
 package dev.dunlin.node;
 
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.serve.ClientConnection;
@@ -20,6 +18,8 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.lang.System.Logger.Level;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
@@ -98,7 +98,9 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
 
   @Override
   public InetAddress host() {
-    return channel.remoteAddress() instanceof InetSocketAddress caller ? caller.getAddress() : ClientConnection.super.host();
+    return channel.remoteAddress() instanceof InetSocketAddress caller
+        ? caller.getAddress()
+        : ClientConnection.super.host();
   }
 
   @Override

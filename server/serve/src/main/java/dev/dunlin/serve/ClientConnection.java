@@ -1,11 +1,11 @@
 package dev.dunlin.serve;
 
-import java.net.InetAddress;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import java.io.Closeable;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.util.Optional;
 
 /**

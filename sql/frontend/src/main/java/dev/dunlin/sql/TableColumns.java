@@ -7,6 +7,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
+import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlLexer;
@@ -102,7 +103,18 @@ final class TableColumns {
       LocalEventTime.of(table, place)
           .ifPresent(time -> Parameters.of(binding).learnEventTime(parameter, time));
     }
-    return assign(value, table.fields().get(place), node, binding, () -> fit(value, table, place));
+    Field column = table.fields().get(place);
+    Parameters parameters = Parameters.of(binding);
+    Expr given = parameters.asWritten(value, column.type());
+    // It may be a json parameter that has come by a longer way, and lost its text.
+    if (parameters.hasJsonTexts()
+        && given.type().equals(Type.JSONB)
+        && Types.isText(column.type())) {
+      throw Errors.unsupported(
+              node, "computed JSON for a text column, beside a parameter of type json")
+          .withDetail("Pass the parameter as text or as jsonb.");
+    }
+    return assign(given, column, node, binding, () -> fit(given, table, place));
   }
 
   /** A value as it goes into a column, which may be an event time with a zone of its own. */

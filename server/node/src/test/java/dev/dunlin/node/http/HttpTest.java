@@ -278,6 +278,15 @@ class HttpTest {
     assertThat(typed.body())
         .contains(
             "[[\"'; DROP\",0.10000000000000000010,true,\"2027-01-04T19:00:00+09:00\",\"NaN\",null]]");
+    HttpResponse<String> zeros =
+        first.post(
+            "/v1/sql",
+            "application/json",
+            """
+            {"sql": "SELECT $1::float8::text, $2::float4::text, $3::int, $4::numeric, $5::jsonb, $6::float8",
+             "params": [-0.0, -0, -0, -0.00, [-0.0], -0.5]}\
+            """);
+    assertThat(zeros.body()).contains("[[\"-0\",\"-0\",0,0.00,[0.0],-0.5]]");
 
     HttpResponse<String> failed =
         first.attempt(

@@ -32,10 +32,43 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
+import org.postgresql.util.PGobject;
 
 /** What the JDBC driver needs beyond plain statements. */
 class JdbcTest {
   @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  @Test
+  void aJsonParameterKeepsItsTextWhereItBecomesText() throws Exception {
+    String text = "{\"b\":1e0,  \"a\":2, \"a\":3}";
+    String asJsonb = "{\"a\": 3, \"b\": 1}";
+    PGobject json = new PGobject();
+    json.setType("json");
+    json.setValue(text);
+    try (Connection db = CLUSTER.connect(0)) {
+      run(db, "CREATE TABLE bodies (id INT PRIMARY KEY, body TEXT, doc JSONB)");
+      run(db, "INSERT INTO bodies VALUES (0)");
+      for (String sql :
+          List.of(
+              "UPDATE bodies SET body = ?, doc = ?",
+              "INSERT INTO bodies VALUES (1, ?, ?)",
+              "INSERT INTO bodies SELECT 2, ?, ?",
+              "INSERT INTO bodies VALUES (3, ?::text, jsonb_build_object('k', ?) -> 'k')")) {
+        PreparedStatement write = db.prepareStatement(sql);
+        write.setObject(1, json);
+        write.setObject(2, json);
+        assertThat(write.executeUpdate()).isEqualTo(1);
+      }
+      assertThat(SqlCluster.rows(db, "SELECT body, doc FROM bodies"))
+          .hasSize(4)
+          .containsOnly(text + "|" + asJsonb);
+
+      PreparedStatement computed =
+          db.prepareStatement("UPDATE bodies SET body = CASE WHEN id = 1 THEN ? END");
+      computed.setObject(1, json);
+      assertThatThrownBy(computed::executeUpdate).hasMessageContaining("computed JSON");
+    }
+  }
 
   @Test
   void everyTypeSurvivesTheSwitchFromTextToBinary() throws Exception {

@@ -74,9 +74,11 @@ class LoginTest {
     Login wrong = new Login("guessed", "wrong", CLUSTER.credentials().resolve(Login.ROOT_FILE));
     long start = System.nanoTime();
     for (int guess = 0; guess < 16; guess++) {
-      assertThatThrownBy(() -> CLUSTER.connect(0, wrong)).hasMessageContaining("authentication failed");
+      assertThatThrownBy(() -> CLUSTER.connect(0, wrong))
+          .hasMessageContaining("authentication failed");
     }
-    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThanOrEqualTo(Duration.ofSeconds(6));
+    assertThat(Duration.ofNanos(System.nanoTime() - start))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(6));
     try (Connection admin = CLUSTER.connect(0, CLUSTER.admin())) {
       assertThat(rows(admin, "SELECT 1")).containsExactly("1");
     }
@@ -169,13 +171,26 @@ class LoginTest {
             .channelBinding(TlsServerEndpoint.TLS_SERVER_END_POINT, new byte[] {2})
             .build();
     ScramExchange relayed =
-        logins.begin("admin", InetAddress.getLoopbackAddress(), ScramExchange.BOUND, client.clientFirstMessage().toString(), ours);
+        logins.begin(
+            "admin",
+            InetAddress.getLoopbackAddress(),
+            ScramExchange.BOUND,
+            client.clientFirstMessage().toString(),
+            ours);
     client.serverFirstMessage(relayed.challenge());
     assertThatThrownBy(() -> relayed.finish(client.clientFinalMessage().toString()))
         .hasMessageContaining("binding check failed");
-    assertThatThrownBy(() -> logins.begin("admin", InetAddress.getLoopbackAddress(), ScramExchange.UNBOUND, "y,,n=,r=abc", ours))
+    assertThatThrownBy(() ->
+            logins.begin(
+                "admin",
+                InetAddress.getLoopbackAddress(),
+                ScramExchange.UNBOUND,
+                "y,,n=,r=abc",
+                ours))
         .hasMessageContaining("negotiation error");
-    assertThatThrownBy(() -> logins.begin("admin", InetAddress.getLoopbackAddress(), ScramExchange.UNBOUND, "n,,", ours))
+    assertThatThrownBy(() ->
+            logins.begin(
+                "admin", InetAddress.getLoopbackAddress(), ScramExchange.UNBOUND, "n,,", ours))
         .hasMessageContaining("malformed");
   }
 

@@ -434,10 +434,17 @@ class UsersTest {
   @Test
   void aPasswordCanBeCheckedWithoutScram() {
     Logins logins = new Logins(CLUSTER.nodes().database(1), Optional.of(Verifier.of("root")));
-    assertThat(logins.withPassword("ann", InetAddress.getLoopbackAddress(), "ann-pässword").user().has(Power.SUPERUSER)).isFalse();
-    assertThat(logins.withPassword("admin", InetAddress.getLoopbackAddress(), "root").user()).isEqualTo(User.ADMIN);
+    assertThat(
+            logins
+                .withPassword("ann", InetAddress.getLoopbackAddress(), "ann-pässword")
+                .user()
+                .has(Power.SUPERUSER))
+        .isFalse();
+    assertThat(logins.withPassword("admin", InetAddress.getLoopbackAddress(), "root").user())
+        .isEqualTo(User.ADMIN);
     for (String user : List.of("ann", "admin", "nobody")) {
-      assertThatThrownBy(() -> logins.withPassword(user, InetAddress.getLoopbackAddress(), "bob-pässword"))
+      assertThatThrownBy(
+              () -> logins.withPassword(user, InetAddress.getLoopbackAddress(), "bob-pässword"))
           .hasMessageContaining("authentication failed");
     }
   }

@@ -27,7 +27,12 @@ public final class DirectLogin {
       }
       Request.LogIn first = next(connection);
       ScramExchange scram =
-          logins.begin(first.user(), connection.host(), ScramExchange.BOUND, first.text(), certificateHash.get());
+          logins.begin(
+              first.user(),
+              connection.host(),
+              ScramExchange.BOUND,
+              first.text(),
+              certificateHash.get());
       send(new Response.Challenge(scram.challenge()), connection);
       ScramExchange.Proven proven = scram.finish(next(connection).text());
       send(new Response.Challenge(proven.text()), connection);

@@ -22,9 +22,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Runs the statements in a request's body. */
 final class SqlEndpoint {
@@ -156,6 +161,7 @@ final class SqlEndpoint {
     JsonNode json;
     try {
       json = EXACT.readTree(body);
+      keepNegativeZeros(body, json);
     } catch (JacksonException malformed) {
       throw invalid("the body is not JSON: " + malformed.getOriginalMessage());
     }
@@ -166,6 +172,25 @@ final class SqlEndpoint {
     return new Call(
         Command.parse(checked(json.path("sql").stringValue()), memory),
         json.path("params").valueStream().toList());
+  }
+
+  /** The tree's exact numbers have no negative zero, so those in its arrays become their text. */
+  private static void keepNegativeZeros(byte[] body, JsonNode tree) {
+    try (JsonParser parser = EXACT.createParser(body)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token.isNumeric()
+            && parser.getString().startsWith("-0")
+            && parser.streamReadContext().inArray()) {
+          JsonPointer at = parser.streamReadContext().pathAsPointer();
+          if (tree.at(at).isNumber()
+              && tree.at(at).decimalValue().signum() == 0
+              && tree.at(at.head()) instanceof ArrayNode array) {
+            array.set(
+                at.last().getMatchingIndex(), array.rawValueNode(new RawValue(parser.getString())));
+          }
+        }
+      }
+    }
   }
 
   /** JSON's escapes can make what no text may hold. */

@@ -1,14 +1,14 @@
 package dev.dunlin.serve.login;
 
-import java.util.function.BooleanSupplier;
-import java.net.InetAddress;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.User;
 import dev.dunlin.serve.session.Catalogs;
+import java.net.InetAddress;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Turns a client's claim into a {@link Principal}. Each refusal is an error for the client. */
 public final class Logins {
@@ -93,7 +93,8 @@ public final class Logins {
   }
 
   /** Starts SCRAM on a TLS connection, with the client's first message. */
-  public ScramExchange begin(String name, InetAddress host, String mechanism, String first, byte[] certificateHash) {
+  public ScramExchange begin(
+      String name, InetAddress host, String mechanism, String first, byte[] certificateHash) {
     return new ScramExchange(new Claim(name, host), mechanism, first, certificateHash);
   }
 
@@ -107,7 +108,9 @@ public final class Logins {
     return claim.judge(() -> proofs.check(name, host, claim.verifier, password));
   }
 
-  /** For a password that has been right on the same connection. It is no guess, and need not wait. */
+  /**
+   * For a password that has been right on the same connection. It is no guess, and need not wait.
+   */
   public Principal withPasswordAgain(String name, InetAddress host, String password) {
     Claim claim = new Claim(name, host);
     return claim.settle(proofs.check(name, host, claim.verifier, password));

@@ -1,20 +1,20 @@
 package dev.dunlin.serve.login;
 
-import dev.dunlin.plan.access.User;
-import java.util.stream.Stream;
-import java.util.Arrays;
-import java.util.List;
-import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.access.User;
+import java.net.InetAddress;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /**
  * Remembers which password last fitted each user's verifier, since finding out takes milliseconds.

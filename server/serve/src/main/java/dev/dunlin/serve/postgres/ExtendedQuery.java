@@ -20,8 +20,10 @@ import dev.dunlin.sql.ParsedStatement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,11 +75,18 @@ final class ExtendedQuery {
     String portalName = message.readString();
     String statementName = message.readString();
     Prepared prepared = session.statements().get(statementName);
-    List<Expr.Literal> values = readParameters(message, prepared);
+    Map<Integer, String> jsonTexts = new TreeMap<>();
+    List<Expr.Literal> values = readParameters(message, prepared, jsonTexts);
     Formats formats = Formats.read(message);
     message.end();
     session.portals().makeRoomFor(portalName);
-    Supplier<Portal> binding = () -> prepared.command().bind(session, values, formats);
+    Command command =
+        prepared.command() instanceof Command.Parsed(ParsedStatement parsed)
+            ? new Command.Parsed(parsed.withJsonTexts(jsonTexts))
+            : prepared.command();
+    long valueBytes =
+        Prepared.bytesOf(values) + 2 * jsonTexts.values().stream().mapToLong(String::length).sum();
+    Supplier<Portal> binding = () -> command.bind(session, values, formats);
     Portal portal = binding.get();
     // A client that gives a format for each column has learned of the columns in some other way.
     boolean isUntold = statementName.isEmpty() && isUnnamedNew && formats.codes().size() <= 1;
@@ -96,9 +105,7 @@ final class ExtendedQuery {
         .put(
             portalName,
             kept,
-            portalName.isEmpty()
-                ? Prepared.bytesOf(values)
-                : prepared.heapBytes() + Prepared.bytesOf(values));
+            portalName.isEmpty() ? valueBytes : prepared.heapBytes() + valueBytes);
     backend.signal(Backend.Signal.BIND_COMPLETE);
   }
 
@@ -169,7 +176,9 @@ final class ExtendedQuery {
     return kind == 'S';
   }
 
-  private List<Expr.Literal> readParameters(Message message, Prepared prepared) {
+  /** {@code jsonTexts} gets the text of each json parameter whose value does not keep it. */
+  private List<Expr.Literal> readParameters(
+      Message message, Prepared prepared, Map<Integer, String> jsonTexts) {
     List<Type> types = prepared.parameters();
     Formats formats = Formats.read(message);
     int count = message.readShort();
@@ -197,6 +206,12 @@ final class ExtendedQuery {
                     formats.isBinary(place),
                     session.zone());
         values.add(new Expr.Literal(type, cell));
+        if (value != null && prepared.oids().get(place) == PgType.JSON_OID) {
+          String text = Utf8.decode(value, 0, value.length);
+          if (!text.equals(cell)) {
+            jsonTexts.put(place, text);
+          }
+        }
       } catch (SqlException error) {
         throw error.withContext("parameter $" + (place + 1));
       }

@@ -31,7 +31,8 @@ final class SaslLogin {
     Message initial = next(connection, backend);
     String mechanism = initial.readString();
     String first = new String(Objects.requireNonNullElse(initial.readValue(), new byte[0]), UTF_8);
-    ScramExchange scram = logins.begin(user, connection.host(), mechanism, first, certificateHash.get());
+    ScramExchange scram =
+        logins.begin(user, connection.host(), mechanism, first, certificateHash.get());
     backend.saslContinue(scram.challenge());
     ScramExchange.Proven proven = scram.finish(new String(next(connection, backend).body(), UTF_8));
     backend.saslFinal(proven.text());

@@ -34,7 +34,7 @@ public enum PgType {
   OID(26, 1028, Type.Kind.INTEGER, 4);
 
   private static final int UNSPECIFIED_OID = 0;
-  static final int JSON_OID = 114;
+  public static final int JSON_OID = 114;
   static final int BPCHAR_OID = 1042;
   private static final int UNKNOWN_OID = 705;
   private static final int MODIFIER_OFFSET = 4;

@@ -56,7 +56,8 @@ class GuessesTest {
     for (int host = 1; host <= 20; host++) {
       guess("admin", 1);
       before = now;
-      assertThat(guesses.judge(InetAddress.ofLiteral("192.0.2." + host), "admin", () -> true)).isTrue();
+      assertThat(guesses.judge(InetAddress.ofLiteral("192.0.2." + host), "admin", () -> true))
+          .isTrue();
       waits += now > before ? 1 : 0;
     }
     assertThat(waits).isLessThan(3);

@@ -306,7 +306,9 @@ public final class ExpressionBinder {
   }
 
   private Expr cast(Expr value, Type type, Token token) {
-    return binding.made(quotes.getOrDefault(value, token), () -> Casts.explicit(value, type));
+    return binding.made(
+        quotes.getOrDefault(value, token),
+        () -> Casts.explicit(binding.parameters.asWritten(value, type), type));
   }
 
   private Expr intervalInUnits(IntervalInUnitsContext node) {

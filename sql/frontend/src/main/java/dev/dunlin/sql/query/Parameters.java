@@ -2,6 +2,7 @@ package dev.dunlin.sql.query;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Tokens;
@@ -24,6 +25,8 @@ public final class Parameters {
 
   /** The same, as the client declared them. */
   private Map<Integer, Type> declaredArrays = Map.of();
+
+  private Map<Integer, String> jsonTexts = Map.of();
 
   private final Map<Integer, LocalEventTime> eventTimes = new TreeMap<>();
 
@@ -63,6 +66,26 @@ public final class Parameters {
       }
     }
     return Optional.empty();
+  }
+
+  /** These parameters came as json, with a text that their jsonb values have not kept. */
+  public void declareJsonTexts(Map<Integer, String> textsByIndex) {
+    jsonTexts = textsByIndex;
+  }
+
+  public boolean hasJsonTexts() {
+    return !jsonTexts.isEmpty();
+  }
+
+  /** The value itself, unless it is a json parameter that is to become text. */
+  @SuppressWarnings("ReferenceEquality") // An equal literal in the text is jsonb.
+  public Expr asWritten(Expr value, Type target) {
+    for (Map.Entry<Integer, String> json : jsonTexts.entrySet()) {
+      if (Types.isText(target) && values.get(json.getKey()) == value) {
+        return new Expr.Literal(Type.TEXT, json.getValue());
+      }
+    }
+    return value;
   }
 
   /** A parameter is read before it is bound, so whoever reads it must check it for this column. */
