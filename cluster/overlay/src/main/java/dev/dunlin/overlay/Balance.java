@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the next steps towards even loads, empty draining nodes, and no owner that is stopping or
- * slow. A step is taken only if it narrows a gap in the weight that two nodes have, so the steps
- * come to an end. A shard changes one replica at a time, and changes its owner only once the
+ * slow. A step is taken only if it narrows a gap in the weight that two nodes have, or opens
+ * the way for one that does, so the steps come to an end. A shard changes one replica at a time, and changes its owner only once the
  * successor is ready.
  */
 final class Balance {
@@ -59,6 +59,7 @@ final class Balance {
     free.forEach(this::moveOwnerToWarmHeir);
     free.forEach(this::moveOwnerWithinGroup);
     free.forEach(this::moveOwnerElsewhere);
+    free.forEach(this::moveOwnerRoundAbout);
     free.forEach(this::moveReplica);
     return moving;
   }
@@ -111,7 +112,7 @@ final class Balance {
     if (heir == null) {
       return;
     }
-    if (gains(group, heir)) {
+    if (gains(group, heir) || passesOn(group, heir)) {
       plan(group, heir);
     } else {
       group.successor = null;
@@ -185,6 +186,29 @@ final class Balance {
           draft.replace(group, leaving, heir);
           plan(group, heir);
         });
+  }
+
+  private void moveOwnerRoundAbout(Draft.Group group) {
+    if (!moving.contains(group)) {
+      group.followers().stream()
+          .filter(heir -> passesOn(group, heir))
+          .min(Comparator.comparingInt(this::willOwn))
+          .ifPresent(heir -> plan(group, heir));
+    }
+  }
+
+  /**
+   * A node cannot join a group whose owner is on its own machine. So a follower on another takes
+   * the shard first, if that widens no gap, and then has one to spare for that node.
+   */
+  private boolean passesOn(Draft.Group group, NodeId follower) {
+    NodeId least = owningLeast();
+    int swollen = willOwn(follower) + group.weight;
+    return swollen <= willOwn(group.owner())
+        && evensOut(group, swollen, willOwn(least), totalWeight, heirs.size())
+        && !group.nodes.contains(least)
+        && group.followers().stream().noneMatch(other -> keepsMachinesApart(group, other, least))
+        && heirs.contains(follower);
   }
 
   private void moveReplica(Draft.Group group) {

@@ -1,5 +1,6 @@
 package dev.dunlin.overlay;
 
+import java.util.IntSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -122,6 +123,24 @@ class PlacementTest {
               .doesNotHaveDuplicates();
         }
         assertEven(whole);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 8", "3, 5", "3, 3", "4, 8", "5, 4"})
+  void ownersEvenOutAsMachinesGetMoreNodes(int machines, int shardsPerNode) {
+    Roster roster = founded(machines, shardsPerNode, machines, false);
+    for (int node = machines; node < 4 * machines; node++) {
+      roster = settle(next(roster, Set.of(), List.of(start(node, machines))));
+      Roster grown = roster;
+      Ring ring = new Ring(grown);
+      IntSummaryStatistics owned =
+          grown.members().stream().mapToInt(each -> ring.ownedBy(each.id()).size()).summaryStatistics();
+      assertThat(owned.getMax() - owned.getMin()).as("%d nodes", node + 1).isLessThanOrEqualTo(1);
+      for (Shard shard : grown.shards()) {
+        assertThat(shard.group().stream().map(id -> grown.member(id).orElseThrow().machine()))
+            .doesNotHaveDuplicates();
       }
     }
   }
