@@ -236,12 +236,12 @@ public final class LocalCluster {
 
   /**
    * All must be ready in one pass, the new processes first: the others are until they hear of
-   * those.
+   * those. After a change of the password, only the new ones can be asked.
    */
   private boolean isReady(Set<NodeProcess> launched) throws IOException {
     for (NodeProcess node :
         members().stream().sorted(Comparator.comparing(one -> !launched.contains(one))).toList()) {
-      if (!node.isReady()) {
+      if (!node.isReady(!launched.isEmpty() && !launched.contains(node))) {
         return false;
       }
     }

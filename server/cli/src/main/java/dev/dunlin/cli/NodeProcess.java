@@ -81,11 +81,18 @@ public final class NodeProcess {
     }
   }
 
-  /** Throws if the node refuses the login, which no waiting would mend. */
-  boolean isReady() {
+  /**
+   * Throws if the node refuses the login, which no waiting would mend.
+   *
+   * @param mayHaveOldPassword if it has, it cannot be asked, and holds nobody up
+   */
+  boolean isReady(boolean mayHaveOldPassword) {
     try {
       return status().ready();
     } catch (SqlException e) {
+      if (mayHaveOldPassword && e.state().equals(SqlState.INVALID_PASSWORD)) {
+        return true;
+      }
       if (List.of(SqlState.LOGIN_REFUSED, SqlState.INVALID_PASSWORD).contains(e.state())) {
         throw new CommandFailure(
             "cannot log in to node %d: %s. If its credentials have changed, stop the cluster first"

@@ -56,6 +56,10 @@ class CredentialsCommandsTest {
 
       Run.dunlin("rotate", "--credentials", credentials, "--password").assertSuccess();
       Run.start(cluster.directory()).assertFailure("cannot log in to node 0");
+      ProcessHandle first = cluster.nodes().getFirst().process().orElseThrow();
+      first.destroyForcibly();
+      first.onExit().get();
+      Run.start(cluster.directory()).assertSuccess();
     } finally {
       LocalCluster.open(cluster.directory()).stop();
     }
