@@ -42,6 +42,16 @@ final class Departure {
       description = "Any live member. Default: 127.0.0.1:6432.")
   private List<Address> contacts = new ArrayList<>();
 
+  private final Function<String, NodeInfo> statusAt;
+
+  Departure() {
+    this(address -> DunlinClient.status(address, TIMEOUT));
+  }
+
+  Departure(Function<String, NodeInfo> statusAt) {
+    this.statusAt = statusAt;
+  }
+
   /** Asks one node that a member leave. */
   interface Plea {
     void send(String address, NodeId node);
@@ -83,6 +93,12 @@ final class Departure {
       Thread.sleep(POLL);
       witness = ask(witnesses(witness.info(), leaver, given), witness.info().rosterNumber());
     }
+    // The first witness may have had an old roster, in which the address was another member's.
+    if (witness.info().members().contains(name)) {
+      throw new CommandFailure(
+          "%s has left, but node %d has that address now, and stays. To take it out, run this again"
+              .formatted(title, find(witness.info()).node().number()));
+    }
     out.println(title + " has left the cluster.");
   }
 
@@ -108,12 +124,12 @@ final class Departure {
   }
 
   /** The first that answers and is not behind, or else the first that answers. */
-  private static Witness ask(List<String> addresses, long rosterNumberMin) {
+  private Witness ask(List<String> addresses, long rosterNumberMin) {
     List<Witness> behind = new ArrayList<>();
     StringJoiner failures = new StringJoiner("; ");
     for (String address : addresses) {
       try {
-        Witness witness = new Witness(address, DunlinClient.status(address, TIMEOUT));
+        Witness witness = new Witness(address, statusAt.apply(address));
         if (witness.info().rosterNumber() == 0) {
           failures.add(address + " does not know its cluster yet");
         } else if (witness.info().rosterNumber() >= rosterNumberMin) {
