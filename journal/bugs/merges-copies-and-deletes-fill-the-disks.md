@@ -24,7 +24,7 @@ Each slice now gets a part of the spare room, less what is unsaved. `FullDiskTes
 The same tester filled them with one small `UPDATE` under a join, and with the move of a hot key. What a pass may send, and the steps of builds and moves, now follow the spare room too.
 At first unsaved writes could take all spare room, so expiry found none at the reserve. They now take under half. On a small disk the log's segments are shorter, since one of 64 MB was never given back.
 
-**Tests.** `CheckpointsTest.aCopyOfHistoryWaitsForRoomAndHoldsUpNoCut`, and `FullDiskTest` in the simulator, whose disks fail a run if they are overfilled. The ballast has no test here. In one run on real nodes whose disks
+**Tests.** `CheckpointsTest.aCopyOfHistoryWaitsForRoomAndHoldsUpNoCut`, and `FullDiskTest` in the simulator, whose disks fail a run if they are overfilled. `BallastTest` checks when that file goes and comes back. In one run on real nodes whose disks
 another file had filled to the last block, all three started, and took writes 8 s after a `DROP TABLE`.
 
 **Cost.** The reserve is at least the largest shard, so with few shards writes stop much earlier. Large deletes go in rounds. A stand-in with no room leaves its shard at two complete replicas. Speed was not measured.

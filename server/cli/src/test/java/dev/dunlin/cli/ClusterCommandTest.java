@@ -51,6 +51,7 @@ class ClusterCommandTest {
       assertThat(cluster.settings().addresses()).allMatch(Address::isFree);
 
       Files.writeString(folder.resolve("node-0/identity"), "scribble");
+      Files.writeString(folder.resolve("node-0/identity.copy"), "scribble");
       start(folder).assertFailure("identity is damaged");
     } finally {
       stranger.destroy();

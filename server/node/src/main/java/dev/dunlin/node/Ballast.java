@@ -22,8 +22,8 @@ final class Ballast {
   }
 
   /** To be called at a start, before anything is written. */
-  static void dropIfFull(Path folder) throws IOException {
-    if (Files.getFileStore(folder).getUsableSpace() < BYTES) {
+  static void dropIfFull(Path folder, long freeBytes) throws IOException {
+    if (freeBytes < BYTES) {
       Files.deleteIfExists(folder.resolve(NAME));
     }
   }

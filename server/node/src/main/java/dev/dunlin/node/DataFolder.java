@@ -1,5 +1,9 @@
 package dev.dunlin.node;
 
+import static dev.dunlin.core.MalformedException.require;
+import java.nio.file.NoSuchFileException;
+import java.lang.System.Logger.Level;
+import java.util.Arrays;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
@@ -22,6 +26,8 @@ import java.util.zip.CRC32C;
  * A node's folder, locked for as long as it runs: its identity, and a folder for each of its disks.
  */
 public final class DataFolder implements Closeable {
+  private static final System.Logger LOG = System.getLogger(DataFolder.class.getName());
+
   /** Covers the layout of the folder and of the identity file. The logs carry their own. */
   private static final int FORMAT_VERSION = 6;
 
@@ -30,6 +36,7 @@ public final class DataFolder implements Closeable {
 
   private static final String MAGIC = "dunlin node";
   private static final String IDENTITY = "identity";
+  private static final String IDENTITY_COPY = "identity.copy";
   private static final String LOCK = "lock";
   private static final String INPUTS = "inputs";
   private static final String ROSTER = "roster";
@@ -88,7 +95,7 @@ public final class DataFolder implements Closeable {
       throw new NodeException(
           "another node is using " + path + ": stop it, or give this one its own --dir");
     }
-    Ballast.dropIfFull(path);
+    Ballast.dropIfFull(path, Files.getFileStore(path).getUsableSpace());
     return new DataFolder(path, channel);
   }
 
@@ -112,58 +119,46 @@ public final class DataFolder implements Closeable {
     DurableFiles.replace(path.resolve(LEFT), new byte[0]);
   }
 
-  /** The identity, unless the folder is new. */
+  /** The identity, unless the folder is new. If one of its two files is intact, both then are. */
   Optional<Identity> readIdentity() throws IOException {
     Path file = path.resolve(IDENTITY);
-    if (!Files.exists(file)) {
-      for (String name : DISKS) {
-        try (Stream<Path> files = Files.list(path.resolve(name))) {
-          if (files.findAny().isPresent()) {
-            throw damaged(file, "it is missing, but the folder has data");
-          }
-        }
-      }
+    if (!Files.exists(file) && !hasData()) {
       return Optional.empty();
     }
+    Identity identity;
     try {
-      WireReader in = new WireReader(Files.readAllBytes(file));
-      if (!in.readString().equals(MAGIC)) {
-        throw damaged(file, "it is not a node's identity");
-      }
-      int version = in.readInt();
-      byte[] body = in.readBytes();
-      // First, so that a damaged version is not taken for another release's.
-      if (in.readLong() != checksum(version, body)) {
-        throw damaged(file, "its checksum is wrong");
-      }
-      if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+      identity = read(file);
+    } catch (IOException | MalformedException damage) {
+      try {
+        identity = read(path.resolve(IDENTITY_COPY));
+      } catch (IOException | MalformedException _) {
         throw new NodeException(
-            "%s has format %d, but this version of Dunlin reads formats %d to %d: run the version that wrote it"
-                .formatted(path, version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+            "%s is damaged (%s), and has no intact copy: move %s aside and start the node again with --join, and it will copy its inputs from its group-mates"
+                .formatted(file, why(damage), path),
+            damage);
       }
-
-      Identity identity = Identity.read(new WireReader(body));
-      if (version == 5) {
-        Format5Check.run(path, checkpoints());
-      }
-      if (version < FORMAT_VERSION) {
-        // Before any other file changes, so that the older release never opens a mixed folder.
-        writeIdentity(identity);
-      }
-      return Optional.of(identity);
-    } catch (MalformedException e) {
-      throw damaged(file, String.valueOf(e.getMessage()));
+      LOG.log(
+          Level.WARNING,
+          "%s is damaged (%s), and is written again from its copy. Check the disk"
+              .formatted(file, why(damage)));
     }
+    // This raises the format before any other file changes, so no older release opens a mixed folder.
+    writeIdentity(identity);
+    return Optional.of(identity);
   }
 
+  /** It leaves a file alone that is right already, since the disk may be full. */
   void writeIdentity(Identity identity) throws IOException {
     WireWriter fields = new WireWriter();
     identity.write(fields);
     byte[] body = fields.toBytes();
     WireWriter out = new WireWriter().writeString(MAGIC).writeInt(FORMAT_VERSION);
-    DurableFiles.replace(
-        path.resolve(IDENTITY),
-        out.writeBytes(body).writeLong(checksum(FORMAT_VERSION, body)).toBytes());
+    byte[] content = out.writeBytes(body).writeLong(checksum(FORMAT_VERSION, body)).toBytes();
+    for (String name : List.of(IDENTITY, IDENTITY_COPY)) {
+      if (!holds(path.resolve(name), content)) {
+        DurableFiles.replace(path.resolve(name), content);
+      }
+    }
   }
 
   @Override
@@ -171,10 +166,44 @@ public final class DataFolder implements Closeable {
     lock.close();
   }
 
-  private NodeException damaged(Path file, String why) {
-    return new NodeException(
-        "%s is damaged (%s): move %s aside and start the node again with --join, and it will copy its inputs from its group-mates"
-            .formatted(file, why, path));
+  private boolean hasData() throws IOException {
+    for (String name : DISKS) {
+      try (Stream<Path> files = Files.list(path.resolve(name))) {
+        if (files.findAny().isPresent()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private Identity read(Path file) throws IOException {
+    WireReader in = new WireReader(Files.readAllBytes(file));
+    require(in.readString().equals(MAGIC), "it is not a node's identity");
+    int version = in.readInt();
+    byte[] body = in.readBytes();
+    // First, so that a damaged version is not taken for another release's.
+    require(in.readLong() == checksum(version, body), "its checksum is wrong");
+    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+      throw new NodeException(
+          "%s has format %d, but this version of Dunlin reads formats %d to %d: run the version that wrote it"
+              .formatted(path, version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+    }
+    return Identity.read(new WireReader(body));
+  }
+
+  private static boolean holds(Path file, byte[] content) {
+    try {
+      return Arrays.equals(Files.readAllBytes(file), content);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static String why(Exception damage) {
+    return damage instanceof NoSuchFileException
+        ? "it is missing, but the folder has data"
+        : String.valueOf(damage.getMessage());
   }
 
   private static long checksum(int version, byte[] bytes) {

@@ -27,6 +27,8 @@ public final class Salvage {
     try (DataFolder folder = DataFolder.open(directory);
         LoopThread loop = new LoopThread("salvage", guard);
         FileDisk disk = new FileDisk(folder.roster(), loop, guard)) {
+      // The new roster is in today's format, so the folder must say so first.
+      var _ = folder.readIdentity();
       List<String> addresses = survivors.stream().map(Address::toString).toList();
       Roster salvaged =
           CompletableFuture.supplyAsync(

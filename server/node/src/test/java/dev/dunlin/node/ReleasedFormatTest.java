@@ -1,5 +1,7 @@
 package dev.dunlin.node;
 
+import java.nio.file.Files;
+import dev.dunlin.core.WireReader;
 import static dev.dunlin.node.ReleasedFolders.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,6 +51,23 @@ final class ReleasedFormatTest {
         checkNamedWritesAreRemembered(sql);
         checkViewsEqualTheirQueries(sql);
       }
+    }
+  }
+
+  @Test
+  void salvageRaisesTheFormatOfItsFolderAndLosesNothing() throws Exception {
+    ReleasedFolders.unzip("format-4/folders.zip", directory);
+    Path survivor = directory.resolve("node-0");
+    Salvage.run(survivor, ADDRESSES, false);
+    WireReader identity = new WireReader(Files.readAllBytes(survivor.resolve("identity")));
+    assertThat(identity.readString()).isEqualTo("dunlin node");
+    assertThat(identity.readInt()).isGreaterThan(5);
+
+    try (FileChannel _ = ReleasedFolders.lockPorts("format-4");
+        TestCluster cluster = TestCluster.open(directory, ADDRESSES);
+        Connection connection = cluster.connect(0);
+        Statement sql = connection.createStatement()) {
+      checkReleasedAnswers(sql);
     }
   }
 

@@ -185,7 +185,7 @@ class StartingTest {
   }
 
   @Test
-  void everyDamagedByteOfAnIdentityIsNoticed() throws Exception {
+  void everyDamagedByteOfAnIdentityIsNoticedAndMendedFromItsCopy() throws Exception {
     Identity identity =
         new Identity("127.0.0.1:2", "m", "z", Peer.roster(Address.loopbackRange(1, 3)));
     try (DataFolder folder = DataFolder.open(directory)) {
@@ -193,17 +193,28 @@ class StartingTest {
       folder.writeIdentity(identity);
       assertThat(folder.readIdentity()).contains(identity);
       Path file = directory.resolve("identity");
+      Path copy = directory.resolve("identity.copy");
       byte[] intact = Files.readAllBytes(file);
       for (int at = 0; at < intact.length; at++) {
         byte[] damaged = intact.clone();
         damaged[at] ^= 4;
+        for (Path one : List.of(file, copy)) {
+          Files.write(file, intact);
+          Files.write(copy, intact);
+          Files.write(one, damaged);
+          assertThat(folder.readIdentity()).contains(identity);
+          assertThat(one).hasBinaryContent(intact);
+        }
         Files.write(file, damaged);
+        Files.write(copy, damaged);
         assertThatThrownBy(folder::readIdentity)
             .isInstanceOf(NodeException.class)
             .hasMessageContaining("damaged");
       }
       Files.move(file, folder.inputs().resolve("some.log"));
       assertThatThrownBy(folder::readIdentity).hasMessageContaining("the folder has data");
+      Files.write(copy, intact);
+      assertThat(folder.readIdentity()).contains(identity);
     }
   }
 
