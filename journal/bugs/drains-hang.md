@@ -8,6 +8,6 @@
 
 **Fix.** `Placement` takes a drain only if three live nodes stay, and the command's next request is then refused. A request lapses after 5 s. One that would leave no majority is refused.
 
-**Test.** `PlacementTest.ofDrainsThatRaceOnlyThoseAreTakenThatCanEnd`.
+**Tests.** `PlacementTest.ofDrainsThatRaceOnlyThoseAreTakenThatCanEnd`, and `DeparturesTest`.
 
 **Cost.** None.

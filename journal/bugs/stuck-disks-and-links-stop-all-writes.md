@@ -15,3 +15,5 @@ A node now names all its stalling peers at once.
 **Tests.** `HiddenFaultsTest`, and `DiskFaultsTest` in the simulator.
 
 **Cost.** 20 kB a second for each watched link. A stall of all disks may evict a minority for a while.
+
+**Ruled out.** `Evidence.ailing` asks only that three nodes remain, so it seemed that stuck nodes could cost the majority. `Evidence.facts` caps all evictions, and `HiddenFaultsTest.stuckNodesGoOnlyWhileAMajorityStays` passed with no change.

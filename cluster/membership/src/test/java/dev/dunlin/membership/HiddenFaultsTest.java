@@ -53,6 +53,16 @@ class HiddenFaultsTest {
     world.await(5_000, world::isWhole);
   }
 
+  @Test
+  void stuckNodesGoOnlyWhileAMajorityStays() {
+    World world = World.running(1, 9);
+    world.pick(6).forEach(host -> host.membership().setFitness(Fitness.STUCK));
+    world.run(10_000);
+    assertThat(world.hosts).filteredOn(world::isUp).hasSize(5);
+    world.hosts.forEach(host -> host.membership().setFitness(Fitness.WELL));
+    world.await(5_000, world::isWhole);
+  }
+
   private static int sizeOf(Message message) {
     WireWriter out = new WireWriter();
     new Letter(0, 0, 0, message).write(out);

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the next steps towards even loads, empty draining nodes, and no owner that is stopping or
- * slow. A step is taken only if it narrows a gap in the weight that two nodes have, or opens
- * the way for one that does, so the steps come to an end. A shard changes one replica at a time, and changes its owner only once the
- * successor is ready.
+ * slow. A step is taken only if it narrows a gap in the weight that two nodes have, or opens the
+ * way for one that does, so the steps come to an end. A shard changes one replica at a time, and
+ * changes its owner only once the successor is ready.
  */
 final class Balance {
   private final Draft draft;

@@ -1,12 +1,12 @@
 package dev.dunlin.overlay;
 
-import java.util.IntSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.NodeId;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -136,7 +136,9 @@ class PlacementTest {
       Roster grown = roster;
       Ring ring = new Ring(grown);
       IntSummaryStatistics owned =
-          grown.members().stream().mapToInt(each -> ring.ownedBy(each.id()).size()).summaryStatistics();
+          grown.members().stream()
+              .mapToInt(each -> ring.ownedBy(each.id()).size())
+              .summaryStatistics();
       assertThat(owned.getMax() - owned.getMin()).as("%d nodes", node + 1).isLessThanOrEqualTo(1);
       for (Shard shard : grown.shards()) {
         assertThat(shard.group().stream().map(id -> grown.member(id).orElseThrow().machine()))

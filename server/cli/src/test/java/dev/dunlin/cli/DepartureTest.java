@@ -27,7 +27,8 @@ class DepartureTest {
     StringWriter out = new StringWriter();
 
     assertThatThrownBy(() ->
-            departure.run((_, node) -> asked.add(node), _ -> Optional.empty(), new PrintWriter(out)))
+            departure.run(
+                (_, node) -> asked.add(node), _ -> Optional.empty(), new PrintWriter(out)))
         .hasMessageContaining("node 7 has that address now");
     assertThat(asked).containsExactly(new NodeId(3));
     assertThat(out.toString()).isEmpty();

@@ -1,22 +1,23 @@
 package dev.dunlin.node;
 
 import static dev.dunlin.core.MalformedException.require;
-import java.nio.file.NoSuchFileException;
-import java.lang.System.Logger.Level;
-import java.util.Arrays;
+
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -142,7 +143,8 @@ public final class DataFolder implements Closeable {
           "%s is damaged (%s), and is written again from its copy. Check the disk"
               .formatted(file, why(damage)));
     }
-    // This raises the format before any other file changes, so no older release opens a mixed folder.
+    // This raises the format before any other file changes, so no older release opens a mixed
+    // folder.
     writeIdentity(identity);
     return Optional.of(identity);
   }

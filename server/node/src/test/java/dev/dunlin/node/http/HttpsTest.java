@@ -54,6 +54,19 @@ class HttpsTest {
   }
 
   @Test
+  void aNodeThatCannotCheckALoginStillTellsAScraperThatItIsNotReady() throws Exception {
+    admin.sql("CREATE USER scraper PASSWORD 'sesame'");
+    cluster.stopAll();
+    try (RunningNode _ = RunningNode.start(cluster.options(0), _ -> {})) {
+      HttpResponse<String> metrics = stranger.as("scraper", "sesame").get("/metrics");
+      assertThat(metrics.statusCode()).isEqualTo(200);
+      assertThat(metrics.body()).isEqualTo("dunlin_ready 0.0\n");
+    } finally {
+      cluster.startStopped();
+    }
+  }
+
+  @Test
   void onlyHealthNeedsNoLogin() throws Exception {
     Caller plain = Caller.plain(cluster.port(0));
     assertThat(plain.get("/healthz").statusCode()).isEqualTo(200);

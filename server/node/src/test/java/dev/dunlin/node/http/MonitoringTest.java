@@ -97,6 +97,7 @@ class MonitoringTest {
       node.sql("CREATE TABLE t (id INT PRIMARY KEY)");
       cluster.stop(2);
       await(() -> node.get("/readyz").statusCode() == 503);
+      assertThat(node.get("/readyz?for=reads").statusCode()).isEqualTo(503);
       assertThat(node.get("/healthz").statusCode()).isEqualTo(200);
 
       cluster.setDiskReserve(2, Long.MAX_VALUE);
@@ -109,6 +110,7 @@ class MonitoringTest {
       assertThat(node.get("/metrics").body()).contains("dunlin_writes_total{outcome=\"disk\"} 2.0");
       await(() -> node.get("/readyz").statusCode() == 503);
       assertThat(node.get("/metrics").body()).contains("dunlin_ready 0.0");
+      await(() -> node.get("/readyz?for=reads").statusCode() == 200);
     }
   }
 

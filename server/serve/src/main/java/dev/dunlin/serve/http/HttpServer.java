@@ -151,8 +151,11 @@ public final class HttpServer {
       if (exchange.path().equals("/healthz") || exchange.path().equals("/readyz")) {
         endIfStranger(exchange);
         NodeStatus status = database.status();
+        // A full disk stops writes on every node, and the DROP that mends it needs a way in.
+        boolean isForReads = "reads".equals(exchange.parameters().get("for"));
         boolean isWell =
-            exchange.path().equals("/healthz") || (status.wantsClients() && status.takesWrites());
+            exchange.path().equals("/healthz")
+                || (status.wantsClients() && (isForReads || status.takesWrites()));
         exchange.respond(
             isWell ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
             TEXT,
