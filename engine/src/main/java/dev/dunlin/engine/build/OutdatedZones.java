@@ -26,7 +26,7 @@ final class OutdatedZones {
   /** Says whether none is left that could be read. To be called while the cluster is live. */
   boolean settle(Rules rules) {
     if (outdated == null) {
-      outdated = viewsOf(rules).filter(OutdatedZones::isOutdated).map(Relation::id).toList();
+      outdated = viewsOf(rules).filter(ZoneRuleDigest::hasChanged).map(Relation::id).toList();
       outdated.forEach(
           view -> log.accept(new BuildOrder.SuspendView(view, BuildOrder.Cause.NEW_ZONE_RULES)));
     }
@@ -45,9 +45,5 @@ final class OutdatedZones {
             rules.building().stream().flatMap(change -> change.views().stream()))
         .filter(view -> view.text().zoneRules() != ZoneRuleDigest.NONE)
         .filter(view -> rules.plan().suspension(view.id()).isEmpty());
-  }
-
-  private static boolean isOutdated(Relation.View view) {
-    return view.text().zoneRules() != ZoneRuleDigest.of(view.query());
   }
 }

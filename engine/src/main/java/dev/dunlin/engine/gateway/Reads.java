@@ -286,6 +286,7 @@ final class Reads {
     if (still.version() < read.versionMin || !gathers.hasRoom()) {
       return false;
     }
+    OldZoneRules.refuse(read.query, catalog);
     return tryAskAt(read, still.version(), !read.latest, still.cluster().rules());
   }
 

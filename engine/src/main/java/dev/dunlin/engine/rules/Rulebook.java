@@ -15,6 +15,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.OldChecks;
+import dev.dunlin.plan.OldDefaults;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
@@ -185,9 +186,9 @@ public final class Rulebook {
     if (!catalog.level().isAtLeast(level)) {
       catalog = viewChanges.distrustAll(catalog, version).with(level);
       for (Relation relation : catalog.relations()) {
-        if (relation instanceof Relation.Table table
-            && !OldChecks.keptWorking(table).equals(table)) {
-          catalog = catalog.altered(OldChecks.keptWorking(table), version);
+        if (relation instanceof Relation.Table table) {
+          Relation.Table kept = OldDefaults.keptWhole(OldChecks.keptWorking(table));
+          catalog = kept.equals(table) ? catalog : catalog.altered(kept, version);
         }
       }
       recapped = version;

@@ -53,7 +53,7 @@ public final class ExprText {
               + " IN ("
               + String.join(", ", parts.subList(1, parts.size()))
               + "))";
-      case Ops.LIMIT_GROWTH -> parts.getFirst();
+      case Ops.LIMIT_GROWTH, Ops.AS_DEFINED -> parts.getFirst();
       case Ops.CAST -> parts.getFirst() + "::" + Types.fullName(call.type());
       case Ops.CASE -> {
         StringBuilder text = new StringBuilder("CASE");

@@ -73,6 +73,9 @@ public final class Ops {
    */
   public static final String LIMIT_GROWTH = "limit_growth";
 
+  /** Only in a column's default: its argument, which keeps the time zone of the table's author. */
+  public static final String AS_DEFINED = "as_defined";
+
   private Ops() {}
 
   /** The conditions that must all hold for this one to hold. */

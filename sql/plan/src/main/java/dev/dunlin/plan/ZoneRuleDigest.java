@@ -32,6 +32,11 @@ public final class ZoneRuleDigest {
     return digest.rules.isEmpty() ? NONE : Hashing.word(digest.rules.toString()) | 1;
   }
 
+  /** Whether a view was built under other rules than this runtime has. */
+  public static boolean hasChanged(Relation.View view) {
+    return view.text().zoneRules() != NONE && view.text().zoneRules() != of(view.query());
+  }
+
   private Expr visit(Expr expression) {
     if (expression instanceof Expr.Call call) {
       call.arguments().forEach(this::visit);

@@ -179,8 +179,7 @@ class BuildCasesTest {
     });
   }
 
-  @Test
-  void aViewThatWasBuiltUnderOtherZoneRulesIsSuspendedAtTheNextStart() {
+  private void defineUnderOtherZoneRules() {
     console = Console.quick(3, Settings.DEFAULT, 1L << 30);
     console.define(any(), "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ)");
     String days =
@@ -205,7 +204,26 @@ class BuildCasesTest {
                         paris.text().withZoneRulesOf(london.query()),
                         paris.query()),
                     false)));
+  }
 
+  @Test
+  void aClusterThatStandsStillServesNoViewOfOtherZoneRules() {
+    defineUnderOtherZoneRules();
+    console.define(any(), "CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM changed");
+    console.scheduler.runFor(1_000_000);
+    Database reader = console.cluster.processes().getFirst().database();
+    console.cluster.stop(List.copyOf(console.cluster.machines()).getLast(), Cluster.Ending.KILL);
+    console.awaitUntil(() -> !reader.status().roster().isActive());
+    assertThat(console.read(reader, "SELECT * FROM same", true).rows().size()).isZero();
+    for (String view : List.of("changed", "above")) {
+      assertThatThrownBy(() -> console.read(reader, "SELECT * FROM " + view, true))
+          .hasMessageContaining("other time zone rules");
+    }
+  }
+
+  @Test
+  void aViewThatWasBuiltUnderOtherZoneRulesIsSuspendedAtTheNextStart() {
+    defineUnderOtherZoneRules();
     List<Machine> all = List.copyOf(console.cluster.machines());
     all.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.KILL));
     all.forEach(console.cluster::start);

@@ -47,6 +47,19 @@ class TablesTest {
   }
 
   @Test
+  void aTableWithTheNameOfACatalogTakesWrites() throws Exception {
+    try (Connection sql = CLUSTER.connect(0)) {
+      run(sql, "CREATE TABLE pg_class (id INT PRIMARY KEY, n INT)");
+      run(sql, "INSERT INTO pg_class VALUES (1, 1), (2, 2), (3, 3)");
+      run(sql, "UPDATE pg_class SET n = pg_class.n + 10 WHERE n < 3");
+      run(sql, "DELETE FROM pg_class WHERE id = 1");
+      assertThat(rows(sql, "TABLE public.pg_class")).containsExactlyInAnyOrder("2|12", "3|3");
+      assertThat(stateOf(sql, "SUBSCRIBE pg_class")).isEqualTo("0A000");
+      run(sql, "DROP TABLE pg_class");
+    }
+  }
+
+  @Test
   void theHighestRevisionWinsInAnyOrder() throws Exception {
     run(
         one,

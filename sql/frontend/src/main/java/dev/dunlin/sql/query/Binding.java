@@ -132,16 +132,28 @@ public final class Binding {
 
   /** A table or view of the catalog, which the statement reads. */
   public Relation relation(NameContext name) {
-    return find(name).orElseGet(() -> target(name));
+    return find(name).orElseThrow(() -> missing(name));
   }
 
-  /** One that it writes. Whether it may is judged when it runs. */
+  /**
+   * One that it writes. Whether it may is judged when it runs. No system relation can be written,
+   * so none hides a table here.
+   */
   public Relation target(NameContext name) {
-    return lookUp(name)
-        .orElseThrow(() ->
-            findVirtual(name).isPresent()
-                ? Errors.unsupported(name, "this use of a system relation")
-                : undefined(name));
+    return inPublicSchema(name).orElseThrow(() -> missing(name));
+  }
+
+  private SqlException missing(NameContext name) {
+    if (inPublicSchema(name).isEmpty() && findVirtual(name).isEmpty()) {
+      return undefined(name);
+    }
+    return Errors.unsupported(name, "this use of a system relation")
+        .withDetail(
+            inPublicSchema(name)
+                .map(own ->
+                    "For the %s of that name, write public. before it."
+                        .formatted(own.kind().words()))
+                .orElse(""));
   }
 
   Optional<Relation> find(NameContext name) {
@@ -155,18 +167,19 @@ public final class Binding {
     return found;
   }
 
-  private Optional<Relation> lookUp(NameContext name) {
+  private Optional<Relation> inPublicSchema(NameContext name) {
     List<String> parts = Names.relation(name);
-    if (parts.size() > 1) {
-      return parts.getFirst().equals(Names.PUBLIC_SCHEMA)
-          ? catalog.find(parts.getLast())
-          : Optional.empty();
-    }
+    return parts.size() == 1 || parts.getFirst().equals(Names.PUBLIC_SCHEMA)
+        ? catalog.find(parts.getLast())
+        : Optional.empty();
+  }
+
+  private Optional<Relation> lookUp(NameContext name) {
     // As in PostgreSQL, pg_catalog comes first, so no user's view can pass for one of its tables.
-    return catalog
-        .find(parts.getLast())
+    return inPublicSchema(name)
         .filter(found ->
             !found.name().startsWith("pg_")
+                || Names.relation(name).size() > 1
                 || plainViews.isInside()
                 || context
                     .systemCatalog()

@@ -101,6 +101,9 @@ public final class Defaults {
     if (call.equals(NEW_UUID)) {
       return newUuid(binding);
     }
+    if (call.function().equals(Ops.AS_DEFINED)) {
+      return resolve(call.arguments().getFirst(), binding, Constants::fold);
+    }
     if (late(call.function(), call.arguments()).isPresent()) {
       return binding
           .context()
