@@ -2,12 +2,18 @@ package dev.dunlin.client;
 
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** One part of a write, from waiting for its turn until it is saved or given up. */
 final class Delivery {
@@ -15,38 +21,108 @@ final class Delivery {
   private final WriteOrder.Turn turn;
   private final Consumer<SqlException> attemptFailed;
   private final IntConsumer bytesHeld;
+  private final BiFunction<Long, Bytes, Request.Write> requests;
   private Retries retries;
+
+  /** Gives up its turn, or keeps it for a write that is in doubt. */
+  private Runnable end;
+
   private boolean maybeSaved;
   private int refusals;
 
-  /** {@code bytesHeld} is told of each change in what it keeps after {@link #run} has ended. */
+  /**
+   * {@code requests} makes one from its sequence number and rows. {@code bytesHeld} is told of each
+   * change in what it keeps after {@link #run} has ended.
+   */
   Delivery(
       WriteOrder order,
       WriteOrder.Turn turn,
       Retries retries,
+      BiFunction<Long, Bytes, Request.Write> requests,
       Consumer<SqlException> attemptFailed,
       IntConsumer bytesHeld) {
     this.order = order;
     this.turn = turn;
     this.retries = retries;
+    this.requests = requests;
+    end = () -> order.leave(turn, false);
     this.attemptFailed = attemptFailed;
     this.bytesHeld = bytesHeld;
   }
 
+  /** Sends the rows until they have been saved {@code times} times. */
+  Saved run(Bytes rows, int times) {
+    awaitTurn();
+    try {
+      return save(requests.apply(turn.await(), rows), times);
+    } finally {
+      end.run();
+    }
+  }
+
   /**
-   * Sends the request, made from its sequence number, until it has been saved {@code times} times.
+   * Saves all rows that the cluster will take. It refuses a whole write for one bad row, so such a
+   * write is sent again in halves. They go in order and within its turn, so no row passes another.
    */
-  Saved run(LongFunction<Request.Write> make, int times) {
+  void runEach(int[] rows, Bytes encoded, Function<int[], Bytes> encode, RowOutcomes outcomes) {
+    try {
+      awaitTurn();
+    } catch (SqlException notSent) {
+      outcomes.failed(rows, notSent);
+      return;
+    }
+    Deque<int[]> left = new ArrayDeque<>(List.of(rows));
+    try {
+      for (boolean isFirst = true; !left.isEmpty(); isFirst = false) {
+        int[] some = left.pop();
+        Request.Write request =
+            isFirst
+                ? requests.apply(turn.await(), encoded)
+                : requests.apply(order.nextSequence(), encode.apply(some));
+        try {
+          outcomes.saved(some, save(request, 1).version());
+        } catch (SqlException error) {
+          if (!mayBeOfOneRow(error)) {
+            outcomes.failed(some, error);
+            SqlException why = maybeSaved ? notSent() : error;
+            left.forEach(rest -> outcomes.failed(rest, why));
+            return;
+          }
+          if (some.length == 1) {
+            outcomes.failed(some, error);
+          } else {
+            left.push(Arrays.copyOfRange(some, some.length / 2, some.length));
+            left.push(Arrays.copyOf(some, some.length / 2));
+          }
+        }
+        retries = retries.renewed();
+      }
+    } finally {
+      end.run();
+    }
+  }
+
+  /** Bad data, a broken constraint, or too much to take at once. None of them leaves a doubt. */
+  private static boolean mayBeOfOneRow(SqlException error) {
+    return Stream.of("22", "23", "54").anyMatch(error.state()::startsWith);
+  }
+
+  private void awaitTurn() {
     if (!turn.becomesDueIn(retries.nanosLeft())
         || turn.followsDoubt()
         || retries.isPastDeadline()) {
       order.skip(turn);
-      throw new SqlException(
-          SqlState.UNAVAILABLE,
-          "the write was not sent, as an earlier write got no answer in time");
+      throw notSent();
     }
-    Request.Write request = make.apply(turn.await());
-    Runnable end = () -> order.leave(turn, false);
+  }
+
+  private static SqlException notSent() {
+    return new SqlException(
+        SqlState.UNAVAILABLE, "the write was not sent, as an earlier write got no answer in time");
+  }
+
+  private Saved save(Request.Write request, int times) {
+    maybeSaved = false;
     try {
       Response.Written written = deliver(request, times);
       return new Saved(written.version(), written.positions(), refusals);
@@ -58,8 +134,6 @@ final class Delivery {
       end = Retries.isPassing(e) ? () -> settleLater(request) : () -> order.leave(turn, true);
       throw new SqlException(
           SqlState.OUTCOME_UNKNOWN, "the write may or may not be saved: " + e.getMessage());
-    } finally {
-      end.run();
     }
   }
 

@@ -5,7 +5,6 @@ import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
-import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -27,8 +26,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Sends a client's writes under one producer name, which it dates anew as the cluster goes on. Each
@@ -39,6 +39,10 @@ final class Producer {
 
   /** Room in a frame for all but the rows, and what a write costs the client beside them. */
   private static final int OVERHEAD_BYTES = 1024;
+
+  /** Some rows of a write, by their numbers, which have a turn of their own. */
+  @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
+  private record Part(WriteOrder.Turn turn, int[] rows, Bytes encoded) {}
 
   private final String name = "java-" + UUID.randomUUID();
   private final Nodes nodes;
@@ -65,6 +69,53 @@ final class Producer {
    * times.
    */
   CompletableFuture<Saved> write(RelationInfo table, Batch rows, int times) {
+    return submit(
+        table,
+        rows,
+        parts -> {
+          List<CompletableFuture<Saved>> each =
+              parts.stream()
+                  .map(part ->
+                      CompletableFuture.supplyAsync(
+                          () -> delivery(table, part).run(part.encoded(), times), VIRTUAL_THREADS))
+                  .toList();
+          return each.size() == 1
+              ? each.getFirst()
+              : CompletableFuture.allOf(each.getFirst(), each.getLast())
+                  .handle((_, _) -> join(each, parts));
+        },
+        done -> count(done.version(), false));
+  }
+
+  /** The same, but each row is saved or refused for itself. Nobody may change the rows. */
+  CompletableFuture<RowOutcomes> writeEach(RelationInfo table, Batch rows) {
+    RowOutcomes outcomes = new RowOutcomes(rows.size());
+    return submit(
+        table,
+        rows,
+        parts ->
+            CompletableFuture.allOf(
+                    parts.stream()
+                        .map(part ->
+                            CompletableFuture.runAsync(
+                                () ->
+                                    delivery(table, part)
+                                        .runEach(
+                                            part.rows(),
+                                            part.encoded(),
+                                            some -> encode(rows, some),
+                                            outcomes),
+                                VIRTUAL_THREADS))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> outcomes),
+        done -> count(done.lastVersion(), done.hasFailures()));
+  }
+
+  private <T> CompletableFuture<T> submit(
+      RelationInfo table,
+      Batch rows,
+      Function<List<Part>, CompletableFuture<T>> start,
+      Consumer<T> count) {
     checkIsTable(table);
     CellCheck.checkWrite(table.fields(), rows);
     if (rows.hasDeletes()) {
@@ -79,11 +130,8 @@ final class Producer {
     rowsHeldBack.add(entry.heldRows().cardinality());
     int held = entry.heldRows().isEmpty() ? 0 : 1;
     writesHeldBack.addAndGet(held);
-    CompletableFuture<Saved> outcome =
-        entry.turns().size() == 1
-            ? start(table, entry.turns().getFirst(), () -> encoded, times)
-            : startInTwo(table, entry, rows, times);
-    CompletableFuture<Saved> result = new CompletableFuture<>();
+    CompletableFuture<T> outcome = start.apply(parts(entry, rows, encoded));
+    CompletableFuture<T> result = new CompletableFuture<>();
     long number = lastWrite.incrementAndGet();
     unfinished.put(number, result);
     // The user's callbacks may write again, so they run after the room is given back.
@@ -93,8 +141,7 @@ final class Producer {
               giveRoom(bytes);
               writesHeldBack.addAndGet(-held);
               if (error == null) {
-                saved.increment();
-                lastVersion.accumulateAndGet(done.version(), Math::max);
+                count.accept(done);
                 result.complete(done);
               } else {
                 failed.increment();
@@ -158,47 +205,42 @@ final class Producer {
         saved.sum(), failed.sum(), rowsHeldBack.sum(), refusals.sum(), doubts.sum());
   }
 
-  private CompletableFuture<Saved> start(
-      RelationInfo table, WriteOrder.Turn turn, Supplier<Bytes> rows, int times) {
-    Delivery delivery =
-        new Delivery(
-            order,
-            turn,
-            new Retries(nodes, options.deadline()),
-            this::countAttempt,
-            bytes -> giveRoom(-bytes));
-    return CompletableFuture.supplyAsync(
-        () ->
-            delivery.run(
-                sequence ->
-                    new Request.Write(
-                        new WriteId(WriteId.dated(name, nodes.version()), sequence),
-                        table.id(),
-                        rows.get()),
-                times),
-        VIRTUAL_THREADS);
+  private void count(long version, boolean hasFailed) {
+    (hasFailed ? failed : saved).increment();
+    lastVersion.accumulateAndGet(version, Math::max);
+  }
+
+  private Delivery delivery(RelationInfo table, Part part) {
+    return new Delivery(
+        order,
+        part.turn(),
+        new Retries(nodes, options.deadline()),
+        (sequence, rows) ->
+            new Request.Write(
+                new WriteId(WriteId.dated(name, nodes.version()), sequence), table.id(), rows),
+        this::countAttempt,
+        bytes -> giveRoom(-bytes));
   }
 
   /**
    * Of thousands of rows, usually one or two must wait. The others go ahead, as a write of their
-   * own.
+   * own. Both are encoded now, since the caller may use its arrays again.
    */
-  private CompletableFuture<Saved> startInTwo(
-      RelationInfo table, WriteOrder.Entry entry, Batch rows, int times) {
-    int[] partOfRow = new int[rows.size()];
-    entry.heldRows().stream().forEach(row -> partOfRow[row] = 1);
-    Buckets parts = new Buckets(partOfRow, 2);
-    CompletableFuture<Saved> free =
-        start(table, entry.turns().get(0), () -> encode(parts.take(rows, 0)), times);
-    CompletableFuture<Saved> held =
-        start(table, entry.turns().get(1), () -> encode(parts.take(rows, 1)), times);
-    return CompletableFuture.allOf(free, held).handle((_, _) -> join(free, held, partOfRow));
+  private static List<Part> parts(WriteOrder.Entry entry, Batch rows, Bytes encoded) {
+    IntStream all = IntStream.range(0, rows.size());
+    if (entry.turns().size() == 1) {
+      return List.of(new Part(entry.turns().getFirst(), all.toArray(), encoded));
+    }
+    int[] free = all.filter(row -> !entry.heldRows().get(row)).toArray();
+    int[] held = entry.heldRows().stream().toArray();
+    return List.of(
+        new Part(entry.turns().getFirst(), free, encode(rows, free)),
+        new Part(entry.turns().getLast(), held, encode(rows, held)));
   }
 
-  private static Saved join(
-      CompletableFuture<Saved> free, CompletableFuture<Saved> held, int[] partOfRow) {
+  private static Saved join(List<CompletableFuture<Saved>> each, List<Part> parts) {
     List<SqlException> errors =
-        Stream.of(free, held)
+        each.stream()
             .filter(CompletableFuture::isCompletedExceptionally)
             .map(part -> (SqlException) part.exceptionNow())
             .toList();
@@ -210,16 +252,20 @@ final class Producer {
           SqlState.OUTCOME_UNKNOWN,
           "the write may be saved in part: " + errors.getFirst().getMessage());
     }
-    Saved[] parts = {free.join(), held.join()};
-    int[] taken = new int[parts.length];
-    long[] positions = new long[partOfRow.length];
-    for (int row = 0; row < positions.length; row++) {
-      positions[row] = parts[partOfRow[row]].positions().values()[taken[partOfRow[row]]++];
+    long[] positions = new long[parts.getFirst().rows().length + parts.getLast().rows().length];
+    for (int part = 0; part < parts.size(); part++) {
+      int[] rows = parts.get(part).rows();
+      long[] own = each.get(part).join().positions().values();
+      for (int place = 0; place < rows.length; place++) {
+        positions[rows[place]] = own[place];
+      }
     }
+    Saved free = each.getFirst().join();
+    Saved held = each.getLast().join();
     return new Saved(
-        Math.max(parts[0].version(), parts[1].version()),
+        Math.max(free.version(), held.version()),
         new LongColumn(positions),
-        parts[0].refusals() + parts[1].refusals());
+        free.refusals() + held.refusals());
   }
 
   /** The cluster checks this too, but a write that goes in two parts must be refused whole. */
@@ -237,6 +283,10 @@ final class Producer {
         }
       }
     }
+  }
+
+  private static Bytes encode(Batch rows, int[] some) {
+    return encode(rows.gather(some, 0, some.length));
   }
 
   private static Bytes encode(Batch rows) {

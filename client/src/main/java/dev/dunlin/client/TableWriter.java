@@ -6,6 +6,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,8 +14,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one table a row at a time. Rows gather for a moment and leave as one write, whose future
- * they share. Any thread may call. A bad row throws at once, and does not harm the others.
+ * Writes one table a row at a time. Rows gather for a moment and leave as one write. Any thread may
+ * call. A bad row throws at once or fails its own future, and does not harm the others.
  */
 public final class TableWriter {
   private static final int ROWS_MAX = 2048;
@@ -35,7 +36,7 @@ public final class TableWriter {
   private BatchBuilder gathered;
   private long characters;
   private long firstRowAtNanos;
-  private CompletableFuture<Long> version = new CompletableFuture<>();
+  private List<CompletableFuture<Long>> futures = new ArrayList<>();
 
   TableWriter(Producer producer, RelationInfo table, Duration linger, TableWriters siblings) {
     this.siblings = siblings;
@@ -100,25 +101,20 @@ public final class TableWriter {
         return;
       }
       Batch rows = gathered.build();
-      CompletableFuture<Long> theirs = version;
+      List<CompletableFuture<Long>> theirs = futures;
       gathered = new BatchBuilder(table.types(), 0);
       characters = 0;
-      version = new CompletableFuture<>();
-      producer.alsoAwait(theirs);
+      futures = new ArrayList<>();
+      CompletableFuture<RowOutcomes> written;
       try {
-        var _ =
-            producer
-                .write(table, rows, 1)
-                .whenComplete((saved, error) -> {
-                  if (error == null) {
-                    theirs.complete(saved.version());
-                  } else {
-                    theirs.completeExceptionally(error);
-                  }
-                });
+        written = producer.writeEach(table, rows);
       } catch (RuntimeException e) {
-        theirs.completeExceptionally(e);
+        written = CompletableFuture.failedFuture(e);
       }
+      producer.alsoAwait(
+          written
+              .exceptionally(error -> RowOutcomes.allFailed(rows.size(), error))
+              .thenCompose(outcomes -> outcomes.tell(theirs)));
     }
   }
 
@@ -159,7 +155,8 @@ public final class TableWriter {
     }
     gathered.add(weight, cells);
     characters += length;
-    CompletableFuture<Long> result = version;
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    futures.add(result);
     if (goesAlone || gathered.size() == ROWS_MAX || characters > CHARACTERS_MAX) {
       send();
     } else if (gathered.size() == 1) {
@@ -170,7 +167,7 @@ public final class TableWriter {
     return result;
   }
 
-  /** The cluster refuses a whole write for one row that is past its table's retention. */
+  /** Such rows often come in numbers, and finding each among others would take many writes. */
   private boolean mayBeTooOld(@Nullable Object[] cells) {
     RelationInfo.Retention retention = table.retention().orElse(null);
     if (retention == null || !(cells[retention.column()] instanceof Long micros)) {

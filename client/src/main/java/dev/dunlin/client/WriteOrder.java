@@ -101,6 +101,11 @@ final class WriteOrder {
     return new Entry(turns, heldRows);
   }
 
+  /** For a further write within a turn that is due. The turn's own number stays the older. */
+  synchronized long nextSequence() {
+    return ++lastSequence;
+  }
+
   /** Ends a turn that was due. {@code inDoubt} says that the write's outcome is unknown. */
   synchronized void leave(Turn turn, boolean inDoubt) {
     unanswered.remove(turn.number);

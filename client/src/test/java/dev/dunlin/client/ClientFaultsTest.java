@@ -271,6 +271,23 @@ class ClientFaultsTest {
   }
 
   @Test
+  void rowsThatWaitAreSentAsTheyWereAtTheCall() throws Exception {
+    connect(PATIENT);
+    var _ = write(1);
+    Call first = calls.take();
+    long[] keys = {1, 2};
+    CompletableFuture<Saved> mixed = client.write(ScriptedNode.TABLE, rows(keys));
+    keys[0] = 9;
+    calls.take().save(5);
+    first.save(6);
+    Call held = calls.take();
+    assertThat(BatchCodec.read(new WireReader(((Request.Write) held.request()).rows().array())))
+        .hasToString("{[1] x 1}");
+    held.save(7);
+    assertThat(mixed.get().version()).isEqualTo(7);
+  }
+
+  @Test
   void aWriterBlocksWhileTooMuchIsInFlight() throws Exception {
     connect(PATIENT.withBytesInFlightMax(1));
     var _ = write(1);

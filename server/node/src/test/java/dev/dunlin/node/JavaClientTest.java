@@ -24,6 +24,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -45,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -135,6 +137,40 @@ class JavaClientTest {
   }
 
   @Test
+  void aBadRowFailsNoOtherAndChangesNoOrder() throws Exception {
+    sql("CREATE TABLE checked (id BIGINT PRIMARY KEY, n BIGINT CHECK (n % 7 <> 3), doc JSONB)");
+    ClientOptions options = ClientOptions.DEFAULT.withLinger(Duration.ofHours(1));
+    try (DunlinClient patient = DunlinClient.connect(cluster.addresses(), options)) {
+      TableWriter writer = patient.table("checked");
+      Map<Long, Long> expected = new TreeMap<>();
+      List<CompletableFuture<String>> outcomes = new ArrayList<>();
+      List<String> right = new ArrayList<>();
+      for (long n = 0; n < 100; n++) {
+        String state = n % 7 == 3 ? "23514" : n == 50 ? "22P02" : "saved";
+        outcomes.add(
+            writer
+                .upsert(n % 10, n, n == 50 ? "{" : "{}")
+                .handle((_, error) -> {
+                  // A callback may wait for the rest of its write.
+                  patient.flush();
+                  return error == null ? "saved" : ((SqlException) error).state();
+                }));
+        right.add(state);
+        if (state.equals("saved")) {
+          expected.put(n % 10, n);
+        }
+      }
+      patient.flush();
+      assertThat(outcomes.stream().map(CompletableFuture::join)).isEqualTo(right);
+      assertThat(sql("SELECT id, n FROM checked ORDER BY id"))
+          .isEqualTo(
+              expected.entrySet().stream()
+                  .map(row -> row.getKey() + "|" + row.getValue())
+                  .toList());
+    }
+  }
+
+  @Test
   void aWriterFromBeforeANewColumnLeavesItsValuesAlone() throws Exception {
     TableWriter old = client.table("accounts");
     old.upsert(1L, 10L).join();
@@ -189,7 +225,8 @@ class JavaClientTest {
       while (usual.addresses().size() < cluster.size()) {
         Thread.sleep(10);
       }
-      assertThat(narrow.table("accounts").upsert(3L, 3L)).isSameAs(first).isNotDone();
+      assertThat(narrow.table("accounts").upsert(3L, 3L)).isNotDone();
+      assertThat(first).isNotDone();
       narrow.flush();
       assertThat(first.get()).isPositive();
       assertThat(narrow.addresses()).isEqualTo(one);
